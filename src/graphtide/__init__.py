@@ -7,6 +7,7 @@ if TYPE_CHECKING:
     from graphtide.client.asynchronous import AsyncClient, connect_async
     from graphtide.client.blocking import Client, connect
     from graphtide.client.read.bundle import ReadResult
+    from graphtide.client.read.inspection import EdgesResult, FeaturesResult
     from graphtide.protocol.keep import Keep
     from graphtide.protocol.updates import Op, Updates
     from graphtide.pyg.exporter import export
@@ -25,7 +26,9 @@ from graphtide.protocol.errors import (
 __all__ = [
     "AsyncClient",
     "Client",
+    "EdgesResult",
     "Error",
+    "FeaturesResult",
     "InvalidInput",
     "Keep",
     "Op",
@@ -46,6 +49,8 @@ __all__ = [
 _MODULES = {
     "AsyncClient": "client.asynchronous",
     "Client": "client.blocking",
+    "EdgesResult": "client.read.inspection",
+    "FeaturesResult": "client.read.inspection",
     "Keep": "protocol.keep",
     "Op": "protocol.updates",
     "ReadResult": "client.read.bundle",

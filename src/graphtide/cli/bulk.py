@@ -14,7 +14,7 @@ from graphtide.cli import options as shared
 from graphtide.cli import parsing
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role
 
@@ -102,7 +102,7 @@ def ingest(
         raise typer.BadParameter("--dead-letter, --metrics and --state go with --follow")
     if follow and (columns or ignored):
         raise typer.BadParameter("with --follow, the mapping says which columns mean what")
-    choices = _choices(columns or [], ignored or [])
+    choices = column_choices(columns or [], ignored or [])
     if choices.counts_rows and len(files or ()) > 1:
         raise typer.BadParameter("rows are numbered from 0 in each file, so give only one")
     cluster = shared.access(folder, log, token)
@@ -112,14 +112,21 @@ def ingest(
         _ingest_files(cluster, files, choices, writer, batch_rows, rate)
 
 
-def _choices(columns: list[str], ignored: list[str]) -> ColumnChoices:
+def column_choices(
+    columns: list[str], ignored: list[str], has_moments: bool = False
+) -> ColumnChoices:
     sources: dict[str, list[str]] = {}
     for each in columns:
         field, equals, names = each.partition("=")
         if not equals:
             raise typer.BadParameter(f"write --column FIELD=COLUMN, not {each}")
         sources.setdefault(field, []).extend(names.split(","))
-    return ColumnChoices.of(sources, ignored) if sources or ignored else NO_CHOICES
+    return ColumnChoices.of(sources, ignored, has_moments)
+
+
+def require_parquet_name(file: Path, what: str) -> None:
+    if str(file) == "-" or _OTHER_SUFFIXES.intersection(map(str.lower, file.suffixes)):
+        raise typer.BadParameter(f"{what} is a Parquet file: call it NAME.parquet, not {file}")
 
 
 def _follow(
@@ -189,8 +196,7 @@ def dump(
     from graphtide.connectors.dump import Dumped, Limits
     from graphtide.connectors.dump import dump as write_dump
 
-    if str(file) == "-" or _OTHER_SUFFIXES.intersection(map(str.lower, file.suffixes)):
-        raise typer.BadParameter(f"a dump is a Parquet file: call it NAME.parquet, not {file}")
+    require_parquet_name(file, "a dump")
 
     async def run(report: "Report") -> Dumped:
         async with shared.connected(shared.access(folder, log, token), Role.ADMIN) as connection:

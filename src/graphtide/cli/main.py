@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from graphtide.cli import bulk, cluster, fleet, plan, replicas, verify, writers
+from graphtide.cli import bulk, cluster, fleet, plan, replay, replicas, verify, writers
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.errors import Error
 
@@ -54,6 +54,7 @@ app.add_typer(writers.app, name="writers")
 app.command(rich_help_panel=DATA)(bulk.ingest)
 app.command(rich_help_panel=DATA)(bulk.dump)
 app.command(rich_help_panel=DATA)(bulk.backup)
+app.command(rich_help_panel=DATA)(replay.replay)
 app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.token)
 app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.node)
 app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.ready)

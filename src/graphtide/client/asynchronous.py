@@ -8,6 +8,7 @@ from __future__ import annotations  # keeps the signatures in `help` short
 
 import asyncio
 import functools
+import time
 from collections.abc import Callable, Coroutine, Generator
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
@@ -18,7 +19,9 @@ from graphtide.client.methods import Methods, Query, output_width, seconds
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.directory import ReadDirectory
 from graphtide.client.read.follower import ReplicaSetFollower
+from graphtide.client.read.inspection import EdgesResult, FeaturesResult
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
+from graphtide.client.read.questions import Questions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.read.slices import Slices
 from graphtide.client.target import Target, resolve
@@ -37,6 +40,7 @@ from graphtide.protocol.errors import (
     Unavailable,
 )
 from graphtide.protocol.forks import abandon, this_process
+from graphtide.protocol.times import refuse_far_ahead
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 
@@ -118,7 +122,7 @@ class _Session:
             await self._log.close()
 
 
-class AsyncClient(Methods[Call[int], Call[ReadResult]]):
+class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[FeaturesResult]]):
     """Made by `connect_async`. Many calls may be in flight, all on the loop that connected it.
 
     Every method copies its arrays before it returns, so they may be reused at once.
@@ -163,6 +167,8 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         write = _raising_when_awaited(Methods.write)
         advance_clock = _raising_when_awaited(Methods.advance_clock)
         read = _raising_when_awaited(Methods.read)
+        edges = _raising_when_awaited(Methods.edges)
+        features = _raising_when_awaited(Methods.features)
 
     def seen(self) -> str:
         """What this client has read so far, as a token for another client to `adopt`."""
@@ -236,11 +242,31 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
     async def _read(self, query: Query) -> ReadResult:
         session = self._own_session()
         width_of = functools.partial(self._width, query) if self.schema.is_typed else None
+        assuming = None if query.assuming is None else encode(query.assuming)
         session.backlog.reads += 1
         try:
-            return await session.follower.read(query.ids, query.at_least, query.timeout_s, width_of)
+            result = await session.follower.read(
+                query.ids, query.at_least, query.timeout_s, width_of, assuming
+            )
         finally:
             session.backlog.reads -= 1
+        if query.assuming and len(query.ids) and not self._has_manual_clock:
+            refuse_far_ahead(query.assuming.time, int(result.clocks.view("int64")[0]))
+        return result
+
+    async def _edges(self, query: Query, limit: int) -> EdgesResult:
+        asked = query.ids, limit, self.schema, query.at_least
+        return await self._ask(query, lambda questions, deadline: questions.edges(*asked, deadline))
+
+    async def _features(self, query: Query, width: int) -> FeaturesResult:
+        asked = query.ids, width, query.at_least
+        return await self._ask(
+            query, lambda questions, deadline: questions.features(*asked, deadline)
+        )
+
+    async def _ask(self, query: Query, ask: Callable[[Questions, float], Call[Result]]) -> Result:
+        follower, deadline = self._own_session().follower, time.monotonic() + query.timeout_s
+        return await follower.call(lambda reader: ask(reader.questions, deadline))
 
     def _width(self, query: Query, replica_set: ReplicaSet) -> int:
         return output_width(query, replica_set.type_widths, self.schema)

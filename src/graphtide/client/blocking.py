@@ -17,6 +17,7 @@ from typing import Any, Self, TypeVar
 from graphtide.client.asynchronous import AsyncClient, Backlog, Call, Connecting, connect_async
 from graphtide.client.methods import Methods, Query
 from graphtide.client.read.bundle import ReadResult
+from graphtide.client.read.inspection import EdgesResult, FeaturesResult
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import ThreadOutcome
 from graphtide.client.target import Target
@@ -35,7 +36,7 @@ _EXIT_PATIENCE_S = 2.0
 _running: dict[_LoopThread, Process] = {}
 
 
-class Client(Methods[int, ReadResult]):
+class Client(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
     """A connection to a cluster, made by `connect`. Any number of threads may share one.
 
         with graphtide.connect("shop") as client:
@@ -98,6 +99,12 @@ class Client(Methods[int, ReadResult]):
 
     def _read(self, query: Query) -> ReadResult:
         return self._thread.run(self._client._read(query))
+
+    def _edges(self, query: Query, limit: int) -> EdgesResult:
+        return self._thread.run(self._client._edges(query, limit))
+
+    def _features(self, query: Query, width: int) -> FeaturesResult:
+        return self._thread.run(self._client._features(query, width))
 
     @property
     def _type_widths(self) -> tuple[int, ...]:

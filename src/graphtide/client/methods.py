@@ -1,6 +1,6 @@
 """The methods that every client has: blocking, asyncio, or on a model inside this process.
 
-They check and copy what they are given, and hand it to the two that each client has of its own.
+They check and copy what they are given, and hand it to those that each client has of its own.
 """
 
 # Annotations stay as written, or `help` would spell out `ArrayLike` in hundreds of characters.
@@ -16,10 +16,11 @@ from graphtide.client.inputs import ArrowTable, as_updates
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.questions import require_assumable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NOT_MANUAL, Time, Times, as_time
 from graphtide.protocol.type_names import embedding_width, vertex_type_number
-from graphtide.protocol.updates import Batch, Op, Updates, check, check_ids
+from graphtide.protocol.updates import Batch, Op, Updates, check, check_ids, type_tables
 
 DEFAULT_TIMEOUT_S = 30.0
 
@@ -29,6 +30,8 @@ _LONGEST_TIMEOUT_S = 1e9  # thirty years; larger numbers overflow floats and tim
 
 Position = TypeVar("Position")
 Result = TypeVar("Result")
+Edges = TypeVar("Edges")
+Features = TypeVar("Features")
 
 
 class WriteOptions(TypedDict, total=False):
@@ -46,9 +49,10 @@ class Query(NamedTuple):
     type: int  # 0 in a plain graph
     at_least: int
     timeout_s: float
+    assuming: Batch | None = None
 
 
-class Methods(ABC, Generic[Position, Result]):
+class Methods(ABC, Generic[Position, Result, Edges, Features]):
     """A write gives a `Position` and a read a `Result`, or in asyncio something to await for it."""
 
     schema: Schema
@@ -162,17 +166,65 @@ class Methods(ABC, Generic[Position, Result]):
         type: str | None = None,
         at_least: int | None = None,
         timeout: float | None = None,
+        assuming: Updates | ArrowTable | None = None,
     ) -> Result:
         """The embeddings of `ids`, none older than `at_least` or than this client has seen.
 
         Pass a write's position as `at_least` to see that write. In a graph with types, `type` names
-        that of the ids. The `ReadResult` has `embeddings`, `positions` and `stale` for each id.
+        that of the ids. The `ReadResult` has `embeddings`, `positions`, `stale` and `clocks`.
+
+        With `assuming`, the rows are as if those updates came right after their position. Nothing
+        is saved. They are up to 1,000, and each adds an edge or sets features.
 
         Raises `Unavailable` if there are no such rows within `timeout` seconds, 30 by default.
         """
+        if assuming is None:
+            return self._read(self._query(ids, type, at_least, timeout))
+        require_assumable(batch := check(as_updates(assuming, self.schema), self.schema))
+        return self._read(self._query(ids, type, at_least, timeout)._replace(assuming=batch))
+
+    def edges(
+        self,
+        id: int,
+        type: str | None = None,
+        limit: int = 1000,
+        *,
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> Edges:
+        """The stored copies of the edges that touch a vertex, as written, and the newest first.
+
+        The `EdgesResult` has up to `limit` of them, and the `count` of all. It needs the admin
+        token. The other arguments are those of `read`.
+        """
+        if not isinstance(limit, numbers.Integral) or limit < 0:
+            raise InvalidInput(f"limit must be a number of edges, not {limit!r}")
+        if getattr(id, "ndim", 0) or isinstance(id, list | tuple):
+            raise InvalidInput("edges takes one id, and not several")
+        query = self._query([id], type, at_least, timeout)
+        return self._edges(query, min(int(limit), _LAST_POSITION))
+
+    def features(
+        self,
+        ids: ArrayLike,
+        type: str | None = None,
+        *,
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> Features:
+        """The stored `features` of `ids`, and their `positions`, in a `FeaturesResult`.
+
+        It needs the admin token. The other arguments are those of `read`.
+        """
+        query = self._query(ids, type, at_least, timeout)
+        return self._features(query, int(type_tables(self.schema).feature_widths[query.type]))
+
+    def _query(
+        self, ids: ArrayLike, type: str | None, at_least: int | None, timeout: float | None
+    ) -> Query:
         number = vertex_type_number(type, self.schema)
         checked = check_ids(ids, self.schema, number)
-        return self._read(Query(checked, number, _position(at_least), seconds(timeout)))
+        return Query(checked, number, _position(at_least), seconds(timeout))
 
     @property
     def _type_widths(self) -> tuple[int, ...]:
@@ -190,6 +242,12 @@ class Methods(ABC, Generic[Position, Result]):
     @abstractmethod
     def _read(self, query: Query) -> Result:
         """The rows have `output_width` columns."""
+
+    @abstractmethod
+    def _edges(self, query: Query, limit: int) -> Edges: ...
+
+    @abstractmethod
+    def _features(self, query: Query, width: int) -> Features: ...
 
 
 def output_width(query: Query, widths: tuple[int, ...], schema: Schema) -> int:

@@ -26,7 +26,8 @@ import pyarrow as pa
 from graphtide.cluster.graph_files import is_literal, require_conventions
 from graphtide.cluster.graph_folder import refuse_managed
 from graphtide.cluster.loading import mirrors
-from graphtide.protocol import text_tables
+from graphtide.protocol import arrow, text_tables
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.arrow import (
     COLUMNS,
     OPTIONAL_COLUMNS,
@@ -38,7 +39,7 @@ from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.conventions import lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import EDGE_OPS, OPS, Update, updates_from_objects
+from graphtide.protocol.json_updates import EDGE_OPS, OPS, JsonTime, Update, updates_from_objects
 from graphtide.protocol.parquet import (
     MAGIC,
     MAX_GROWTH_BYTES,
@@ -47,6 +48,7 @@ from graphtide.protocol.parquet import (
 from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
+from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check, most_updates
 
@@ -73,6 +75,9 @@ class InputBuffer(Protocol):
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         """Check the first of the rows held. Raises `InvalidInput`."""
+
+    def times(self, name: str, needed: Bools) -> Int64s:
+        """The column `at` or `time` of the batch that was just peeked, or else `NO_TIME`."""
 
     def complaint(self, update: int, reason: str) -> InvalidInput:
         """About one update of a batch that was peeked, with its place in the input."""
@@ -101,7 +106,7 @@ def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> 
     head = _read_head(file)
     if path.suffix.lower() == ".parquet" and not head:
         raise InvalidInput("it is empty, which no Parquet file is: export it again")
-    if _is_json(head, path):
+    if is_json(head, path):
         size_bytes = os.fstat(file.fileno()).st_size if file.seekable() else 0
         read, is_ready = partial(os.read, file.fileno()), partial(readable, [file.fileno()])
         return _JsonLines(name, _Bytes(head, read, is_ready, size_bytes), choices)
@@ -117,12 +122,12 @@ def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> 
         return _Table(name, ParquetTable(pa.PythonFile(file, mode="r"), choices))
     again = Path(f"/dev/fd/{file.fileno()}")  # for Arrow to open, though it may have no name
     unpacked = stack.enter_context(text_tables.open_bytes(again))
-    if _is_json(head := unpacked.read(len(MAGIC)), path):
+    if is_json(head := unpacked.read(len(MAGIC)), path):
         return _JsonLines(name, _Bytes(head, unpacked.read, lambda _: True, 0), choices)
     return _Table(name, TextTable(again, choices))
 
 
-def _is_json(head: bytes, path: Path) -> bool:
+def is_json(head: bytes, path: Path) -> bool:
     """Where the first bytes are blank, or there are none, the file's name decides."""
     start = head.removeprefix(codecs.BOM_UTF8).lstrip()
     return start[:1] in b"{[" if start else not text_tables.NAME.fullmatch(path.name)
@@ -304,6 +309,11 @@ class _Table:
     def complaint(self, update: int, reason: str) -> InvalidInput:
         return InvalidInput(f"{self.name}: {InvalidRow(self._removed + update, reason)}")
 
+    def times(self, name: str, needed: Bools) -> Int64s:
+        table = self._held[: len(needed)]
+        table = table.rename_columns([each.strip().lower() for each in table.column_names])
+        return arrow.times(table, name, needed & (name in table.column_names)).view(np.int64)
+
     def _require_same_tables(self, schema: Schema) -> None:
         try:
             require_conventions(of_tables(schema.conventions), self.file.columns)
@@ -335,6 +345,10 @@ class _Bytes(NamedTuple):
     size_bytes: int  # 0 if it is not known
 
 
+class _Event(Update, forbid_unknown_fields=True, gc=False):
+    at: JsonTime = None
+
+
 class _JsonLines:
     def __init__(self, name: str, source: _Bytes, choices: ColumnChoices) -> None:
         self.name = name
@@ -345,7 +359,9 @@ class _JsonLines:
         text_tables.refuse_unreadable(source.head)
         *self._held, self._unfinished = source.head.removeprefix(codecs.BOM_UTF8).split(b"\n")
         self._removed = 0
-        self._decoder = msgspec.json.Decoder(Update)
+        self._type = _Event if choices.has_moments else Update
+        self._decoder = msgspec.json.Decoder(self._type)
+        self._times: dict[str, list[Any]] = {}
 
     def fill(self, rows: int) -> int:
         deadline_s = time.monotonic() + FILL_S
@@ -360,6 +376,8 @@ class _JsonLines:
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         objects = [self._decode(row) for row in self._filled(rows)]
+        for name in ("at", "time") if self._choices.has_moments else ():
+            self._times[name] = [getattr(each, name) for each in objects]
         for each in () if schema.has_times else objects:
             each.time = None
         self.is_literal |= any(
@@ -386,6 +404,9 @@ class _JsonLines:
     def fraction(self) -> float | None:
         return self._read_bytes / size_bytes if (size_bytes := self._source.size_bytes) else None
 
+    def times(self, name: str, needed: Bools) -> Int64s:
+        return as_times(name, self._times[name], len(needed), needed)
+
     def _filled(self, rows: int) -> list[int]:
         return [row for row, line in enumerate(self._held[:rows]) if line.strip()]
 
@@ -408,7 +429,7 @@ class _JsonLines:
             if not self._choices.sources and not self._choices.ignored:
                 return self._decoder.decode(line)
             fields = msgspec.json.decode(line, type=dict[str, Any])
-            return msgspec.convert(_chosen_fields(fields, self._choices), Update)
+            return msgspec.convert(_chosen_fields(fields, self._choices), self._type)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InvalidInput) as error:
             raise self._complaint(row, f"{error}{_advice(line, str(error))}") from error
 

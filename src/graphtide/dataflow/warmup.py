@@ -7,7 +7,9 @@ import numpy as np
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.in_process import OneAtATime, run_together
+from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.ports import EmptyFeed, Feed
+from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.changes import Changes
@@ -82,6 +84,17 @@ def _remove_a_busy_vertex(model: Model) -> None:
         graph.apply(*route(batch, 1, widths=graph.widths)[0])
     graph.advance_clock(FOR_EVER, Changes())
     graph.fullness()
+
+
+def compile_questions(model: Model) -> None:
+    """The kernels of `assuming` and of `edges`, for this model."""
+    worker, ids = Worker(model, 0, 1, None, pool=_EagerPool()), np.arange(2)
+    worker.publication.keep_totals()
+    run_together([worker.window(EmptyFeed())])
+    with worker.publication.visit() as base:
+        assert base is not None
+        Assumer(model).read(base, ids, _batch(Op.ADD_EDGE, ids, ids, model.schema))
+        stored_edges(base, worker.graph, 0, 1)
 
 
 def compile_for(model: Model) -> None:

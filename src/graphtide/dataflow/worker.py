@@ -25,6 +25,7 @@ from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
 from graphtide.dataflow.operators.layer import build_layers
 from graphtide.dataflow.operators.scan import Inputs
+from graphtide.dataflow.overlays.publication import Publication
 from graphtide.dataflow.ports import Audit, AuditReport, EmptyFeed, Feed
 from graphtide.dataflow.progress import Plan, Standing, agree
 from graphtide.dataflow.recovery import Trust, introduce_to_newcomers, newcomers
@@ -38,15 +39,16 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.restoring import restore
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import Rows, Versions
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import giant_length
+from graphtide.graph.views import PublishedGraph
 from graphtide.kernels.threads import Pool
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.reads import NO_TIME
+from graphtide.protocol.times import NO_TIME
 
 _AUDITS_KEPT = 16
 _BYTES_FOR_A_CHANGE = 24  # besides a row's old value: its number, in three lists
@@ -173,6 +175,7 @@ class Worker:
         self.layers = build_layers(
             model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction
         )
+        self.publication = Publication(self.graph, self.layers)
         self._agreed_to = self.position  # the same on every worker; a graph may be ahead of it
         self._router = SlicingRouter(self.graph, [self.position] * workers, self.counters)
         self._whole_at = self.position  # before which some graph is ahead, or in pieces
@@ -270,6 +273,7 @@ class Worker:
             self._changes = Changes()
         is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
         if not is_idle:
+            self.publication.begin_window()
             self.on_phase("apply")
             plan = yield from self._follow_split_list(feed, plan)
         if plan.gathers:
@@ -294,6 +298,7 @@ class Worker:
         self.on_phase("publish")
         self.vertex_cuts.survey(self._changes)
         self._publish()
+        self._sweep()
         if passed:
             self._due_audit = passed._replace(position=plan.end)
 
@@ -402,7 +407,9 @@ class Worker:
         if needed_bytes <= self._most_bytes:
             return True
         self._trust, self._view = min(self._trust, Trust.NOTHING), None
-        self.reader.withdraw()
+        with self.publication.switching():
+            self.publication.withdraw()
+            self.reader.withdraw()
         if self.dump:
             self.dump.end()
             self.dump = None
@@ -414,10 +421,14 @@ class Worker:
         if self.dump and self._view:
             self.dump.outlast(self._view, self._changes.touched)
             self.dump = None if self.dump.has_ended else self.dump
+        with self.publication.switching():
+            self.publication.publish(self.position, self.clock, *self._switch_readers())
+
+    def _switch_readers(self) -> tuple[PublishedGraph, list[Versions]]:
         weights, hub_outputs = self.layers[-1].inputs.weights, self.layers[-1].hub_outputs
         with self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
-            table, lists, slots, *_ = self.graph.publish()
+            table, lists, slots, *_ = shown = self.graph.publish()
             hubs = hub_outputs.publish(self.graph.slots_given_up)
             inputs = Inputs(weights, lists, versions[-1])
             view = View(0, table, inputs, slots, hubs, self._blank_embeddings)
@@ -429,7 +440,7 @@ class Worker:
         self.graph.settle(self._changes)
         for layer in self.layers:
             layer.rows.settle()
-        self._sweep()
+        return shown, versions
 
     def _sweep(self) -> None:
         self._release(self.graph.idle_vertices())
@@ -438,10 +449,12 @@ class Worker:
     def _release(self, idle: Int64s) -> None:
         for first in range(0, len(idle), _RELEASED_AT_ONCE):
             some = idle[first : first + _RELEASED_AT_ONCE]
-            if self._view is None:
-                self.graph.release(some)
-            else:
-                self._release_beside_reads(some, self._view)
+            with self.publication.switching():
+                if self._view is None:
+                    self.graph.release(some)
+                else:
+                    self._release_beside_reads(some, self._view)
+                self.publication.replace_table(self.graph.lookup.table)
             for layer in self.layers:
                 layer.rows.reset(some)
 

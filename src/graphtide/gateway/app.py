@@ -94,8 +94,8 @@ def _data_operations(data: DataEndpoints) -> list[Operation]:
             query=messages.ReadQuery,
             body=messages.ReadRequest,
             answer=messages.Rows,
-            arrow_body="The column id, uncompressed; graphtide.seen in the schema's metadata.",
-            arrow_answer="The columns id, embedding, position and stale, if the body was Arrow.",
+            arrow_body="The column id, uncompressed. Metadata: graphtide.seen, graphtide.assuming.",
+            arrow_answer="If the body was Arrow: id, embedding, position, stale, and any clock.",
             failures=(400, 413, 415, 503),
         ),
         Operation(
@@ -104,6 +104,21 @@ def _data_operations(data: DataEndpoints) -> list[Operation]:
             query=messages.ReadQuery,
             answer=messages.Vertex,
             failures=(400, 404, 503),
+        ),
+        Operation(
+            *("GET", "/v1/vertices/{id}/edges", data.edges, Role.ADMIN),
+            "List a vertex's stored edges",
+            query=messages.EdgesQuery,
+            answer=messages.Edges,
+            failures=(400, 403, 404, 503),
+        ),
+        Operation(
+            *("POST", "/v1/features", data.features, Role.ADMIN),
+            "Look at stored features",
+            query=messages.ReadQuery,
+            body=messages.FeaturesRequest,
+            answer=messages.Features,
+            failures=(400, 403, 413, 503),
         ),
         Operation("GET", LOG_PATH, data.log, Role.READ, "Where the log is", answer=LogLocation),
     ]

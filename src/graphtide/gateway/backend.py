@@ -22,7 +22,7 @@ from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.formats import NotUpgraded
 from graphtide.protocol.type_names import vertex_type_number
-from graphtide.protocol.updates import check_ids
+from graphtide.protocol.updates import Updates, check_ids
 
 RANGES = 64  # of the scrambled ids, in a token: it stays short, whatever the number of workers
 READY_WITHIN_S = 1.0
@@ -78,6 +78,7 @@ class Backend:
         seen: str | None,
         timeout_s: float,
         type: str | None = None,
+        assuming: Updates | None = None,
     ) -> tuple[ReadResult, str]:
         """Rows no older than `at_least` or `seen`, and the token that covers them too."""
         deadline_s = time.monotonic() + timeout_s
@@ -92,7 +93,9 @@ class Backend:
         wanted = min_positions.of(ranges)
         while True:
             left_s = max(0.0, deadline_s - time.monotonic())
-            result = await client.read(ids, type=type, at_least=at_least, timeout=left_s)
+            result = await client.read(
+                ids, type=type, at_least=at_least, timeout=left_s, assuming=assuming
+            )
             if not (is_behind := result.positions < wanted).any():
                 min_positions.lift_each(ranges, result.positions)
                 return result, min_positions.encode(cluster)

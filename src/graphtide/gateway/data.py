@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from contextlib import closing
 from functools import partial
-from typing import Any
+from itertools import repeat
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from graphtide.client.read.bundle import ReadResult
 from graphtide.gateway import arrow_streams, requests
 from graphtide.gateway.arrivals import DOUBT_S
 from graphtide.gateway.backend import Backend
-from graphtide.gateway.json_rows import JsonRows
+from graphtide.gateway.json_rows import JsonRows, as_texts
 from graphtide.gateway.messages import (
     ARROW,
     JSON,
@@ -26,6 +27,11 @@ from graphtide.gateway.messages import (
     MAX_JSON_VALUES,
     ClockQuery,
     ClockRequest,
+    Edge,
+    Edges,
+    EdgesQuery,
+    Features,
+    FeaturesRequest,
     ReadQuery,
     ReadRequest,
     Vertex,
@@ -38,13 +44,21 @@ from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
 from graphtide.protocol.arrow import embedding_column, integers, updates_from_table
 from graphtide.protocol.errors import InvalidInput, Overloaded
-from graphtide.protocol.json_updates import Decimal, id_column, updates_from_objects
+from graphtide.protocol.json_updates import Decimal, Update, id_column, updates_from_objects
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
+ASSUMING_KEY = b"graphtide.assuming"  # likewise, with a list of updates as JSON
 
+_VALUES_IN_A_READ = 1 << 20  # of JSON
 _Read = Callable[[], Coroutine[None, None, tuple[ReadResult, str]]]
+
+
+class _Asked(NamedTuple):
+    ids: NDArray[Any]
+    seen: str | None = None
+    assuming: Updates | None = None
 
 
 def json_response(message: object, status: int = 200) -> Response:
@@ -77,23 +91,47 @@ class DataEndpoints:
     async def read(self, request: Request) -> Response:
         query, is_arrow = requests.query(request, ReadQuery), requests.is_arrow(request)
         deadline = Deadline.of(request, query.timeout)
-        ids, seen, room = await self._receive_read(request, is_arrow, deadline)
+        asked, room = await self._receive_read(request, is_arrow, deadline)
         with closing(room):
-            reading = partial(self._read, ids, seen, query, deadline)
-            answering = self._answer(ids, room, reading, is_arrow)
+            reading = partial(self._read, asked, query, deadline)
+            answering = self._answer(asked.ids, room, reading, is_arrow)
             return await requests.while_connected(request, answering)
 
     async def vertex(self, request: Request) -> Response:
-        query = requests.query(request, ReadQuery)
-        try:
-            ids = id_column([msgspec.convert(request.path_params["id"], Decimal)])
-        except msgspec.ValidationError as error:
-            raise InvalidInput("an id is a whole number from 0 to 2^63 - 1") from error
+        query, ids = requests.query(request, ReadQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
-        found, _ = await requests.while_connected(request, self._read(ids, None, query, deadline))
+        found, _ = await requests.while_connected(request, self._read(_Asked(ids), query, deadline))
         position, stale = str(found.positions[0]), bool(found.stale[0])
-        embedding = found.embeddings[0].tolist()
-        return json_response(Vertex(str(ids[0]), position, stale, embedding, found.model))
+        embedding, clocks = found.embeddings[0].tolist(), as_texts(found.clocks) or ()
+        return json_response(Vertex(str(ids[0]), position, stale, embedding, found.model, *clocks))
+
+    async def edges(self, request: Request) -> Response:
+        query, [vertex] = requests.query(request, EdgesQuery), _id_in_path(request).tolist()
+        deadline = Deadline.of(request, query.timeout)
+        client, asked = await self._backend.client(deadline.left_s), _vertex_type(query)
+        asking = client.edges(
+            vertex, asked, query.limit, at_least=query.at_least, timeout=deadline.left_s
+        )
+        found = await requests.while_connected(request, asking)
+        ends = (map(str, each.tolist()) for each in (found.src, found.dst))
+        attributes = (row.tolist() or None for row in found.attributes)
+        times = as_texts(found.time) or repeat(None)
+        edges = [
+            Edge(*each) for each in zip(*ends, found.kind.tolist(), attributes, times, strict=False)
+        ]
+        return json_response(Edges(str(found.position), found.count, edges))
+
+    async def features(self, request: Request) -> Response:
+        query = requests.query(request, ReadQuery)
+        deadline = Deadline.of(request, query.timeout)
+        async with self._read_bodies.receive(request, deadline) as body:
+            ids = id_column(requests.json(body, FeaturesRequest, MAX_JSON_IDS).ids)
+        client = await self._backend.client(deadline.left_s)
+        asking = client.features(
+            ids, _vertex_type(query), at_least=query.at_least, timeout=deadline.left_s
+        )
+        features, positions = await requests.while_connected(request, asking)
+        return json_response(Features(list(map(str, positions.tolist())), features.tolist()))
 
     async def log(self, _: Request) -> Response:
         return json_response(LogLocation(self._backend.log_urls))
@@ -111,13 +149,18 @@ class DataEndpoints:
 
     async def _receive_read(
         self, request: Request, is_arrow: bool, deadline: Deadline
-    ) -> tuple[NDArray[Any], str | None, Reservation]:
-        """Its ids and `seen`. Only they take room while it waits, and its body takes none."""
+    ) -> tuple[_Asked, Reservation]:
+        """Only what was asked takes room while it waits, and its body takes none."""
         async with self._read_bodies.receive(request, deadline) as body:
-            ids, seen = _arrow_read(body) if is_arrow else _json_read(body)
-            room = Reservation(self._backend.rooms, 8 * len(ids) + len(seen or ""), deadline)
+            ids, seen, assumed = _arrow_read(body) if is_arrow else _json_read(body)
+            asked, size_bytes = _Asked(ids, seen), 8 * len(ids) + len(seen or "")
+            if assumed is not None:
+                schema = (await self._backend.client(deadline.left_s)).schema
+                asked = _Asked(ids, seen, updates_from_objects(assumed, schema))
+                size_bytes += 4 * len(body)  # two bytes of JSON may have become a float64
+            room = Reservation(self._backend.rooms, size_bytes, deadline)
             await room.make_room_for_ids()
-        return ids, seen, room
+        return asked, room
 
     async def _answer(
         self, ids: NDArray[Any], room: Reservation, read: _Read, is_arrow: bool
@@ -128,28 +171,39 @@ class DataEndpoints:
         return Response(await self._json_rows.encode(found, seen), media_type=JSON)
 
     async def _read(
-        self, ids: NDArray[Any], seen: str | None, query: ReadQuery, deadline: Deadline
+        self, asked: _Asked, query: ReadQuery, deadline: Deadline
     ) -> tuple[ReadResult, str]:
-        vertex_type = _vertex_type(query)
-        return await self._backend.read(ids, query.at_least, seen, deadline.left_s, vertex_type)
+        (ids, seen, assuming), left_s = asked, deadline.left_s
+        return await self._backend.read(
+            ids, query.at_least, seen, left_s, _vertex_type(query), assuming
+        )
 
 
 def _vertex_type(query: ReadQuery) -> str | None:
     return None if query.type is msgspec.UNSET else query.type
 
 
-def _json_read(body: bytes) -> tuple[NDArray[Any], str | None]:
-    asked = requests.json(body, ReadRequest, max_values=2 * MAX_JSON_IDS)
-    return id_column(asked.ids), asked.seen
+def _id_in_path(request: Request) -> NDArray[Any]:
+    try:
+        return id_column([msgspec.convert(request.path_params["id"], Decimal)])
+    except msgspec.ValidationError as error:
+        raise InvalidInput("an id is a whole number from 0 to 2^63 - 1") from error
 
 
-def _arrow_read(body: bytes) -> tuple[NDArray[Any], str | None]:
+def _json_read(body: bytes) -> tuple[NDArray[Any], str | None, list[Update] | None]:
+    most = _VALUES_IN_A_READ if b'"assuming"' in body else 2 * MAX_JSON_IDS
+    asked = requests.json(body, ReadRequest, most)
+    return id_column(asked.ids), asked.seen, asked.assuming
+
+
+def _arrow_read(body: bytes) -> tuple[NDArray[Any], str | None, list[Update] | None]:
     asked = arrow_streams.decode(body, MAX_ARROW_IDS)
     if "type" in asked.column_names:
         raise InvalidInput("a read is of one type: give it as ?type=, and not as a column")
     ids = integers(asked, "id", np.ones(len(asked), bool)).copy()  # or it would keep the body
-    seen = (asked.schema.metadata or {}).get(SEEN_KEY)
-    return ids, seen and seen.decode(errors="replace")
+    seen, assumed = map((asked.schema.metadata or {}).get, (SEEN_KEY, ASSUMING_KEY))
+    updates = None if assumed is None else requests.json(assumed, list[Update], _VALUES_IN_A_READ)
+    return ids, seen and seen.decode(errors="replace"), updates
 
 
 def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
@@ -159,6 +213,8 @@ def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
         "position": found.positions,
         "stale": found.stale,
     }
+    if not np.isnat(found.clocks).all():
+        columns["clock"] = pa.array(found.clocks, pa.timestamp("ms", "UTC"))
     table = pa.table(columns, metadata={SEEN_KEY: seen, MODEL_KEY: found.model})
     return Response(arrow_streams.encode(table), media_type=ARROW)
 

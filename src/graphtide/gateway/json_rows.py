@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.client.read.bundle import ReadResult
 from graphtide.gateway.messages import Rows
@@ -38,4 +40,13 @@ class JsonRows:
 
 def _encode(found: ReadResult, embeddings: Any, seen: str) -> bytes:
     positions = list(map(str, found.positions.tolist()))
-    return msgspec.json.encode(Rows(positions, found.stale.tolist(), embeddings, found.model, seen))
+    about = found.model, seen, as_texts(found.clocks)
+    return msgspec.json.encode(Rows(positions, found.stale.tolist(), embeddings, *about))
+
+
+def as_texts(times: NDArray[np.datetime64]) -> list[str] | None:
+    """None for those of a model without `keep`."""
+    if not len(times) or np.isnat(times[0]):
+        return None
+    texts: list[str] = np.datetime_as_string(times, timezone="UTC").tolist()
+    return texts

@@ -8,7 +8,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from graphtide.log.messages import MAX_SEQUENCE, MAX_WRITER_LENGTH
-from graphtide.protocol.json_updates import Decimal, Int64, JsonTime, Update
+from graphtide.protocol.json_updates import Decimal, Int64, JsonTime, Kind, Update
+from graphtide.protocol.questions import MAX_ASSUMED
 from graphtide.protocol.updates import MAX_ID
 
 JSON = "application/json"
@@ -17,6 +18,7 @@ ARROW = "application/vnd.apache.arrow.stream"
 MAX_BODY_BYTES = 16_000_000
 MAX_JSON_VALUES = 4_000_000  # in a write; the largest batch has half as many features
 MAX_JSON_IDS = 10_000
+MAX_FEATURED_IDS = 1000
 MAX_ARROW_IDS = 100_000
 MAX_TIMEOUT_S = 300.0
 
@@ -31,6 +33,7 @@ def _about(text: str) -> msgspec.Meta:
 
 Timeout = Annotated[float, msgspec.Meta(ge=0, le=MAX_TIMEOUT_S), _about("In seconds.")]
 Seen = Annotated[str, _about("Pass it to the next read, at any gateway, never to go backwards.")]
+Clock = Annotated[JsonTime, _about("The clock at the position, if the model has `keep`.")]
 Model = Annotated[str, _about("The name of the model that every row came from.")]
 
 
@@ -87,9 +90,17 @@ class ReadRequest(msgspec.Struct, forbid_unknown_fields=True):
 
     ids: Annotated[list[Int64], msgspec.Meta(max_length=MAX_JSON_IDS)]
     seen: Seen | None = None
+    assuming: (
+        Annotated[
+            list[Update],
+            msgspec.Meta(max_length=MAX_ASSUMED),
+            _about("Read as if these had been written. Each adds an edge or sets features."),
+        ]
+        | None
+    ) = None
 
 
-class Rows(msgspec.Struct):
+class Rows(msgspec.Struct, omit_defaults=True):
     """One element for each id, in order. Each embedding is exact at its position."""
 
     positions: list[Decimal]
@@ -97,9 +108,10 @@ class Rows(msgspec.Struct):
     embeddings: list[list[float]]
     model: Model
     seen: Seen
+    clocks: list[Clock] | None = None
 
 
-class Vertex(msgspec.Struct):
+class Vertex(msgspec.Struct, omit_defaults=True):
     """One vertex's row."""
 
     id: Decimal
@@ -107,6 +119,44 @@ class Vertex(msgspec.Struct):
     stale: bool
     embedding: list[float]
     model: Model
+    clock: Clock | None = None
+
+
+class EdgesQuery(ReadQuery, forbid_unknown_fields=True):
+    limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_JSON_IDS), _about("Of the edges listed.")] = (
+        1000
+    )
+
+
+class Edge(msgspec.Struct, omit_defaults=True):
+    """One stored copy. With the op remove_edge, it is the update that removes that copy."""
+
+    src: Decimal
+    dst: Decimal
+    kind: Kind
+    attributes: list[float] | None = None
+    time: JsonTime = None
+
+
+class Edges(msgspec.Struct):
+    """Those that touch a vertex at a position, the newest first."""
+
+    position: Decimal
+    count: Annotated[int, _about("Of all, listed or not.")]
+    edges: list[Edge]
+
+
+class FeaturesRequest(msgspec.Struct, forbid_unknown_fields=True):
+    """An unknown id has zeros."""
+
+    ids: Annotated[list[Int64], msgspec.Meta(max_length=MAX_FEATURED_IDS)]
+
+
+class Features(msgspec.Struct):
+    """One element for each id, in order."""
+
+    positions: list[Decimal]
+    features: list[list[float]]
 
 
 class Failure(msgspec.Struct, omit_defaults=True):

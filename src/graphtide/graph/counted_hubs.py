@@ -46,5 +46,5 @@ class CountedHubs(Hubs):
 
     def _link_senders(self, arcs: Arcs) -> None:
         if len(arcs.copies):
-            self.links.change(arcs.reversed())
+            self._change_links(arcs.reversed())
             self.sources.add(arcs.neighbours)

@@ -104,6 +104,10 @@ class PlainFeatures:
     def encode_again(self, numbers: Int64s) -> None:
         """Compute their rows from their features, whatever those rows are."""
 
+    def stored(self, vertex_type: int, numbers: Int64s) -> Float32s:
+        """A copy of those of one type, with a row for each."""
+        return np.asarray(self.rows.array[numbers, : self._width], np.float32)
+
 
 class EncodedFeatures:
     """The same methods. A vertex has a *slot* in its type's table, unless it has only zeros."""
@@ -134,16 +138,16 @@ class EncodedFeatures:
 
     def read(self, numbers: Int64s, features: Float32s) -> None:
         for vertex_type, some, rows, starts in self._laid_out(numbers, features):
-            rows[starts] = self._stored(vertex_type, some)
+            rows[starts] = self.stored(vertex_type, some)
 
     def are_set(self, numbers: Int64s) -> Bools:
         return self._slots.array.take(numbers).astype(np.bool_)
 
     def encode_again(self, numbers: Int64s) -> None:
         for vertex_type, some in self._by_type(numbers):
-            self._store(vertex_type, some, self._stored(vertex_type, some))
+            self._store(vertex_type, some, self.stored(vertex_type, some))
 
-    def _stored(self, vertex_type: int, numbers: Int64s) -> Float32s:
+    def stored(self, vertex_type: int, numbers: Int64s) -> Float32s:
         return self._tables[vertex_type].rows.array.take(self._slots.array[numbers], axis=0)
 
     def _take_away(self, vertex_type: int, numbers: Int64s) -> None:

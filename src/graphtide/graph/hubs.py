@@ -18,6 +18,7 @@ from graphtide.graph.columns import Column, places_in
 from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
 from graphtide.graph.lists import Lists
 from graphtide.graph.number_sets import Members, NumberSet, include, prefetch_member
+from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.kernels.compiling import kernel
@@ -40,7 +41,8 @@ class Hubs:
         self.links = Lists(_LINKS_ORDER, pool, hash_key, lists.attribute_width)  # by slot
         self.sources = NumberSet()  # the vertices that have had an arc into a hub
         self.owned_set, self.part_set = NumberSet(), NumberSet()  # see `HubSet`
-        self.by_vertex = (self.slots, self.sources, self.owned_set, self.part_set)
+        self.looped = NumberSet()  # the vertices that have had a self loop while they were hubs
+        self.by_vertex = (self.slots, self.sources, self.owned_set, self.part_set, self.looped)
         self.owned_count = 0
         self._is_owned = Column(np.bool_)  # by slot
         self._lists, self._flags, self._pool, self._hash_key = lists, flags, pool, hash_key
@@ -78,7 +80,7 @@ class Hubs:
         noting = (self._flags.array, into_hubs.keys, self.sources.members, are_links)
         self._pool.share(len(are_links), _ARCS_AT_ONCE, _note_sources, *noting)
         if are_links.any():
-            self.links.change(into_hubs.select(are_links))
+            self._change_links(into_hubs.select(are_links))
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
             self._unlink(demoted)
@@ -119,7 +121,12 @@ class Hubs:
     def _link(self, arcs: Arcs) -> None:
         if len(arcs.copies):
             slots = self.slots.array[arcs.vertices].astype(np.int64)
-            self.links.change(arcs._replace(vertices=slots))
+            self._change_links(arcs._replace(vertices=slots))
+
+    def _change_links(self, arcs: Arcs) -> None:
+        if len(loops := arcs.keys.compress(arcs.keys & 1 << LOOP_SHIFT)):
+            self.looped.add(loops >> TAG_BITS)
+        self.links.change(arcs)
 
     def _unlink(self, demoted: Int64s) -> None:
         demoted = demoted[np.argsort(self.slots.array[demoted])]

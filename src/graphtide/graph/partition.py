@@ -34,6 +34,7 @@ from graphtide.graph.latest import Latest
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.lists import Lists
 from graphtide.graph.matching import resolve
+from graphtide.graph.number_sets import Members
 from graphtide.graph.placing import (
     RECORDS_AT_ONCE,
     Placer,
@@ -201,6 +202,11 @@ class Partition:
         return Neighbours(self.adjacency, hubs.links.adjacency, *by_vertex, counted)
 
     @property
+    def looped(self) -> Members:
+        """Some vertices, among which is every hub with a self loop. None ever leaves it."""
+        return self.hubs.looped.members
+
+    @property
     def vertex_count(self) -> int:
         """Mirrors included."""
         return len(self.index)
@@ -284,6 +290,10 @@ class Partition:
     def numbers_of(self, ids: Int64s) -> Int64s:
         """0 for an id that is not known here. It uses the pool."""
         return self.index.find(ids, self.pool)
+
+    def features_of(self, vertex_type: int, numbers: Int64s) -> Float32s:
+        """As they were set, for owned vertices of one type. It does not use the pool."""
+        return self.raw_features.stored(vertex_type, numbers)
 
     def lengths(self, numbers: Int64s) -> Int64s:
         """How many cells their lists have, which is what a scan reads."""

@@ -10,6 +10,7 @@ import numpy as np
 
 from graphtide.graph.cells import Adjacency, start_of, stride_of
 from graphtide.kernels.compiling import inline, uncompiled
+from graphtide.kernels.lanes import number_at
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.schema import KINDS, Schema
 
@@ -42,6 +43,16 @@ def time_of(payloads: Float32s, i: int) -> int:
     """That of one of some `Arcs` or `Entries`, given their `attributes`."""
     high, low = np.float32(payloads[i, -2]), np.float32(payloads[i, -1])
     return _joined(np.int64(high.view(np.int32)), np.int64(low.view(np.int32)))  # type: ignore[arg-type]
+
+
+@inline
+def time_in_payload(address: int, words: int) -> int:
+    """That of the payload at an address, which has so many words."""
+    high, low = (
+        number_at(address, words - 2, np.int32(0)),
+        number_at(address, words - 1, np.int32(0)),
+    )
+    return _joined(high + 0, low + 0)
 
 
 @inline

@@ -43,6 +43,13 @@ class Batches:
         return cls.join([alone(*each) for each in batches])
 
     @classmethod
+    def singly(cls, updates: Batch, first: int, clocks: Int64s, schema: Schema) -> "Batches":
+        """Each update as a batch of its own, from a position on."""
+        features = feature_widths(updates, schema) // (1 if schema.is_typed else schema.width)
+        sizes = np.ones_like(features), features, attribute_widths(updates, schema)
+        return cls(first + np.arange(len(clocks)), _bounds_of(np.stack(sizes, 1)), updates, clocks)
+
+    @classmethod
     def join(cls, runs: Sequence["Batches"]) -> "Batches":
         """One after the other."""
         if len(runs) == 1:

@@ -21,13 +21,17 @@ class ColumnChoices(NamedTuple):
     sources: Mapping[str, Sequence[str]] = {}  # by field of an update
     ignored: Sequence[str] = ()
     has_times: bool = False  # or else `time` is one more column that is not used
+    has_moments: bool = False  # for `replay`: `at` or else `time` says when each row happened
 
     @staticmethod
-    def of(sources: Mapping[str, Sequence[str]], ignored: Iterable[str]) -> "ColumnChoices":
+    def of(
+        sources: Mapping[str, Sequence[str]], ignored: Iterable[str], has_moments: bool = False
+    ) -> "ColumnChoices":
         """Raises `InvalidInput`."""
-        if unknown := sources.keys() - FIELDS:
-            raise InvalidInput(f"{min(unknown)!r} is not one of the fields {', '.join(FIELDS)}")
-        return ColumnChoices(sources, tuple(ignored))
+        fields = (*FIELDS, "at") if has_moments else FIELDS
+        if unknown := sources.keys() - fields:
+            raise InvalidInput(f"{min(unknown)!r} is not one of the fields {', '.join(fields)}")
+        return ColumnChoices(sources, tuple(ignored), has_moments, has_moments)
 
     def for_schema(self, schema: Schema) -> "ColumnChoices":
         """Raises `InvalidInput` if a column was chosen for times that the model has no use for."""

@@ -41,6 +41,7 @@ class TableFile(ABC):
             name
             for name, ours in zip(others, our_names(others), strict=True)
             if ours in noticed_columns(choices.has_times)
+            or (choices.has_moments and name.strip().lower() == "at")
         ]
         used = dict.fromkeys([*self._own, *(x for each in self._sources.values() for x in each)])
         if twice := [name for name, count in Counter(names).items() if count > 1 and name in used]:

@@ -103,6 +103,12 @@ def too_far_ahead(times: Int64s) -> InvalidRow:
     return InvalidRow(int(times.argmax()), reason)
 
 
+def refuse_far_ahead(times: Int64s, clock: int) -> None:
+    """Raise `InvalidRow` if a real clock that shows this would refuse one of them."""
+    if len(times) and times.max() > clock + MOST_AHEAD_MS:
+        raise too_far_ahead(times)
+
+
 def _no_unit(name: str) -> str:
     return (
         f"{name} is a bare number, whose unit is unknown: give a datetime64 or a timestamp, such "

@@ -11,21 +11,26 @@ It hands a write over in one step, and waits while another thread does the work.
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
-from typing import Self, Unpack, get_args
+from functools import cached_property, partial
+from typing import Self, TypeVar, Unpack, get_args
 
 import numpy as np
 import torch
 
 from graphtide.client.asynchronous import Backlog
 from graphtide.client.methods import Methods, Query, output_width
-from graphtide.client.read.bundle import TIME, ReadResult
+from graphtide.client.read.bundle import ReadResult, result_at
+from graphtide.client.read.inspection import EdgesResult, FeaturesResult, edges_result
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import shielded
 from graphtide.dataflow.in_process import run_together
+from graphtide.dataflow.overlays.assuming import Assumer
+from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.ports import Audit, Offer
+from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.worker import Worker
 from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
@@ -33,12 +38,15 @@ from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
-from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, time_text, too_far_ahead
+from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far_ahead, time_text
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
 from graphtide.pyg.layout import batches_of
 from graphtide.pyg.translation import Options
+
+T = TypeVar("T")
 
 
 def serve(
@@ -136,7 +144,7 @@ class _Write:
     position: int = 0  # once it has one
 
 
-class LocalClient(Methods[int, ReadResult]):
+class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
     """Made by `serve`. Any number of threads may share it, and take turns."""
 
     def __init__(self, exported: Exported, graph: list[Batch], clock: ClockMode) -> None:
@@ -144,7 +152,7 @@ class LocalClient(Methods[int, ReadResult]):
         self._clock_mode = clock if self.schema.has_times else None
         self.embedding_width = exported.model.output_width
         self.backlog = Backlog()
-        self._model_name = model_name(exported.content)
+        self._model, self._model_name = exported.model, model_name(exported.content)
         self._worker: Worker | None = Worker(exported.model, 0, 1, None)
         self._feed = _Feed(graph, _first_clock(graph, self._clock_mode))
         self._start = self._feed.end  # which is position 0
@@ -185,8 +193,8 @@ class LocalClient(Methods[int, ReadResult]):
         write = _Write(batch, identity_of(writer, sequence), self._now())
         require_little_padding(batch, self.schema)  # these refuse what a cluster's client would
         encode(batch)
-        if self._clock_mode == "real" and (batch.time > write.clock + MOST_AHEAD_MS).any():
-            raise too_far_ahead(batch.time)
+        if self._clock_mode == "real":
+            refuse_far_ahead(batch.time, write.clock)
         return self._hand_over(write)
 
     def _advance_clock(self, time_ms: int, timeout_s: float) -> int:
@@ -215,20 +223,50 @@ class LocalClient(Methods[int, ReadResult]):
     def _read(self, query: Query) -> ReadResult:
         is_typed = self.schema.is_typed
         width = output_width(query, self._type_widths, self.schema) if is_typed else None
-        rows, position, clock = shielded(partial(self._read_rows, query))
-        positions, stale = np.full(len(rows), position), np.zeros(len(rows), np.bool_)
-        rows, clocks = np.ascontiguousarray(rows[:, :width]), np.full(len(rows), clock).view(TIME)
-        return ReadResult(rows, positions, stale, self._model_name, clocks)
+        rows, position, clock = self._look(query, partial(self._rows, query))
+        return result_at(np.ascontiguousarray(rows[:, :width]), position, clock, self._model_name)
 
-    def _read_rows(self, query: Query) -> tuple[Float32s, int, int]:
-        least = max(query.at_least, self._seen[0]) + self._start
-        with self._lock:
-            if not self._lock.wait_for(lambda: self._catch_up().position >= least, query.timeout_s):
-                raise Unavailable(f"no write has reached position {least - self._start}")
-            worker = self._catch_up()
-            rows, position = worker.read(query.ids)[1], self._feed.end - self._start
-            self._seen.lift(0, position)
-            return rows, position, worker.reader.clock
+    def _rows(self, query: Query, worker: Worker, base: Base) -> Float32s:
+        if (batch := query.assuming) is None or not len(query.ids):
+            return worker.read(query.ids)[1]
+        if self._clock_mode == "real":
+            refuse_far_ahead(batch.time, base.clock)
+        starts = range(0, len(query.ids), MAX_QUESTION_IDS)
+        pieces = (query.ids[first : first + MAX_QUESTION_IDS] for first in starts)
+        return np.concatenate([self._assumer.read(base, ids, batch) for ids in pieces])
+
+    @cached_property
+    def _assumer(self) -> Assumer:
+        return Assumer(self._model)
+
+    def _edges(self, query: Query, limit: int) -> EdgesResult:
+        found, position, _ = self._look(
+            query, lambda worker, base: stored_edges(base, worker.graph, query.ids[0], limit)
+        )
+        return edges_result([found], position, limit, self.schema)
+
+    def _features(self, query: Query, width: int) -> FeaturesResult:
+        features, position, _ = self._look(
+            query, lambda worker, base: stored_features(base, worker.graph, query.type, query.ids)
+        )
+        return FeaturesResult(features, np.full(len(features), position))
+
+    def _look(self, query: Query, look: Callable[[Worker, Base], T]) -> tuple[T, int, int]:
+        """What `look` finds once the query's position is reached, and the position and clock."""
+
+        def once_there() -> tuple[T, int, int]:
+            least = max(query.at_least, self._seen[0]) + self._start
+            with self._lock:
+                if not self._lock.wait_for(
+                    lambda: self._catch_up().position >= least, query.timeout_s
+                ):
+                    raise Unavailable(f"no write has reached position {least - self._start}")
+                with (worker := self._catch_up()).publication.visit() as base:
+                    assert base is not None
+                    self._seen.lift(0, base.position - self._start)
+                    return look(worker, base), base.position - self._start, base.clock
+
+        return shielded(once_there)
 
     def _catch_up(self) -> Worker:
         """Apply every write that has been handed over, in order."""

@@ -138,17 +138,10 @@ class LoaderStates:
         )
 
     def _refuse_mixed_lists(self) -> None:
-        """Records do not say which file they came from, so a relation is folded whole or not."""
-        schema = self._orders.description.schema
-        if reason := mirrors.doubt_about(self._balances(), schema):
-            self.failure = self.failure or Failure(reason, is_invalid_input=True)
         literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))
-        for relation in literal.intersection(self._mirrored()):
-            name = mirrors.relation_name(relation, schema)
-            reason = (
-                f"some files in {name} list every edge both ways, and others list each once. "
-                "In the former, keep only the rows with src <= dst"
-            )
+        if reason := mirrors.objection_to(
+            self._balances(), literal, self._orders.description.schema
+        ):
             self.failure = self.failure or Failure(reason, is_invalid_input=True)
 
     def _refuse_foreign_rows(self) -> None:

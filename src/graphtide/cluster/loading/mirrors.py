@@ -84,6 +84,20 @@ def doubt_about(balances: Balances, schema: Schema) -> str | None:
     return None
 
 
+def objection_to(balances: Balances, literal: set[int], schema: Schema) -> str | None:
+    """Why a graph is refused, given the relations that also have files with each edge once.
+
+    Records do not say which file they came from, so a relation is folded whole or not.
+    """
+    mixed = [relation_name(each, schema) for each in mirrored(balances) if each in literal]
+    if not mixed:
+        return doubt_about(balances, schema)
+    return (
+        f"some files in {mixed[0]} list every edge both ways, and others list each once. "
+        "In the former, keep only the rows with src <= dst"
+    )
+
+
 def relation_name(relation: int, schema: Schema) -> str:
     return f"edges/{joined_name(schema.edge_types[relation])}" if schema.is_typed else "edges"
 

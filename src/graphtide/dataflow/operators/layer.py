@@ -85,6 +85,7 @@ class Layer:
         step = upstream._weights.update.output_step if upstream else 0.0
         self.multicast = Multicast(grid, graph, self.rows, weights.sent_width, step, counters)
         self._reach = Reach(graph, aggregation)
+        self.changed_slots: list[Int64s] | None = None  # of hubs; whoever wants them sets a list
         self._deferred: Int64s | None = _NONE  # whose outputs are still to be computed; or all
         self._flooded = _NONE  # hubs whose neighbours' outputs all change in this window
         self._unconfirmed = [_NONE]  # those whose input rows were due in the last exchange
@@ -125,7 +126,9 @@ class Layer:
         update = self._begin_update(self.owned_hubs, changes)
         if self.sends_rows or self._graph.split_ranks:
             yield from self._exchange(trust, changes, streamed, update)
-        self.compute_hubs(update.finish(self.rows.changed))
+        self.compute_hubs(slots := update.finish(self.rows.changed))
+        if self.changed_slots is not None:
+            self.changed_slots.append(slots.copy())
         self._counters.dense_passes += self.density.is_dense
         if self.outputs:
             self._reach_others(changes, is_incremental)

@@ -213,7 +213,7 @@ def reduce(
 
 
 @inline
-def _stage(
+def stage(
     aggregation: Aggregation,
     update: Update,
     totals: Totals,
@@ -282,7 +282,7 @@ def _stage_lists(
             fence()
             aggregators.clear(aggregation, scratch.totals, 0)
             reduce(aggregation, scratch, member, own, scratch.totals, 0)
-            _stage(aggregation, weights.update, scratch.totals, 0, own, scratch.group, member)
+            stage(aggregation, weights.update, scratch.totals, 0, own, scratch.group, member)
             fence()
             if not (as_published and has_undo(versions)):
                 break
@@ -344,7 +344,7 @@ def _stage_totals(
         aggregators.prefetch_sums(aggregation, totals, rows[i])
         extrema.prefetch_state(aggregation, totals.maxima, rows[i])
     for i in range(len(rows)):
-        _stage(aggregation, update, totals, rows[i], address_of(own_rows, vertices[i]), group, i)
+        stage(aggregation, update, totals, rows[i], address_of(own_rows, vertices[i]), group, i)
 
 
 @kernel

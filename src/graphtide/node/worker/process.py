@@ -48,6 +48,7 @@ from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.source import ViewSource
 from graphtide.node.startup import crash, crash_on_failed_callbacks, read_config
+from graphtide.node.worker.answers import Answerer
 from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.audits import AuditWatch
@@ -173,6 +174,8 @@ class WorkerProcess:
         self._view.show(worker)
         worker.is_compared = self._is_compared
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
+        answerer = Answerer(worker, model, self._view, config.token)
+        server.on_question, server.on_publication = answerer.handle, answerer.review
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
         feed = self._open_feed(assignment.partition, workers, tasks)
         dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)

@@ -11,7 +11,7 @@ import sys
 from contextlib import suppress
 from typing import Any
 
-from graphtide.dataflow.warmup import compile_for, compile_kernels
+from graphtide.dataflow.warmup import compile_for, compile_kernels, compile_questions
 from graphtide.kernels.caching import KernelCache
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
@@ -35,7 +35,8 @@ def compile_all(model: Model | None = None) -> None:
         compile_kernels()
     else:
         compile_for(model)
-    compile_source(model or load_model(stand_in()))
+    compile_source(model := model or load_model(stand_in()))
+    compile_questions(model)
 
 
 class KernelLoader:

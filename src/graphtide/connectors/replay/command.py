@@ -1,0 +1,78 @@
+"""A whole replay: from the files that it is given to the one that it writes.
+
+Memory holds the graph, and 40 bytes for each query. Embeddings wait in a file beside the output.
+"""
+
+import os
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.cluster.bootstrap import Report
+from graphtide.connectors.files import refuse_mirrored
+from graphtide.connectors.replay.events import merged
+from graphtide.connectors.replay.graph import starting_graph
+from graphtide.connectors.replay.history import History
+from graphtide.connectors.replay.queries import read_queries, widths_of, write_answers
+from graphtide.kernels.threads import Pool
+from graphtide.model.weights import Model
+from graphtide.protocol.arrays import Float32s
+from graphtide.protocol.column_choices import ColumnChoices
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.files import draft_folder, sync
+from graphtide.protocol.times import MIN_TIME
+
+
+class Inputs(NamedTuple):
+    """`choices` are for the events."""
+
+    graph: Path | None
+    events: list[Path]
+    queries: Path
+    choices: ColumnChoices = ColumnChoices.of({}, (), has_moments=True)
+
+
+def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Report) -> int:
+    """Returns how many queries there were. The target appears only once it is whole and right."""
+    if target.resolve() in [each.resolve() for each in (*inputs.events, inputs.queries)]:
+        raise InvalidInput(f"{target} is one of the inputs: give another name for the output")
+    try:
+        with draft_folder(target) as draft:
+            count = _replay(model, inputs, draft / target.name, Pool(cores), report)
+            sync(draft / target.name)
+            (draft / target.name).replace(target)
+    except OSError as error:
+        raise InvalidInput(f"cannot write {target}: {error}") from error
+    return count
+
+
+def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Report) -> int:
+    schema, start, clock = model.schema, None, MIN_TIME
+    if inputs.graph:
+        start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))
+    queries = read_queries(inputs.queries, schema, clock)
+    widths_of(queries.ids, schema, model.output_width)
+    refuse_mirrored(inputs.events, schema, inputs.choices)
+    events, order = (
+        merged(inputs.events, schema, inputs.choices),
+        queries.times.argsort(kind="stable"),
+    )
+    embeddings = _on_disk(target.with_name(f"{target.name}.rows"), len(order), model.output_width)
+    report("loading kernels", None)
+    history, done = History(model, start, clock, events, pool), 0
+    for rows in history.answer(queries.ids[order], queries.times[order]):
+        embeddings[order[done : done + len(rows)]] = rows
+        report("replaying", (done := done + len(rows)) / len(order))
+    for _ in events:  # one that is out of order may have been missed by a query
+        report("checking the later events", None)
+    report("writing", None)
+    write_answers(inputs.queries, queries, embeddings, schema, target)
+    return done
+
+
+def _on_disk(path: Path, count: int, width: int) -> Float32s:
+    with path.open("wb") as file:  # or else a full disk would end the process with a signal
+        os.posix_fallocate(file.fileno(), 0, 4 * width * (count + 1))
+    return np.memmap(path, np.float32, "r+", shape=(count + 1, width))[:count]

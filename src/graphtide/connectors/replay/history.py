@@ -1,0 +1,238 @@
+"""Embeddings as of past moments, from a stream of events.
+
+A window for each query would cost half a millisecond. So a worker takes the events a *block* at a
+time. Before it does, the block is laid over its graph, and all threads answer the queries that fall
+within it, each at its own moment. Where an overlay would be dear, the worker steps to that query.
+See journal/replay-by-overlays.md.
+"""
+
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from graphtide.dataflow.in_process import run_together
+from graphtide.dataflow.overlays.evaluation import NO_HUBS, Evaluator
+from graphtide.dataflow.overlays.events import EventEncoder, Events
+from graphtide.dataflow.overlays.overlay import NEVER, add_events, empty_overlay, spread
+from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
+from graphtide.dataflow.overlays.publication import Base
+from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
+from graphtide.dataflow.ports import Audit, Offer
+from graphtide.dataflow.worker import Start, Tuning, Worker
+from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.records import Undirected
+from graphtide.graph.times import times_in
+from graphtide.kernels.threads import Pool
+from graphtide.model.weights import Model
+from graphtide.protocol.arrays import Float32s, Floats, Int64s
+from graphtide.protocol.batches import Batches
+from graphtide.protocol.schema import KINDS
+from graphtide.protocol.times import NO_TIME, NO_TIMES
+from graphtide.protocol.updates import Op, Updates, check
+
+LEAST_BLOCK, LARGEST_BLOCK = 64, 1 << 13  # events
+MOST_QUERIES = 1 << 14  # in a block
+EVENTS_IN_A_WINDOW = 1 << 17  # at most, where there is no query
+ARCS_FOR_A_QUERY = 1 << 17  # beyond which a window is cheaper
+
+_SPARE_PATCHES = 1 << 18
+_QUERIES_AT_ONCE = 64
+_ADJUSTMENT = 1.25
+_ADDITIONS = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
+
+
+class Steps:
+    """A `Feed` of some events, and then of a position that only moves the clock."""
+
+    def __init__(self) -> None:
+        self.end, self._position = 0, 0
+        self._runs: list[Batches] = []
+        self._clocks = np.array([NO_TIME])  # at the last positions
+
+    def put(self, events: Batches, clock: int) -> None:
+        self._runs, self._clocks = [], np.append(events.clocks, clock)
+        if events:
+            self._runs = [replace(events, positions=self.end + 1 + np.arange(len(events)))]
+        self.end += 1 + len(events)
+
+    def seek(self, position: int) -> None:
+        self._position = position
+
+    def offer(self) -> Offer:
+        return Offer(self.end, behind=False)
+
+    def marks(self) -> list[Audit]:
+        return []
+
+    def peek(self, position: int) -> list[Batches]:
+        return [run for each in self._runs if (run := each.between(self._position, position))]
+
+    def take(self, position: int) -> list[Batches]:
+        runs, self._position = self.peek(position), position
+        return runs
+
+    def clock_at(self, position: int) -> int:
+        behind = self.end - position
+        return int(self._clocks[~behind]) if behind < len(self._clocks) else NO_TIME
+
+
+class History:
+    """A graph as of `clock`, and its `events`. Each is a batch of its own, with its own clock.
+
+    Their positions count up, and their clocks never fall.
+    """
+
+    def __init__(
+        self,
+        model: Model,
+        start: Start | None,
+        clock: int,
+        events: Iterator[Batches],
+        pool: Pool,
+        tuning: Tuning | None = None,
+    ) -> None:
+        self.steps = 0  # the times at which queries were answered without an overlay
+        self._model, self._first_clock, self._unread, self._pool = model, clock, events, pool
+        self._worker, self._feed = Worker(model, 0, 1, start, tuning, pool=pool), Steps()
+        nothing = check(Updates([], []), model.schema)
+        self._held = Batches.singly(nothing, 1, NO_TIMES, model.schema)  # read, and not applied
+        self._block = float(4 * LEAST_BLOCK)
+        self._encoder, self._expiring = EventEncoder(model), NO_ARCS
+        self._undirected = Undirected.of(model.schema).by_kind
+        ids = 2 * LARGEST_BLOCK + MOST_QUERIES
+        self._overlay = empty_overlay(len(model.layers), ids, _SPARE_PATCHES)
+        self._evaluators = [Evaluator(model, ARCS_FOR_A_QUERY) for _ in range(pool.cores)]
+        self._worker.graph.clock = clock
+        run_together([self._worker.join(self._feed)])
+
+    def answer(self, ids: Int64s, times: Int64s) -> Iterator[Float32s]:
+        """The embeddings, some at a time. The times never fall, and are not before the graph's."""
+        while len(ids):
+            rows = self._answer_block(ids[:MOST_QUERIES], times[:MOST_QUERIES])
+            ids, times = ids[len(rows) :], times[len(rows) :]
+            yield rows
+
+    def _answer_block(self, ids: Int64s, times: Int64s) -> Float32s:
+        """The first of these queries. The block's size changes only the speed, and follows it."""
+        began_s = time.perf_counter()
+        self._advance(int(times[0]))
+        windows_s, size = time.perf_counter() - began_s, int(self._block)
+        block = self._before(int(times[-1]), size + 1)
+        if len(block) > size:
+            times = times[: times.searchsorted(block.clocks[size], "right")]
+            block = self._before(int(times[-1]), size)
+        if times[0] == times[-1]:
+            return self._step(ids[: len(times)], int(times[0]))
+        began_s = time.perf_counter()
+        embeddings, unanswered = self._lay_over(block, ids[: len(times)], times)
+        is_too_large = time.perf_counter() - began_s > 2 * windows_s
+        self._block *= 1 / _ADJUSTMENT if is_too_large else _ADJUSTMENT
+        self._block = min(max(self._block, LEAST_BLOCK), LARGEST_BLOCK)
+        for some in np.split(unanswered, np.flatnonzero(np.diff(times[unanswered])) + 1):
+            if len(some):
+                embeddings[some] = self._step(ids[some], int(times[some[0]]))
+        return embeddings
+
+    def _step(self, ids: Int64s, clock: int) -> Float32s:
+        self._advance(clock)
+        self.steps += 1
+        return self._worker.read(ids)[1]
+
+    def _before(self, clock: int, most: int) -> Batches:
+        """The next events that are earlier than this, up to so many."""
+        while not self._held or (len(self._held) < most and self._held.clocks[-1] < clock):
+            if (more := next(self._unread, None)) is None:
+                break
+            self._held = Batches.join([self._held, more]) if self._held else more
+        if not (held := self._held):
+            return held
+        after = int(held.positions[0]) - 1
+        return held.between(after, after + min(most, int(held.clocks.searchsorted(clock))))
+
+    def _advance(self, clock: int) -> None:
+        """Have the worker publish all the events before this time, with its clock there."""
+        worker, has_times, is_done = self._worker, self._model.schema.has_times, False
+        while not is_done:
+            events = self._before(clock, EVENTS_IN_A_WINDOW)
+            is_done = len(events) < EVENTS_IN_A_WINDOW
+            if events:
+                self._held = self._held.between(int(events.positions[-1]), NEVER)
+            elif worker.published is not None and not (has_times and worker.clock < clock):
+                return
+            events = self._as_logged(events)
+            if not has_times:
+                self._feed.put(events, NO_TIME)
+            else:
+                self._feed.put(events, clock if is_done else int(events.clocks[-1]))
+            while worker.published != self._feed.end:
+                run_together([worker.window(self._feed)])
+
+    def _as_logged(self, events: Batches) -> Batches:
+        if not self._model.schema.has_times:
+            return replace(events, clocks=NO_TIMES)
+        return events.at(np.maximum(events.clocks, self._first_clock))
+
+    def _lay_over(self, block: Batches, ids: Int64s, times: Int64s) -> tuple[Float32s, Int64s]:
+        """The rows of the first queries, and the places of those among them that are missing."""
+        clocks, moments = np.unique(times, return_inverse=True)
+        firsts, block = clocks.searchsorted(block.clocks, "right"), self._as_logged(block)
+        events = self._encoder.encode(block.updates, firsts, clocks)
+        named = np.concatenate([block.updates.src, block.updates.dst, ids])
+        with self._worker.publication.visit() as base:
+            assert base is not None
+            add_events(base.graph, self._overlay, events.table, events.payloads, named)
+            stop = min(self._remove(base, block, events, named), len(clocks))
+            count = int(moments.searchsorted(min(stop, self._expire(base, clocks[:stop]))))
+            spread(base.graph, self._overlay)
+            rows = np.full(count, NEEDS_ROOM)
+            reads = Reads(named[2 * len(block) :][:count], moments[:count], rows, NO_HUBS)
+            embeddings = np.empty((count, self._model.output_width), np.float32)
+            starts = iter(
+                range(0, count, size := min(_QUERIES_AT_ONCE, -(-count // self._pool.cores)))
+            )
+            task = partial(self._evaluate, base, events.features, reads, embeddings, starts, size)
+            self._pool.run([task] * self._pool.cores)
+        return embeddings, np.flatnonzero(rows < 0)
+
+    def _remove(self, base: Base, block: Batches, events: Events, ends: Int64s) -> int:
+        batch, schema = block.updates, self._model.schema
+        if not batch.op.tobytes().translate(None, _ADDITIONS):
+            return NEVER
+        times = np.zeros((len(block), 2), np.int64)
+        if schema.has_times:
+            unexpired = block.clocks - self._encoder.lifetimes[batch.kind] + 1
+            times[:, 0] = np.maximum(batch.time, unexpired)
+            times[:, 1] = np.where(batch.time == NO_TIME, NEVER, batch.time)
+        given = events.table, events.payloads, ends, times, self._undirected, schema.attribute_width
+        return add_removals(base.graph, self._evaluators[0].limits, self._overlay, Removals(*given))
+
+    def _expire(self, base: Base, clocks: Int64s) -> int:
+        if (expiry := self._worker.graph.expiry) is None:
+            return NEVER
+        arcs = expiry.foresee(int(clocks[-1]))
+        lifetimes = self._encoder.lifetimes[arcs.keys >> 1 & KINDS - 1]
+        moments = clocks.searchsorted(times_in(arcs.attributes) + lifetimes)
+        order = moments.argsort()
+        self._expiring = Arcs._make(column[order] for column in arcs)  # patches point into it
+        return add_expiries(base.graph, self._overlay, self._expiring, moments[order])
+
+    def _evaluate(
+        self,
+        base: Base,
+        features: Floats,
+        reads: Reads,
+        embeddings: Float32s,
+        starts: Iterator[int],
+        size: int,
+        thread: int,
+    ) -> None:
+        evaluate = partial(self._evaluators[thread].evaluate, base, self._overlay, features)
+        for first in starts:
+            stop = min(first + size, len(embeddings))
+            while first < stop:
+                some = slice(first, stop)
+                own = Reads(reads.vertices[some], reads.moments[some], reads.rows[some], NO_HUBS)
+                first += evaluate(own, embeddings[some])

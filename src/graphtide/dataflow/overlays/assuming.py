@@ -1,0 +1,97 @@
+"""`read(ids, assuming=updates)`: an overlay with one moment."""
+
+import numpy as np
+
+from graphtide.dataflow.overlays.evaluation import NO_HUBS, Evaluator, FixedTypes
+from graphtide.dataflow.overlays.events import EventEncoder, Events
+from graphtide.dataflow.overlays.overlay import add_events, empty_overlay, spread
+from graphtide.dataflow.overlays.planning import NEEDS_ROOM, NEEDS_SCAN, Reads
+from graphtide.dataflow.overlays.publication import Base
+from graphtide.graph.cells import length_of
+from graphtide.kernels.compiling import uncompiled
+from graphtide.model.weights import Model
+from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.columns import refuse_rows
+from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.questions import MAX_ASSUMED, MAX_FEATURED_ARCS, MAX_QUESTION_IDS
+from graphtide.protocol.updates import Batch, Op, stamped
+
+QUICK_ARCS = 1 << 15  # about a millisecond
+MOST_ARCS = 1 << 23
+
+_GROWTH = 16
+_ROW_BYTES_FOR_AN_ARC = 16  # so the rows of a plan take less memory than its terms
+_LEAST_NODES = 4 * MAX_QUESTION_IDS
+
+
+class Assumer:
+    """For one thread."""
+
+    def __init__(self, model: Model) -> None:
+        self._model, self._encoder = model, EventEncoder(model)
+        self._quick = _Room(model, QUICK_ARCS)
+
+    def read_quickly(self, base: Base, ids: Int64s, batch: Batch) -> Float32s | None:
+        """The embeddings of 1 to `MAX_QUESTION_IDS` ids, after a batch that may be assumed.
+
+        None if that would not be quick, or needs a quiet base and this is none.
+        """
+        return self._read_in(self._quick, base, ids, batch)
+
+    def read(self, base: Base, ids: Int64s, batch: Batch) -> Float32s:
+        """The same from a quiet base, in as much room as it takes. Raises `Unavailable`."""
+        assert base.graph.is_quiet
+        arcs, room = QUICK_ARCS, self._quick
+        while (embeddings := self._read_in(room, base, ids, batch)) is None:
+            if (arcs := arcs * _GROWTH) > MOST_ARCS:
+                raise Unavailable(
+                    f"this read would aggregate over {MOST_ARCS:,} arcs anew, or too many rows: "
+                    "with `assuming`, read fewer ids, or none that is so near to a giant"
+                )
+            room = _Room(self._model, arcs)
+        return embeddings
+
+    def _read_in(self, room: "_Room", base: Base, ids: Int64s, batch: Batch) -> Float32s | None:
+        assert 0 < len(ids) <= MAX_QUESTION_IDS
+        assert len(batch.op) <= MAX_ASSUMED
+        events = self._encoder.encode(stamped(batch, base.clock), 0, np.array([base.clock]))
+        embeddings = np.empty((len(ids), self._model.output_width), np.float32)
+        trouble = room.fill(base, events, np.concatenate([batch.src, batch.dst, ids]), embeddings)
+        return None if trouble else embeddings
+
+
+class _Room:
+    """The memory for reads that aggregate up to so many arcs. It bounds their time too."""
+
+    def __init__(self, model: Model, arcs: int) -> None:
+        row_bytes = max(8 * each.output_width for each in model.layers)
+        nodes = max(_LEAST_NODES, _ROW_BYTES_FOR_AN_ARC * arcs // row_bytes)
+        ids = 2 * MAX_ASSUMED + MAX_QUESTION_IDS
+        self._overlay = empty_overlay(len(model.layers), ids, arcs // 8)
+        self._evaluator = Evaluator(model, arcs, nodes)
+        self._add_events, self._spread = FixedTypes(add_events), FixedTypes(spread)
+
+    def fill(self, base: Base, events: Events, named: Int64s, embeddings: Float32s) -> int:
+        """Returns 0, or why it could not. `named` are the ids that `add_events` takes."""
+        overlay, count, scanned = self._overlay, len(embeddings), NO_HUBS
+        self._add_events(base.graph, overlay, events.table, events.payloads, named)
+        if events.sets_features:
+            _refuse_features_of_giants(base, events, named)
+        self._spread(base.graph, overlay)
+        moments, rows = np.zeros((2, count), np.int64)
+        while True:
+            reads = Reads(named[-count:], moments, rows, scanned)
+            if self._evaluator.evaluate(base, overlay, events.features, reads, embeddings) < count:
+                return NEEDS_ROOM
+            if (trouble := min(0, *rows.tolist())) != NEEDS_SCAN:
+                return int(trouble)
+            scanned = np.union1d(scanned, self._evaluator.lost)
+
+
+def _refuse_features_of_giants(base: Base, events: Events, numbers: Int64s) -> None:
+    heads, sources = base.graph.stored.heads, numbers[: len(events.table)]
+    are_stored = (events.table["op"] == Op.SET_FEATURES.value) & (sources < len(heads))
+    refuse_rows(
+        uncompiled(length_of)(heads[sources * are_stored]) > MAX_FEATURED_ARCS,
+        f"new features cannot be assumed for a vertex with over {MAX_FEATURED_ARCS:,} arcs",
+    )

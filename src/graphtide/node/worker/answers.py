@@ -1,0 +1,163 @@
+"""A worker's answers to questions.
+
+Most reads with `assuming` take a tenth of a millisecond, and are answered on the event loop,
+whether or not a window is running. Any other question goes to a thread, which answers it between
+two windows. That thread rests in proportion to how long it has held the windows up.
+"""
+
+import asyncio
+import hmac
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from queue import SimpleQueue
+from typing import NamedTuple
+
+from graphtide.dataflow.overlays.assuming import Assumer
+from graphtide.dataflow.overlays.publication import Base
+from graphtide.dataflow.serving.inspection import stored_edges, stored_features
+from graphtide.dataflow.worker import Worker
+from graphtide.model.weights import Model
+from graphtide.node.startup import crash
+from graphtide.node.worker.freshness import FRESH_FOR_S
+from graphtide.node.worker.view import ServedView
+from graphtide.protocol import questions
+from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.errors import Error, InvalidInput, Unauthorized
+from graphtide.protocol.questions import HOLD_S, PROOF_BYTES, Outcome, Question, Reply, Topic
+from graphtide.protocol.reads import STALE
+from graphtide.protocol.updates import Batch, decode
+
+SHARE_OF_TIME = 0.25  # for which the thread may hold up windows
+LONGEST_VISIT_S = 0.02  # after which it takes no further question until it has let a window by
+
+_BURST_S = 0.2
+
+_Compute = Callable[[Base], bytes | None]
+
+
+class _Job(NamedTuple):
+    question: Question
+    reply: Callable[[Reply], None]
+    until_s: float  # when it is given up, unless it has been begun
+
+
+class Answerer:
+    """Make it on the event loop, and give it questions there."""
+
+    def __init__(self, worker: Worker, model: Model, view: ServedView, token: str) -> None:
+        self._publication, self._graph, self._view = worker.publication, worker.graph, view
+        self._proof = questions.admin_proof(token)
+        self._loop = asyncio.get_running_loop()
+        self._assumers = Assumer(model).read_quickly, Assumer(model).read  # for the two threads
+        self._early: list[_Job] = []  # for a position that is not published yet
+        self._review: asyncio.TimerHandle | None = None
+        self._slow: SimpleQueue[tuple[_Job, int, _Compute]] = SimpleQueue()
+        threading.Thread(target=self._run, name="questions", daemon=True).start()
+
+    def handle(self, question: Question, reply: Callable[[Reply], None]) -> None:
+        """See `graphtide.node.reads.desk`."""
+        self._begin(_Job(question, reply, time.monotonic() + HOLD_S))
+
+    def review(self) -> None:
+        """Look again at the questions that wait for a position."""
+        if self._review:
+            self._review.cancel()
+        early, self._early, self._review = self._early, [], None
+        for job in early:
+            self._begin(job)
+
+    def _begin(self, job: _Job) -> None:
+        position, needed = self._view.published, job.question.at_least
+        if position is None or self._view.is_withheld:
+            job.reply(_later("it is still loading, or disagrees with another replica"))
+        elif position >= needed:
+            self._answer(job, STALE * (self._view.lag_s() > FRESH_FOR_S))
+        elif time.monotonic() > job.until_s:
+            job.reply(_later(f"it is at position {position}, and {needed} is needed"))
+        else:
+            self._early.append(job)
+            self._review = self._review or self._loop.call_later(HOLD_S / 2, self.review)
+
+    def _answer(self, job: _Job, mark: int) -> None:
+        try:
+            quickly, patiently = self._parse(job.question)
+        except Error as error:
+            job.reply(_refusal(error))
+            return
+        with self._publication.visit() as base:
+            reply = _attempt(quickly, base, mark) if base and quickly else None
+        if reply:
+            job.reply(reply)
+        else:
+            self._slow.put((job, mark, patiently))
+
+    def _parse(self, question: Question) -> tuple[_Compute | None, _Compute]:
+        graph = self._graph
+        ids, rest = questions.decode_body(question.body, graph.schema)
+        if question.topic == Topic.ASSUMING:
+            if graph.workers > 1:
+                raise InvalidInput(questions.SHARDED)
+            questions.require_assumable(batch := decode(rest, graph.schema))
+            self._publication.keep_totals()
+            quickly, patiently = (partial(_assume, read, ids, batch) for read in self._assumers)
+            return quickly, patiently
+        if not hmac.compare_digest(rest[-PROOF_BYTES:], self._proof):
+            raise Unauthorized("this needs the admin token")
+        if question.topic == Topic.FEATURES:
+            if (graph.partitioner.owners(ids, graph.workers) != graph.worker).any():
+                raise InvalidInput("an id belongs to another partition")
+            vertex_type = int(graph.widths.types_of(ids)[0])
+            return None, lambda base: stored_features(base, graph, vertex_type, ids).tobytes()
+        limit = int.from_bytes(rest[:-PROOF_BYTES], "little")
+        return None, lambda base: stored_edges(base, graph, int(ids[0]), limit).encode()
+
+    def _run(self) -> None:
+        paid_s = 0.0  # when the windows will have been made up for the time that it has taken
+        try:
+            while True:
+                held_s = self._visit(*self._slow.get())
+                paid_s = max(paid_s, time.monotonic() - held_s) + held_s / SHARE_OF_TIME
+                time.sleep(max(0.0, paid_s - _BURST_S - time.monotonic()))
+        except Exception as error:  # noqa: BLE001 - or questions would wait for ever
+            crash("the thread of questions has failed", error)
+
+    def _visit(self, job: _Job, mark: int, compute: _Compute) -> float:
+        """Answer this question and some that follow it. Returns how long windows were held up."""
+        with self._publication.visit(max(0.0, job.until_s - time.monotonic())) as base:
+            began_s = time.monotonic()
+            while True:
+                is_due = base and time.monotonic() <= job.until_s
+                reply = _attempt(compute, base, mark) if base and is_due else None
+                reply = reply or _later("it has had no time between two windows")
+                self._loop.call_soon_threadsafe(job.reply, reply)
+                held_s = time.monotonic() - began_s
+                if not base or self._slow.empty() or held_s > LONGEST_VISIT_S:
+                    return held_s
+                job, mark, compute = self._slow.get()
+
+
+def _assume(
+    read: Callable[..., Float32s | None], ids: Int64s, batch: Batch, base: Base
+) -> bytes | None:
+    return None if (rows := read(base, ids, batch)) is None else rows.tobytes()
+
+
+def _attempt(compute: _Compute, base: Base, mark: int) -> Reply | None:
+    try:
+        body = compute(base)
+    except Error as error:
+        return _refusal(error)
+    return None if body is None else Reply(Outcome.DONE, mark, base.position, base.clock, body)
+
+
+def _refusal(error: Error) -> Reply:
+    if isinstance(error, InvalidInput):
+        return Reply.failure(Outcome.INVALID, error)
+    is_unauthorized = isinstance(error, Unauthorized)
+    return Reply.failure(Outcome.UNAUTHORIZED if is_unauthorized else Outcome.TOO_COSTLY, error)
+
+
+def _later(reason: str) -> Reply:
+    return Reply.failure(Outcome.LATER, reason)
