@@ -23,13 +23,14 @@ log:
   tolerations: []
 
 worker:
-  # The pods of each replica, by its number. A replica can answer every read. A new cluster has
+  # Each replica is a whole copy of the graph, in one pod. More of them add reads. A new cluster has
   # the numbers from 0 up, and a resize or a rollout makes replicas with the next ones.
+  # For a graph that outgrows a machine, give each replica several `pods`, which divide it.
   # A replica may have its own cores, memory, storage, nodeSelector and tolerations, and a `group`:
-  # it is kept apart only from that group's replicas. For a new cluster, prefer `pods: 1`.
+  # it is kept apart only from that group's replicas.
   replicas:
-    - {number: 0, pods: 2}
-    - {number: 1, pods: 2}
+    - {number: 0}
+    - {number: 1}
   cores: 4
   memory: 16Gi
   storage: 20Gi  # cannot be changed for a replica that exists

@@ -35,7 +35,7 @@ from tests.log.rig import free_ports
 ROOT = Path(__file__).parents[2]
 DOCKERFILE = (ROOT / "deploy/Dockerfile").read_text()
 REQUIRED = {"image": "graphtide", "tokenSecret": "admin"}
-OLD_REPLICAS = [{"number": 0, "pods": 2}, {"number": 1, "pods": 2}]
+OLD_REPLICAS = [{"number": 0, "pods": 1}, {"number": 1, "pods": 1}]
 EVERY_OPTION = {
     "tls": False,
     "storageClass": "fast",
@@ -274,6 +274,16 @@ def test_new_replicas_have_their_own_sizes_and_places_and_leave_the_old_alone(
     [together] = affinity["podAffinity"]["preferredDuringSchedulingIgnoredDuringExecution"]
     assert selected(apart) == ["shop-worker-3"]
     assert selected(together["podAffinityTerm"]) == ["shop-worker-2"]
+
+
+@pytest.mark.parametrize(("replica", "count"), [({}, 1), ({"pods": 3}, 3)])
+def test_a_replica_is_a_whole_copy_unless_it_is_given_more_pods(
+    render: Render, replica: dict, count: int
+) -> None:
+    objects = render({"worker": {"replicas": [{"number": 0} | replica]}})
+    assert of_kind(objects, "StatefulSet")["shop-worker-0"]["replicas"] == count
+    job = pods_of(objects, "token", Path())["shop-init-0"]
+    assert job.environment["GRAPHTIDE_WORKERS"] == str(count)
 
 
 def test_settings_reach_the_pods_as_they_were_written(render: Render) -> None:

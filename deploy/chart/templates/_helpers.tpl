@@ -74,3 +74,10 @@ volumeClaimTemplates:
       {{- end }}
       resources: {requests: {storage: {{ index . 1 }}}}
 {{- end }}
+
+{{- /* Of a replica. Unless it is told, one that exists keeps its pods, which may hold partitions. */}}
+{{- define "graphtide.pods" -}}
+{{- $release := (first .).Release }}
+{{- $name := printf "%s-worker-%d" $release.Name (int (last .).number) }}
+{{- or (last .).pods (lookup "apps/v1" "StatefulSet" $release.Namespace $name | dig "spec" "replicas" 1) }}
+{{- end }}

@@ -13,7 +13,7 @@ spec:
           command: [tini, "--", python, -c]
           args: [{{ .Files.Get "init_once.py" | toJson }}]
           {{- include "graphtide.container" . | nindent 10 }}
-            - {name: GRAPHTIDE_WORKERS, value: "{{ $init.workers | default (first .Values.worker.replicas).pods }}"}
+            - {name: GRAPHTIDE_WORKERS, value: "{{ $init.workers | default (include "graphtide.pods" (list . (first .Values.worker.replicas))) }}"}
             - {name: GRAPHTIDE_REPLICAS, value: "{{ len .Values.worker.replicas }}"}
             - {name: GRAPHTIDE_TIMEOUT, value: "{{ int $init.timeoutSeconds }}"}
             - {name: TMPDIR, value: /scratch}

@@ -1,6 +1,6 @@
 {{- $replicas := .Values.worker.replicas }}
 {{- $all := 0 }}
-{{- range $replicas }}{{ $all = add $all .pods }}{{ end }}
+{{- range $replicas }}{{ $all = add $all (include "graphtide.pods" (list $ .)) }}{{ end }}
 {{- $labels := include "graphtide.labels" (list .Release.Name "worker") }}
 {{- range $replicas }}
 {{- $replica := .number }}
@@ -20,7 +20,7 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   serviceName: {{ $.Release.Name }}-worker  # there is none: workers advertise their pods' addresses
-  replicas: {{ .pods }}
+  replicas: {{ include "graphtide.pods" (list $ .) }}
   podManagementPolicy: Parallel
   updateStrategy: {type: OnDelete}  # rolling updates would take a worker from each replica at once
   selector:

@@ -74,14 +74,14 @@ Token = Annotated[
         "token", "The cluster's token. Prefer the variable: flags show in ps.", callback=_read_token
     ),
 ]
-Workers = Annotated[int | None, setting("workers", "Workers in each replica (default 1).", min=1)]
+Workers = Annotated[int | None, setting("workers", "That divide each replica, if it outgrows a machine (default 1).", min=1)]
 Cores = Annotated[
     int | None,
     setting("cores", "That each worker uses (default: its part of the machine's).", min=1),
 ]
 Replicas = Annotated[
     int | None,
-    setting("replicas", "Sets of workers, each able to answer every read (default 1).", min=1),
+    setting("replicas", "Copies of the graph, which add reads and hide faults (default 1).", min=1),
 ]
 Model = Annotated[
     Path | None, setting("model", "A file from graphtide.export (default: an untrained GraphSAGE).")

@@ -12,6 +12,7 @@ from graphtide.cluster.ray.placement import (
     Machine,
     Size,
     WorkerPool,
+    fit_copies,
     fit_cores,
     place_log,
     place_relays,
@@ -86,3 +87,9 @@ def test_a_worker_that_is_starting_gets_longer_than_one_that_has_answered():
     calls = [absences.lost(["old", "new"], ()) for _ in range(FIRST_ANSWER_HEARTBEATS - 1)]
     assert calls.index({"old"}) == LOST_AFTER_HEARTBEATS - 1
     assert calls.index({"old", "new"}) == len(calls) - 1
+
+
+@pytest.mark.parametrize(("cpus", "copies"), [([8] * 3, 1), ([8] * 4, 2), ([8, 8, 8, 4, 4], 1)])
+def test_there_are_two_whole_copies_by_default_if_a_rollout_would_still_have_room(cpus, copies):
+    fleet = machines(*cpus)
+    assert fit_copies(6, fleet, list(place_log(fleet, {}).values())) == copies

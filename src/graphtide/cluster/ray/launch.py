@@ -6,7 +6,7 @@ from graphtide.cluster.config import Placement
 from graphtide.cluster.cores import affordable_cores
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
-from graphtide.cluster.ray.placement import fit_cores, place_log
+from graphtide.cluster.ray.placement import fit_copies, fit_cores, place_log
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.protocol.errors import ClusterError
 
@@ -30,6 +30,8 @@ def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
     hosts = place_log(machines, chosen)
     cores = fit_cores(shape, machines, list(hosts.values()))
     cores = shape.cores or affordable_cores(cores, options.memory_limit_bytes)
+    if options.workers is options.replicas is None:
+        options = replace(options, replicas=fit_copies(cores, machines, list(hosts.values())))
     placed = {name: Placement(host) for name, host in hosts.items()}
     return replace(options, cores=cores, placements=given | placed)
 

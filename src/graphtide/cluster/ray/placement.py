@@ -109,6 +109,12 @@ def place_log(machines: Sequence[Machine], chosen: Mapping[str, str]) -> dict[st
     return hosts
 
 
+def fit_copies(cores: int, machines: Sequence[Machine], log_hosts: Sequence[str]) -> int:
+    """How many whole copies to make unless told: two, if a rollout would have room for two more."""
+    sizes = dict.fromkeys(range(4), Size(1, cores))
+    return 1 if WorkerPool().fill(sizes, machines, [*log_hosts] * LOG_CORES) else 2
+
+
 def fit_cores(shape: Shape, machines: Sequence[Machine], log_hosts: Sequence[str]) -> int:
     """The cores of each worker: those asked for, or else the most with which all find room.
 

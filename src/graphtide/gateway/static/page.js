@@ -192,9 +192,14 @@ function workerState(worker) {
   return element("span", { className: "quiet" }, badge(worker.state), stuck);
 }
 
+function placeOf(worker, replica) {
+  return replica.workers.length === 1 ? `${replica.number}` : `${replica.number}/${worker.partition}`;
+}
+
 function showWorkers(now) {
   const workers = now.replicas.flatMap((replica) =>
-    replica.workers.map((worker) => ({ ...worker, replica, assignment: `${replica.number}/${worker.partition}` })));
+    replica.workers.map((worker) => ({ ...worker, replica, assignment: placeOf(worker, replica) })));
+  const areWhole = now.replicas.every((replica) => replica.workers.length === 1);
   const columns = MEASURES.map((measure) => {
     const full = Math.max(measure.full, ...workers.map((worker) => measure.of(worker) ?? 0));
     const share = (worker) => (measure.of(worker) ?? 0) / full;
@@ -205,7 +210,7 @@ function showWorkers(now) {
   const urgency = (worker) => chosen.share(worker) + { fresh: 0, stale: 2, starting: 4, withheld: 6, silent: 6 }[worker.state];
   const listed = areMany ? workers.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, EXTREME_ROWS) : workers;
   byId("workers").replaceChildren(
-    headings(["partition", "node", "cores", "state"], columns.map((column) => column.name)),
+    headings([areWhole ? "copy" : "partition", "node", "cores", "state"], columns.map((column) => column.name)),
     ...listed.map((worker) => row(
       worker.replica.state === "serving" ? worker.assignment : `${worker.assignment} (${worker.replica.state})`,
       worker.node ?? "–",
@@ -217,7 +222,7 @@ function showWorkers(now) {
     map(replica, workers.filter((worker) => worker.replica === replica), chosen)));
   byId("measure-choice").hidden = !areMany;
   const fresh = workers.filter((worker) => worker.state === "fresh").length;
-  byId("workers-note").textContent = `${whole(fresh)} of ${whole(workers.length)} fresh, ${now.spares.length} spare${relaysNote(now.relays)}`;
+  byId("workers-note").textContent = `${whole(fresh)} of ${whole(workers.length)}${areWhole ? " whole copies" : ""} fresh, ${now.spares.length} spare${relaysNote(now.relays)}`;
 }
 
 function relaysNote({ answering, silent }) {
