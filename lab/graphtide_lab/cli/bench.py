@@ -2,6 +2,8 @@
 
 import re
 import secrets
+import subprocess
+import sys
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NoReturn
@@ -10,7 +12,7 @@ import msgspec
 import typer
 
 from graphtide.cli import parsing
-from graphtide_lab.workloads.choices import Blow, RigSize, Victim, Workload
+from graphtide_lab.workloads.choices import Blow, Handicap, RigSize, Victim, Workload
 
 if TYPE_CHECKING:
     from graphtide_lab.faults.timed import Fault
@@ -137,6 +139,15 @@ def bench(
             rich_help_panel=FAULTS,
         ),
     ] = Blow.KILL,
+    handicap: Annotated[
+        Handicap | None,
+        typer.Option(
+            help="In place of --fault-by. The last three need root.", rich_help_panel=FAULTS
+        ),
+    ] = None,
+    victims: Annotated[
+        int, typer.Option(min=1, help="So many workers at once.", rich_help_panel=FAULTS)
+    ] = 1,
     fault_at: Annotated[
         int, typer.Option(min=0, help="Seconds into the run.", rich_help_panel=FAULTS)
     ] = 10,
@@ -162,6 +173,13 @@ def bench(
         )
     if victim and fault_at + fault_for >= seconds:
         raise typer.BadParameter("the fault must be over before the run is")
+    has_network = bool(handicap and handicap.needs_network)
+    if ((handicap or victims > 1) and victim is not Victim.WORKER) or (has_network and victims > 1):
+        raise typer.BadParameter(
+            "--handicap and --victims need --fault worker, and only one can have a bad network"
+        )
+    if has_network:
+        _go_on_in_a_sandbox()
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
     scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
     scenario = serving(scenario, model, latest)
@@ -172,8 +190,11 @@ def bench(
         rig = plan_large_rig(scenarios[0], load_cores, discards_snapshots=not real_stores)
     else:
         rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores)
-    fault = Fault(victim, blow, scenario.warm_up_seconds + fault_at, fault_for) if victim else None
-    outcomes = _run(scenarios, replace(rig, tls=tls), fault, keep)
+    at_second = scenario.warm_up_seconds + fault_at
+    fault = (
+        Fault(victim, handicap or blow, at_second, fault_for, workers=victims) if victim else None
+    )
+    outcomes = _run(scenarios, replace(rig, tls=tls, has_network=has_network), fault, keep)
     write_json(json, outcomes if then else outcomes[0])
     exit_with(all(each.holds for each in outcomes), all(each.is_right for each in outcomes))
 
@@ -258,6 +279,16 @@ def scenario_of(
     if workload is Workload.OVERLOAD:
         return replace(plain, updates_per_second=2 * updates, recovery_seconds=20)
     return plain
+
+
+def _go_on_in_a_sandbox() -> None:
+    """Unless this is one, run the whole command again in one, and exit as that does."""
+    from graphtide_lab.faults import sandbox
+
+    if not sandbox.is_inside():
+        if obstacle := sandbox.obstacle():
+            raise typer.BadParameter(f"this run needs a sandbox, and {obstacle}")
+        raise typer.Exit(subprocess.call([*sandbox.COMMAND, *sys.orig_argv]))
 
 
 def _on_the_large_rig(scenario: "Scenario", celebrities: int, slowdown: float) -> "Scenario":
