@@ -74,7 +74,10 @@ Token = Annotated[
         "token", "The cluster's token. Prefer the variable: flags show in ps.", callback=_read_token
     ),
 ]
-Workers = Annotated[int | None, setting("workers", "That divide each replica, if it outgrows a machine (default 1).", min=1)]
+Workers = Annotated[
+    int | None,
+    setting("workers", "That divide each replica, if it outgrows a machine (default 1).", min=1),
+]
 Cores = Annotated[
     int | None,
     setting("cores", "That each worker uses (default: its part of the machine's).", min=1),
