@@ -16,22 +16,34 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.arcs import EITHER_SIDE, Arcs
+from graphtide.graph.arcs import EITHER_SIDE, Arcs, arc_of
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
-from graphtide.graph.columns import distinct
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS, copy_attributes
+from graphtide.graph.entries import (
+    COPY_BITS,
+    MAX_COPIES,
+    NUMBER_SHIFT,
+    TAG_BITS,
+    Arc,
+    copy_attributes,
+)
 from graphtide.graph.records import LOOP_SHIFT, TAG_MASK
 from graphtide.graph.times import times_in
 from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.graph.widths import Widths
 from graphtide.kernels.atomics import compare_and_swap, fetch_add, peek
-from graphtide.kernels.compiling import inline, kernel, uncompiled
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int64s
 
 EXACT, OLDEST, EVERY = range(3)  # which copies a record is for
 
 _RECORDS_AT_ONCE = 1 << 12
+_RECORDS_FOR_A_THREAD = 1 << 14  # at least, whose groups it sorts and replays
+_FOUND_AT_ONCE = 64  # places that a thread takes, so that no two write to one cache line
+_AHEAD = 32
+_HINT_BITS = 6
+_HINT_MASK = (1 << _HINT_BITS) - 1
 _LEVELS = 3  # of counts
 _LEVEL_BITS = 6
 
@@ -47,8 +59,10 @@ class Placed(NamedTuple):
 
 class _Groups(NamedTuple):
     placed: Placed
+    is_symmetric: bool  # or else each list is decided by itself, and no record has a twin
+    lists: Adjacency
     table: Int64s  # a hash table of the groups, with -1 in its free cells
-    multiplier: int
+    sought: Int64s  # by group: the list to search, and then a few bits of the other end's number
 
 
 class _Replay(NamedTuple):
@@ -67,49 +81,42 @@ def resolve(
     placed: Placed, lists: Adjacency, widths: Widths, pool: Pool, *, is_symmetric: bool
 ) -> tuple[Arcs, int]:
     """The removals that are to follow what it leaves in `placed`, and how many found nothing."""
-    (arcs, step, matches, _), count = placed, len(placed.matches)
-    opens = np.flatnonzero(matches != EXACT)
-    groups = _Groups(placed, np.full(4 << len(opens).bit_length(), -1), lists.multiplier)
-    pool.share(len(opens), _RECORDS_AT_ONCE, _enter, groups, opens)
+    arcs, step, count = placed.arcs, placed.step, len(placed.matches)
+    table = np.full(2 << int(np.count_nonzero(placed.matches)).bit_length(), -1)
+    groups = _Groups(placed, is_symmetric, lists, table, np.zeros(count, np.int64))
+    pool.share(count, _RECORDS_AT_ONCE, _enter, groups)
     pool.share(count, _RECORDS_AT_ONCE, _look_up, groups, group_of := np.empty(count, np.int64))
-    records = np.flatnonzero(group_of >= 0)
-    stored = _stored_copies(groups, opens[group_of[opens] == opens], lists, pool, is_symmetric)
-    written = (each.take(records * step, axis=0) if len(each) else each for each in arcs[1:])
-    rows = Arcs.join(stored, Arcs._make([group_of[records], *written]))
-    missed = _replay(_sorted(rows, widths), widths.attributes, placed, records)
-    gone = rows.select(rows.copies != 0)
-    has_reverse = _have_reverses(placed, gone.vertices)
-    gone = gone._replace(vertices=arcs.vertices[gone.vertices * step])
-    arcs.copies.reshape(-1, step)[records[arcs.copies[records * step] < 0]] = 0
-    placed.are_counted[records] = False
-    return Arcs.join(gone, gone.select(has_reverse).reversed()) if step > 1 else gone, missed
+    found, size = _stored_copies(groups, pool), max(_RECORDS_FOR_A_THREAD, -(-count // pool.cores))
+
+    def decide(some: slice) -> tuple[Arcs, int]:
+        records = np.flatnonzero((some.start <= group_of) & (group_of < some.stop))
+        are_theirs = (some.start <= found.vertices) & (found.vertices < some.stop)
+        stored = found.select(are_theirs & (found.copies != 0))
+        written = (each.take(records * step, axis=0) if len(each) else each for each in arcs[1:])
+        rows = Arcs.join(stored, Arcs._make([group_of[records], *written]))
+        missed = _replay(_sorted(rows, widths), widths.attributes, groups, records)
+        gone = Arcs.empty(2 * int(np.count_nonzero(rows.copies)), lists.payload)
+        _replace_removals(groups, records, rows, gone)
+        return gone, missed
+
+    gone, missed = zip(*pool.map(count, size, decide), strict=True)
+    return Arcs.join(*gone), sum(missed)
 
 
-def _have_reverses(placed: Placed, records: Int64s) -> Bools:
-    have: Bools = placed.arcs.copies[(records + 1) * placed.step - 1] != 0
-    return have & (placed.step > 1)
-
-
-def _stored_copies(
-    groups: _Groups, every: Int64s, lists: Adjacency, pool: Pool, is_symmetric: bool
-) -> Arcs:
-    placed, lengths = groups.placed, uncompiled(length_of)
-    ends = placed.arcs.vertices[every * placed.step]
-    others = (placed.arcs.keys[every * placed.step] & ~EITHER_SIDE) >> TAG_BITS
-    is_shorter = lengths(lists.heads[others]) < lengths(lists.heads[ends])
-    if not is_symmetric:
-        is_shorter &= _have_reverses(placed, every)
-    sought_in = np.empty(len(placed.matches), np.int64)  # by group
-    sought_in[every] = chosen = np.where(is_shorter, others, ends)
-    walk = walk_blocks(pool, lists, distinct(chosen))
-    masks, room = np.zeros(len(walk.numbers), np.int64), 4 * len(every)
-    np.bitwise_or.at(masks, walk.numbers.searchsorted(chosen), 1 << (ends + others - chosen & 63))
+def _stored_copies(groups: _Groups, pool: Pool) -> Arcs:
+    """As rows, among which are unused places with no copies."""
+    sought = np.sort(groups.sought.compress(groups.sought != 0))
+    firsts = np.flatnonzero(np.diff(sought >> _HINT_BITS, prepend=0))
+    masks = np.bitwise_or.reduceat(1 << (sought & _HINT_MASK), firsts)
+    walk, room = walk_blocks(pool, groups.lists, sought[firsts] >> _HINT_BITS), 2 * len(sought)
     while True:
-        found, count = Arcs.empty(room, lists.payload), np.zeros(1, np.int64)
-        pool.share(walk.steps, walk.grain, _search, walk, masks, groups, sought_in, found, count)
-        if count[0] <= room:
-            return found.first(count[0])
-        room = count[0]
+        room += _FOUND_AT_ONCE * pool.cores
+        found, used = Arcs.empty(room, groups.lists.payload), np.zeros(1, np.int64)
+        found.copies.fill(0)
+        pool.share(walk.steps, walk.grain, _search, walk, masks, groups, found, used)
+        if used[0] <= room:
+            return found
+        room = used[0]
 
 
 def _sorted(rows: Arcs, widths: Widths) -> _Replay:
@@ -127,7 +134,7 @@ def _sorted(rows: Arcs, widths: Widths) -> _Replay:
 def _cell_for(groups: _Groups, vertex: int, key: int) -> int:
     """The cell of the table that has an arc's group, or else the free one where it belongs."""
     arcs, step, table = groups.placed.arcs, groups.placed.step, groups.table
-    key, multiplier = key | EITHER_SIDE | 1, np.uint64(groups.multiplier)
+    key, multiplier = key | EITHER_SIDE | 1, np.uint64(groups.lists.multiplier)
     bits = (np.uint64(vertex) * multiplier + np.uint64(key)) * multiplier
     cell = np.int64((bits ^ bits >> np.uint64(32)) * multiplier >> np.uint64(32)) & len(table) - 1
     while True:
@@ -137,15 +144,65 @@ def _cell_for(groups: _Groups, vertex: int, key: int) -> int:
         cell = cell + 1 & len(table) - 1
 
 
+@inline
+def _has_reverse(placed: Placed, i: int) -> bool:
+    return placed.step > 1 and bool(placed.arcs.copies[2 * i + 1])
+
+
+@inline
+def _twin_of(groups: _Groups, i: int) -> int:
+    """The record that goes with one, or else itself."""
+    placed = groups.placed
+    if not groups.is_symmetric or _has_reverse(placed, i):
+        return i
+    twin = i + 1 if placed.arcs.keys[i * placed.step] & 1 else i - 1
+    return min(max(0, twin), len(placed.matches) - 1)
+
+
+@inline
+def _leads(groups: _Groups, i: int) -> bool:
+    """Whether a record takes part. Of twins, only that of the lower number does, for both."""
+    arcs, at = groups.placed.arcs, i * groups.placed.step
+    is_lower = arcs.vertices[at] < _neighbour_in(arcs.keys[at]) + (arcs.keys[at] & 1)
+    return bool(arcs.copies[at]) and (is_lower or _twin_of(groups, i) == i)
+
+
+@inline
+def _neighbour_in(key: int) -> int:
+    return (key & ~EITHER_SIDE) >> TAG_BITS
+
+
+@inline
+def _reverse_of(vertex: int, key: int) -> tuple[int, int]:
+    return key >> TAG_BITS, vertex << TAG_BITS | key & TAG_MASK ^ 1
+
+
+@inline
+def _choose_list(groups: _Groups, group: int) -> None:
+    arcs, at, heads = groups.placed.arcs, group * groups.placed.step, groups.lists.heads
+    end, other = arcs.vertices[at], _neighbour_in(arcs.keys[at])
+    has_both = groups.is_symmetric or _has_reverse(groups.placed, group)
+    if has_both and length_of(heads[other]) < length_of(heads[end]):
+        end, other = other, end
+    groups.sought[group] = end << _HINT_BITS | other & _HINT_MASK
+
+
 @kernel
-def _enter(work: Work, groups: _Groups, opens: Int64s) -> None:
-    arcs = groups.placed.arcs
+def _enter(work: Work, groups: _Groups) -> None:
+    placed, arcs = groups.placed, groups.placed.arcs
     for some in claims(work):
         for i in some:
-            at, tried = opens[i] * groups.placed.step, -1
-            while True:
+            later = min(i + _AHEAD, some.stop - 1)
+            if placed.matches[later] != EXACT:
+                prefetch(groups.lists.heads, arcs.vertices[later * placed.step])
+                prefetch(groups.lists.heads, _neighbour_in(arcs.keys[later * placed.step]))
+            at, tried = i * placed.step, -1
+            while placed.matches[i] != EXACT and _leads(groups, i):
                 cell = _cell_for(groups, arcs.vertices[at], arcs.keys[at])
-                if cell == tried or compare_and_swap(groups.table, cell, -1, opens[i]):
+                if cell == tried:
+                    break
+                if compare_and_swap(groups.table, cell, -1, i):
+                    _choose_list(groups, i)
                     break
                 tried = cell  # another group may just have taken it
 
@@ -155,41 +212,40 @@ def _look_up(work: Work, groups: _Groups, group_of: Int64s) -> None:
     arcs = groups.placed.arcs
     for some in claims(work):
         for i in some:
-            at = i * groups.placed.step
-            group = groups.table[_cell_for(groups, arcs.vertices[at], arcs.keys[at])]
-            group_of[i] = group if arcs.copies[at] else -1
+            at, group_of[i] = i * groups.placed.step, -1
+            if _leads(groups, i):
+                group_of[i] = groups.table[_cell_for(groups, arcs.vertices[at], arcs.keys[at])]
 
 
 @kernel
 def _search(
-    work: Work,
-    walk: Walk,
-    masks: Int64s,
-    groups: _Groups,
-    sought_in: Int64s,
-    found: Arcs,
-    count: Int64s,
+    work: Work, walk: Walk, masks: Int64s, groups: _Groups, found: Arcs, used: Int64s
 ) -> None:
-    """It counts even those for which there is no room. `masks` rule out most neighbours."""
-    lists = walk.lists
+    """`used` counts even places that there is no room for. `masks` rule out most neighbours."""
+    lists, at = walk.lists, 0
     for steps in claims(work):
         blocks, places = find_blocks(walk, work.thread, steps, EVERY_LIST)
-        for i in range(len(blocks)):
+        for i, block in enumerate(blocks):
             number, mask = walk.numbers[places[i]], masks[places[i]]
-            for cell in range(length_of(blocks[i])):
-                entry = entry_at(lists, blocks[i], cell)
-                if mask >> (entry >> NUMBER_SHIFT & 63) & 1 == 0:
+            for cell in range(length_of(block)):
+                entry = entry_at(lists, block, cell)
+                if mask >> (entry >> NUMBER_SHIFT & _HINT_MASK) & 1 == 0:
                     continue
                 vertex, key = number, entry >> COPY_BITS
                 for _ in range(1 + (key >> TAG_BITS != number)):
                     group = groups.table[_cell_for(groups, vertex, key)]
-                    is_sought = group >= 0 and sought_in[group] == number
-                    at = fetch_add(count, 0, 1) if is_sought else len(found.keys)
-                    if at < len(found.keys):
-                        found.vertices[at], found.keys[at] = group, key
-                        found.copies[at] = entry & MAX_COPIES
-                        copy_attributes(attributes_at(lists, blocks[i], cell), found.attributes, at)
-                    vertex, key = key >> TAG_BITS, vertex << TAG_BITS | key & TAG_MASK ^ 1
+                    if group >= 0 and groups.sought[group] >> _HINT_BITS == number:
+                        at = at if at % _FOUND_AT_ONCE else fetch_add(used, 0, _FOUND_AT_ONCE)
+                        arc = Arc(key, attributes_at(lists, block, cell))
+                        _put(found, min(at, len(found.keys) - 1), group, arc, entry & MAX_COPIES)
+                        at += 1
+                    vertex, key = _reverse_of(vertex, key)
+
+
+@inline
+def _put(arcs: Arcs, at: int, vertex: int, arc: Arc, copies: int) -> None:
+    arcs.vertices[at], arcs.keys[at], arcs.copies[at] = vertex, arc.key, copies
+    copy_attributes(arc.attributes, arcs.attributes, at)
 
 
 @inline
@@ -229,7 +285,6 @@ def _find_spans(replay: _Replay, attributes: int, placed: Placed, records: Int64
 def _count(replay: _Replay, place: int, side: int, copies: int) -> None:
     for level in range(_LEVELS):
         replay.counts[level, place >> level * _LEVEL_BITS, side] += copies
-    replay.taken[place, side] -= min(0, copies)
 
 
 @inline
@@ -259,24 +314,49 @@ def _remove(replay: _Replay, row: int, span: Int64s, match: int) -> bool:
         if place >= stop:
             return has_found
         found = side if counts[0, place, side] else other
-        _count(replay, place, found, -counts[0, place, found] if match == EVERY else -1)
+        copies = counts[0, place, found] if match == EVERY else 1
+        _count(replay, place, found, -copies)
+        if replay.times[replay.order[place]] >= replay.times[row]:  # or they are left to expire
+            replay.taken[place, found] += copies
+            has_found = True
         if match != EVERY:
-            return True
-        has_found |= replay.times[replay.order[place]] >= replay.times[row]
+            return has_found
 
 
 @kernel
-def _replay(replay: _Replay, attributes: int, placed: Placed, records: Int64s) -> int:
+def _replay(replay: _Replay, attributes: int, groups: _Groups, records: Int64s) -> int:
     """Leave in each row the copies that go from it. Returns how many removals count as missed."""
-    rows, stored, missed = replay.rows, len(replay.order) - len(records), 0
+    placed, rows, stored, missed = groups.placed, replay.rows, len(replay.order) - len(records), 0
     _find_spans(replay, attributes, placed, records)
     for row in range(len(replay.order)):
         if rows.copies[row] > 0:
             _count(replay, replay.places[row], rows.keys[row] & 1, rows.copies[row])
         elif not _remove(replay, row, replay.spans[row], placed.matches[records[row - stored]]):
-            missed += placed.are_counted[records[row - stored]]
+            record = records[row - stored]
+            missed += placed.are_counted[record] | placed.are_counted[_twin_of(groups, record)]
     for row in range(len(replay.order)):
         place, side = replay.places[row], rows.keys[row] & 1
         rows.copies[row] = -max(0, min(rows.copies[row], replay.taken[place, side]))
         replay.taken[place, side] += rows.copies[row]
     return missed
+
+
+@kernel
+def _replace_removals(groups: _Groups, records: Int64s, rows: Arcs, gone: Arcs) -> None:
+    """`gone` gets two arcs for each row that has copies. The second may have none."""
+    placed, at = groups.placed, 0
+    for row, group in enumerate(rows.vertices):
+        if rows.copies[row]:
+            vertex, arc = placed.arcs.vertices[group * placed.step], arc_of(rows, row)
+            _put(gone, at, vertex, arc, rows.copies[row])
+            vertex, key = _reverse_of(vertex, arc.key)
+            has_both = groups.is_symmetric or _has_reverse(placed, group)
+            reverse = Arc(key, arc.attributes)
+            _put(gone, at + 1, vertex * has_both, reverse, rows.copies[row] * has_both)
+            at += 2
+    for record in records:
+        for i in (record, _twin_of(groups, record)):
+            placed.are_counted[i] = False
+            for at in range(i * placed.step, (i + 1) * placed.step):
+                if placed.arcs.copies[at] < 0:
+                    placed.arcs.vertices[at] = placed.arcs.copies[at] = 0

@@ -17,6 +17,7 @@ With `latest`, only some of a list's arcs count: see `graphtide.graph.latest`.
 
 import secrets
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from typing import Protocol
 
 import numpy as np
@@ -37,7 +38,7 @@ from graphtide.graph.matching import resolve
 from graphtide.graph.number_sets import Members
 from graphtide.graph.placing import (
     RECORDS_AT_ONCE,
-    Placer,
+    ArcPlacer,
     count_edges,
     count_missed,
     find_ends,
@@ -48,6 +49,7 @@ from graphtide.graph.records import (
     LastRemovals,
     featured_ids,
     ops_of,
+    slice_bounds,
 )
 from graphtide.graph.rows import Rows
 from graphtide.graph.times import FOR_EVER, lifetimes_of
@@ -143,7 +145,7 @@ class Partition:
         self.lifetimes = lifetimes_of(self.schema)
         expires = self.lifetimes.min() < FOR_EVER
         self.expiry = Expiry(self.lists, self.lifetimes, self.pool) if expires else None
-        self._placer = Placer(self.schema, widths, index, self.pool)
+        self._placer = ArcPlacer(self.schema, widths, index, self.pool)
         self.feature_rows = 0  # that the owned vertices' features take in an image
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
@@ -555,9 +557,9 @@ class Partition:
             places = np.flatnonzero(ops_of(records) == Op.REMOVE_VERTEX)
             self._remove_vertices(records[places, VERTEX], changes, is_symmetric)
             removals = LastRemovals(records, places)
-        for first in range(0, len(records), size):
-            some, rows = records[first : first + size], features
-            if len(features) and first + size < len(records):
+        for first, stop in pairwise(slice_bounds(records, size)):
+            some, rows = records[first:stop], features
+            if len(features) and stop < len(records):
                 rows, features = np.split(features, [self.widths.rows_for(featured_ids(some))])
             if removals:
                 lasting = removals.are_outlasted_by(some, first)

@@ -41,7 +41,7 @@ RECORDS_AT_ONCE = 1 << 10
 _AHEAD = 16
 
 
-class Placer:
+class ArcPlacer:
     """For one worker's partition."""
 
     def __init__(self, schema: Schema, widths: Widths, worker: int, pool: Pool) -> None:

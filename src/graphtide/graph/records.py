@@ -2,6 +2,7 @@
 
 An edge becomes two records, one for the owner of each end. Each owner sees every update of that
 edge in the same order, so both decide alike whether a removal finds a copy, without talking.
+An owner of both ends gets the two as *twins*: the source's, and right after it the other.
 
     detail  | position: 50 | op: 3 | loop: 1 | kind: 8 | side: 1 |      tag = the last three
 
@@ -81,6 +82,13 @@ def positions_of(records: Int64s) -> Int64s:
 def featured_ids(records: Int64s) -> Int64s:
     """The vertex of each record that sets features."""
     return records[:, VERTEX].take(np.flatnonzero(ops_of(records) == Op.SET_FEATURES))
+
+
+def slice_bounds(records: Int64s, size: int) -> list[int]:
+    """Of slices of about so many records, which part no twins."""
+    starts = np.arange(size + 1, len(records), size + 1)
+    starts -= ~records[starts, DETAIL] & 1
+    return [0, *starts.tolist(), len(records)] if len(records) else []
 
 
 def columns_for(attribute_width: int) -> int:
