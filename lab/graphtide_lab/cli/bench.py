@@ -194,7 +194,9 @@ def bench(
     fault = (
         Fault(victim, handicap or blow, at_second, fault_for, workers=victims) if victim else None
     )
-    outcomes = _run(scenarios, replace(rig, tls=tls, has_network=has_network), fault, keep)
+    outcomes = _run(
+        scenarios, replace(rig, tls=tls or has_network, has_network=has_network), fault, keep
+    )
     write_json(json, outcomes if then else outcomes[0])
     exit_with(all(each.holds for each in outcomes), all(each.is_right for each in outcomes))
 
