@@ -603,6 +603,7 @@ def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path,
     if step == "reading":
         monkeypatch.setattr(loader, "read_piece", read_without_end)
     monkeypatch.setattr(shuffle, "_fetch", refuse)
+    monkeypatch.setattr(builder.Builder, "own_part", None)  # so that a lone loader fetches too
     part = loader.Part(0, tmp_path / "graph", True, "127.0.0.1", tmp_path)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(load._from_loaders, 1, lambda _: fail_if(is_test_over))

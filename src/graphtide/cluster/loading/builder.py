@@ -16,7 +16,6 @@ from graphtide.graph.loading import Chunk, Source, load
 from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import LANES
 from graphtide.kernels.threads import Pool
-from graphtide.protocol.access import Address
 from graphtide.protocol.updates import Batch
 
 _CHUNK_BYTES = 8 << 20
@@ -28,6 +27,8 @@ class Builder(NamedTuple):
     orders: Orders
     sources: Sources
     stop_if_over: Callable[[], None]
+    own_part: int
+    own_rows: shuffle.ShuffleSource
 
     def build(self, partition: int, pool: Pool, progress: Callable[[float], None]) -> Partition:
         """Raises `StorageError`, and as `load` does."""
@@ -51,16 +52,19 @@ class Builder(NamedTuple):
 
     def _chunks(self, partition: int, table: Table) -> list[Chunk]:
         layout, chunks = self.orders.layout, list[Chunk]()
-        for address, size_bytes in zip(
-            self.sources.addresses, self.sources.size_bytes, strict=True
-        ):
+        for part, size_bytes in enumerate(self.sources.size_bytes):
             count = math.ceil(size_bytes[table] / layout.workers / _CHUNK_BYTES)
             asking = partial(shuffle.ShuffleRequest, self.token, layout.number, partition, table)
-            chunks += (partial(self._fetch, asking((at, count)), address) for at in range(count))
+            chunks += (partial(self._fetch, asking((at, count)), part) for at in range(count))
         return chunks
 
-    def _fetch(self, request: shuffle.ShuffleRequest, address: Address) -> list[Batch]:
+    def _fetch(self, request: shuffle.ShuffleRequest, part: int) -> list[Batch]:
         schema = self.orders.description.schema
-        batches = shuffle.fetch(request, address, schema, self.stop_if_over)
+        if part == self.own_part:
+            batches = list(self.own_rows.read(request))
+        else:
+            batches = shuffle.fetch(
+                request, self.sources.addresses[part], schema, self.stop_if_over
+            )
         relations = self.sources.mirrored if request.table is Table.EDGES else []
         return [mirrors.folded(batch, relations, schema) for batch in batches]

@@ -273,12 +273,12 @@ class _Loader:
             split_ranks = Ranks(np.frombuffer(sources.split_ids, np.int64).copy())
             source = shuffle.ShuffleSource(self._token, orders.layout, rows, split_ranks)
             self._serving.enter_context(source.serving(self._listener))
-            await self._build(orders, sources)
+            await self._build(orders, sources, source)
             bulletin.has_saved = True
         except InvalidInput as error:
             bulletin.failure = Failure(str(error), is_invalid_input=True)
         except (OSError, MemoryError, StorageError, Unsound) as error:
-            bulletin.failure = Failure(f"loader {bulletin.part}: {error}")
+            bulletin.failure = bulletin.failure or Failure(f"loader {bulletin.part}: {error}")
 
     def _route(self, orders: Orders, rows: CheckedRows) -> Int64s:
         """Check and keep this part's rows. Returns a sample of the ends of its edges."""
@@ -431,11 +431,11 @@ class _Loader:
             folder, paths, with_digests=backup.is_backup(folder) or not sees_all
         )
 
-    async def _build(self, orders: Orders, sources: Sources) -> None:
+    async def _build(self, orders: Orders, sources: Sources, own: shuffle.ShuffleSource) -> None:
         layout, registry, described = orders.layout, Registry(self._log), orders.description
         storage = open_storage(registry, described.storage, self._token)
         snapshots = Snapshots(registry, layout, storage, described.partitioner)
-        builder = Builder(self._token, orders, sources, self._stop_if_over)
+        builder = Builder(self._token, orders, sources, self._stop_if_over, self._part.number, own)
         partitions = range(self._part.number, layout.workers, orders.loaders)
         if not partitions:
             return

@@ -1,4 +1,4 @@
-"""Moving rows between loaders: one TCP connection for each chunk that a builder reads.
+"""Moving rows between loaders: one TCP connection for each chunk that a builder reads of another.
 
     request ->   <- reply,   then for each batch:   <- its size, its bytes;   <- a size of 0
 
@@ -84,6 +84,9 @@ class ShuffleSource(NamedTuple):
         if failures:
             raise failures[0]
 
+    def read(self, request: ShuffleRequest) -> Iterator[Batch]:
+        return self.rows.read(request.partition, request.table, request.stripe, self.split_ranks)
+
     def _admit(self, connection: socket.socket, caller: Caller) -> ShuffleRequest | None:
         request = wire.receive(connection, ShuffleRequest)
         number, count = request.stripe
@@ -97,9 +100,7 @@ class ShuffleSource(NamedTuple):
     def _answer(self, connection: socket.socket, request: ShuffleRequest) -> None:
         connection.settimeout(_TRANSFER_PATIENCE_S)
         wire.send(connection, wire.Reply())
-        for batch in self.rows.read(
-            request.partition, request.table, request.stripe, self.split_ranks
-        ):
+        for batch in self.read(request):
             wire.send(connection, _Segment(len(content := pack(batch))))
             connection.sendall(content)
         wire.send(connection, _Segment(0))
