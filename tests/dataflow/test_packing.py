@@ -104,6 +104,23 @@ def test_a_small_change_takes_few_bytes():
     assert len(chunk) == largest_bytes(0, 16) + 1000 * (4 + 3 + 8)
 
 
+def test_usual_features_take_28_bits_each():
+    rows = np.random.default_rng(0).uniform(2, 15, (100, 16)) * np.tile([1, -1, 0.001, -0.001], 4)
+    chunk = Pair(np.float32(0 * rows), 0.0).chunk(np.float32(rows), are_whole=True)
+    assert len(chunk) == largest_bytes(0, 16) + 100 * (4 + 3 + 56)
+
+
+@pytest.mark.parametrize("are_whole", [False, True])
+def test_features_at_the_ends_of_the_usual_range_keep_their_bits(are_whole):
+    ends = np.float32([0, 2**-12, 16, np.finfo(np.float32).max]).view(np.uint32)[:, np.newaxis]
+    near = (ends + np.arange(-1, 2)).clip(0, ends.max()).astype(np.uint32).ravel()
+    floats = np.append(near, near | 1 << 31).view(np.float32)
+    old, new = np.random.default_rng(0).choice(floats, (2, 500, 16))
+    pair = Pair(old, 0.0)
+    assert pair.deliver(pair.chunk(new, are_whole)) == 0
+    assert pair.mirrors.array[pair.numbers].tobytes() == new.tobytes()
+
+
 @pytest.mark.parametrize("width", [16, 64])
 @pytest.mark.parametrize("damage", ["a step", "a sign", "two signs", "a swap", "zeros", "applied"])
 def test_a_row_with_a_wrong_base_fails_its_check_and_is_not_written(damage, width):

@@ -3,7 +3,8 @@
 Each float stands for an int32: its multiple of the layer's step (`graphtide.model.precision`) if it
 is small, and otherwise its bits. What is sent is the difference from a *base*, which is either the
 row that the mirror holds, or zeros for a *whole* row. Lanes that do not differ are left out. The
-others all get as many bits as the largest needs.
+others all get as many bits as the largest needs. Features have no step. Their bits are counted from
+those of 2^-12, so that usual magnitudes, from there to 16, take 28 bits with their sign.
 
     head   check: uint16 | for each `LANES` floats, a byte with their `Kind` and their fields' bytes
     body   for each `LANES` floats: a uint16 mask of the lanes that differ, if any | their fields
@@ -43,6 +44,7 @@ class Kind(IntEnum):
     USUAL = 0  # those differ that are not zero in the base, as after most changes. It has no mask
     MASKED = 1
     WHOLE = 2
+    FULL = 3  # whole, and with no zero, so it has no mask. Its size is given in bits for a lane
 
 
 CHECK_BYTES = _MASK_BYTES = 2
@@ -50,13 +52,17 @@ LARGEST_BODY = _MASK_BYTES + 4 * LANES
 
 _SIZES = 4 * LANES + 1  # that the fields can have, in bytes
 _KIND_OF, _FIELD_BYTES = np.divmod(np.arange(256), _SIZES)
-_BODY_BYTES = _FIELD_BYTES + _MASK_BYTES * (_KIND_OF != Kind.USUAL)
+_FIELD_BYTES = (_FIELD_BYTES * np.where(_KIND_OF == Kind.FULL, LANES // 8, 1)).clip(max=_SIZES - 1)
+_HAS_MASK = np.array([kind in (Kind.MASKED, Kind.WHOLE) for kind in Kind], np.int64)
+_BODY_BYTES = _FIELD_BYTES + _MASK_BYTES * _HAS_MASK[_KIND_OF]
 # By bytes and by count. Fields are widened to fill their last byte, so their width is implied.
 _FIELD_BITS = (8 * np.arange(_SIZES)[:, np.newaxis] // np.arange(LANES + 1).clip(1)).clip(0, 32)
 _OCTETS = np.arange(256)[:, np.newaxis] >> np.arange(8) & 1
 _COUNTS = _OCTETS.sum(axis=1)
 _RANKS = np.where(_OCTETS, _OCTETS.cumsum(axis=1) - 1, -1).astype(np.int32)
 _SMALL = 1 << 22  # steps
+_ALL_LANES, _MAGNITUDE = (1 << LANES) - 1, 0x7FFFFFFF
+_LEAST_USUAL = int(np.float32(2**-12).view(np.int32))
 _MULTIPLIERS = np.frombuffer(shake_128(b"row check").digest(8 * LANES), "<i4").reshape(2, -1) | 1
 
 
@@ -86,21 +92,33 @@ def _same(number: int) -> Lanes:
 
 
 @inline
+def _rotated(magnitudes: Lanes, by: int) -> Lanes:
+    """Lower by so much, and those that would not stay positive come in at the top. Zero stays."""
+    wraps = where(magnitudes > _same(by), _same(0), _same(_MAGNITUDE))
+    return where(magnitudes == _same(0), magnitudes, magnitudes - _same(by) + wraps)
+
+
+@inline
 def _to_integers(floats: Lanes, step: float) -> Lanes:
     """Adding `shift` leaves a small multiple of the step in the low bits. No large float's bits
     look like a small number."""
+    if not step:
+        bits = convert(floats, np.int32)
+        return _rotated(bits & _same(_MAGNITUDE), _LEAST_USUAL) ^ bits >> _same(31)
     shift, limit = splat(np.float32(3 * _SMALL * step)), splat(np.float32(_SMALL * step))
     bits, multiples = convert(floats, np.int32), convert(floats + shift, np.int32)
-    is_small = convert(limit, np.int32) > bits & _same(0x7FFFFFFF)
+    is_small = convert(limit, np.int32) > bits & _same(_MAGNITUDE)
     return where(is_small, multiples - convert(shift, np.int32), bits)
 
 
 @inline
 def _to_floats(integers: Lanes, step: float) -> Lanes:
-    shift, limit = splat(np.float32(3 * _SMALL * step)), _SMALL if step else 0
+    magnitudes, shift = integers ^ integers >> _same(31), splat(np.float32(3 * _SMALL * step))
+    if not step:
+        signs = integers & _same(~_MAGNITUDE)
+        return convert(_rotated(magnitudes, _MAGNITUDE - _LEAST_USUAL) | signs, np.float32)
     small = convert(integers + convert(shift, np.int32), np.float32) - shift
-    is_small = _same(limit) > integers ^ integers >> _same(31)
-    return where(is_small, small, convert(integers, np.float32))
+    return where(_same(_SMALL) > magnitudes, small, convert(integers, np.float32))
 
 
 @inline
@@ -132,7 +150,7 @@ def _store_fields(bodies: Bytes, at: int, fields: Int32s, mask: int, bits: int) 
 
 @inline
 def _store_full_fields(bodies: Bytes, at: int, fields: Int32s, mask: int) -> None:
-    """As `_store_fields`, and faster, for the 32 bits that features and float64 rows need."""
+    """As `_store_fields`, and faster, for the 32 bits that float64 rows need."""
     for lane in range(LANES):
         store_word(bodies, at, fields[0, lane])
         at += 4 * (mask >> lane & 1)
@@ -154,9 +172,9 @@ def encode(
         fields = _to_integers(load_at(row, column, np.float32(0)), step) - old
         mask = lane_bits(fields != _same(0))
         is_masked = np.int64(mask != lane_bits(old != _same(0)))
-        kind = is_masked if base else Kind.WHOLE.value
+        kind = is_masked if base else Kind.WHOLE.value + (mask == _ALL_LANES)
         store_word(bodies, at, mask)
-        at += _MASK_BYTES * (kind != Kind.USUAL)
+        at += _MASK_BYTES * _HAS_MASK[kind]
         count = bits_in(mask) + bits_in(mask >> 8)
         needed = 64 - leading_zeros(2 * union_of_lanes(fields ^ fields >> _same(31)) + 1)
         size = count * needed + 7 >> 3
@@ -166,7 +184,8 @@ def encode(
             _store_full_fields(bodies, at, scratch, mask)
         else:
             _store_fields(bodies, at, scratch, mask, bits)
-        head[np.uint64(cell)], at = kind * _SIZES + size, at + size
+        head[np.uint64(cell)] = kind * _SIZES + (bits if kind == Kind.FULL else size)
+        at += size
     return at
 
 
@@ -183,7 +202,7 @@ def decode(
         kind, size = _KIND_OF[byte], _FIELD_BYTES[byte]
         old = _to_integers(load_at(base, column, np.float32(0)), step) & _same(-(kind < Kind.WHOLE))
         given, implied = load_word(bodies, at) & 0xFFFF, lane_bits(old != _same(0))
-        mask = implied ^ (implied ^ given) & -np.int64(kind != Kind.USUAL)
+        mask = implied ^ (implied ^ given) & -_HAS_MASK[kind] | _ALL_LANES * (kind == Kind.FULL)
         at += _BODY_BYTES[byte]
         bits = _FIELD_BITS[np.uint64(size), np.uint64(bits_in(mask) + bits_in(mask >> 8))]
         low = 8 * (at - size)
