@@ -12,10 +12,11 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.stores import Store, choose, copies_wanted
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.schema import Schema
+from graphtide.snapshots.content import InParts
 from graphtide.snapshots.copies import survey_snapshots
 from graphtide.snapshots.own_disk import NO_DISK, OwnDisk
 from graphtide.snapshots.saving import Snapshots, open_storage
-from graphtide.snapshots.stores.blobs import StorageError
+from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.parts import PART_BYTES
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
@@ -250,3 +251,14 @@ def test_whole_copies_keep_a_large_snapshot_themselves_and_one_computer_keeps_tw
     together = [store._replace(address=("127.0.0.1", 0)) for store in ring]
     cases = (ring, 10**10), (together, 10**9), (together, 10**10)
     assert [copies_wanted(stores, 1, size_bytes) for stores, size_bytes in cases] == [3, 3, 2]
+
+
+@pytest.mark.parametrize(("parts", "times"), [(20, 1), (30, 2)])
+def test_a_snapshot_that_one_pass_would_hold_whole_is_fetched_only_once(parts, times):
+    asked, blob = [], Blob(0, 0, 0, parts * PART_BYTES, 0, "", seed="0")
+    content = InParts(blob, lambda index: asked.append(index) or memoryview(b"x"), lambda: None)
+    content.keep_between_passes()
+    for _ in range(2):
+        content.read(0, 1)
+        content.drop_cache()
+    assert asked.count(0) == times

@@ -20,6 +20,7 @@ from graphtide.graph.building import ListBuilder
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.entries import TAG_BITS
+from graphtide.graph.ids_by_owner import IdsByOwner
 from graphtide.graph.image import Image, in_groups
 from graphtide.graph.partition import Partition
 from graphtide.graph.pieces import Kind, edges_in, features_in, names_in, require_sound
@@ -34,7 +35,7 @@ from graphtide.protocol.schema import TYPE_SHIFT
 
 _CHANGED_BYTES_AT_ONCE = 1 << 19  # of pieces, for each core. They take many times that as arcs
 _ARCS_AT_ONCE = 1 << 17
-_IDS_AT_ONCE = 1 << 22
+_IDS_AT_ONCE = 1 << 15  # for each core
 _AHEAD = 48
 _PASSES = {Kind.NAMES: 2, Kind.EDGES: 2}  # over pieces of each kind, at most, if more than one
 _PASSES_OVER_A_PATCH = {Kind.NAMES: 5, Kind.EDGES: 3, Kind.CHANGED_EDGES: 2}
@@ -141,15 +142,12 @@ class _Restoring:
 
     def _add_by_owner(self) -> None:
         """So a peer's rows are together, in the order in which it sends them."""
-        graph, ids = self._graph, np.zeros(0, np.int64)
+        graph, ordered = self._graph, IdsByOwner(self._graph.partitioner, self._graph.workers)
         for patch in self._patches:
-            ids = distinct(np.append(ids, self._needed_ids(patch)))
-        ids = ids[graph.partitioner.scramble(ids).argsort()]
-        is_owned = graph.partitioner.owners(ids, graph.workers) == graph.worker
-        graph.reserve(len(ids))
-        for some in (ids[is_owned], ids[~is_owned]):
-            for first in range(0, len(some), _IDS_AT_ONCE):
-                graph.add_vertices(some[first : first + _IDS_AT_ONCE], are_distinct=True)
+            ordered.add(self._needed_ids(patch))
+        graph.reserve(len(ordered))
+        for ids in ordered.slices(graph.worker, _IDS_AT_ONCE * graph.pool.cores):
+            graph.add_vertices(ids, are_distinct=True)
 
     def _add_in_order(self, image: Image) -> _Numbering:
         """That of the image, in which the loader has put hubs together."""

@@ -76,10 +76,15 @@ class InParts:
         self._count = count_parts(blob)
         self.size_bytes = blob.size_bytes - self._count * CHECK_BYTES
         self._fetch = fetch
+        self._most_kept_whole = _PARTS_AHEAD  # parts. So small a blob may no longer be in storage
         self._lock = threading.Lock()
         self._parts = OrderedDict[int, Future[memoryview]]()  # the most recently used last
         self._release = weakref.finalize(self, on_drop)
         self._release.atexit = False
+
+    def keep_between_passes(self) -> None:
+        """If one pass would hold all the parts anyway, fetch them only once."""
+        self._most_kept_whole = _PARTS_KEPT
 
     def await_first_parts(self) -> None:
         """Raises `StorageError` if they cannot be had. If they are all, nothing more is needed."""
@@ -99,7 +104,7 @@ class InParts:
         return np.concatenate([np.empty(0, np.uint8), *map(np.asarray, views)]).data
 
     def drop_cache(self) -> None:
-        if self._count > _PARTS_AHEAD:  # a smaller one may no longer be in storage
+        if self._count > self._most_kept_whole:
             with self._lock:
                 self._parts.clear()
 

@@ -185,10 +185,19 @@ class Snapshots:
         self._cached = snapshot.blob
 
     async def fetch(
-        self, partition: int, progress: Callable[[float], None] = lambda _: None
+        self,
+        partition: int,
+        progress: Callable[[float], None] = lambda _: None,
+        *,
+        is_alone: bool = False,
     ) -> Image:
-        """The newest snapshot, under the split list. Raises what `open` does, or `Outdated`."""
+        """The newest snapshot, under the split list. Raises what `open` does, or `Outdated`.
+
+        It `is_alone` if the caller will have no other open, and so has memory for more of it.
+        """
         _, content = await self.open(partition)
+        if is_alone and isinstance(content, InParts):
+            content.keep_between_passes()
         listed = await read_split_list(Registry(self._log))
         return await run_in_thread(partial(codec.decode, content, listed, progress))
 

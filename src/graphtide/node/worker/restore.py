@@ -83,7 +83,7 @@ async def _try_to_fetch(
             return await _piece_together(registry, old, own.layout, partition, loading)
         await asyncio.sleep(_RETRY_PAUSE_S)
     loading.position = position
-    image = await own.fetch(partition, partial(loading.note_opened, 0, 1))
+    image = await own.fetch(partition, partial(loading.note_opened, 0, 1), is_alone=True)
     logger.info("fetched the snapshot at position %d", image.position)
     return image
 
