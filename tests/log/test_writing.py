@@ -154,6 +154,32 @@ def test_a_feed_seeks_to_any_position_and_sees_audit_marks(cluster):
     run(cluster, scenario)
 
 
+def test_a_feed_goes_back_among_recent_batches_without_the_log(cluster, monkeypatch):
+    fetched, fetch = [], feed_module.fetch
+    monkeypatch.setattr(feed_module, "fetch", lambda *it: fetched.append(1) or fetch(*it))
+
+    async def scenario(log, writer, start):
+        async with running_feed(log, start) as feed:
+            feed.most_recent_bytes, written = 30_000, {}
+            for first in range(0, 36, 3):
+                writes = (writer.write(record(first + each), None, None, 60) for each in range(3))
+                written |= await drain(feed, max(await asyncio.gather(*writes)))
+            await drain(feed, mark := await writer.mark_audit(0, 1))
+            assert 0 < feed.recent_bytes <= 30_000
+            for position in [*range(mark - 1, mark - 8, -1), start]:
+                fetched.clear()
+                feed.seek(position)
+                later = {at: label for at, label in written.items() if at > position}
+                assert await drain(feed, mark - 1) == later
+                assert await asyncio.to_thread(feed.wait, mark - 1, 30)
+                assert (feed.marks(), bool(fetched)) == ([(mark, 0, 1)], position == start)
+                feed.take(mark)
+                await asyncio.sleep(0)
+                assert feed.held_bytes == 0
+
+    run(cluster, scenario)
+
+
 def test_a_feed_that_nobody_takes_from_stops_at_its_bound(cluster, monkeypatch):
     monkeypatch.setattr(feed_module, "MAX_HELD_BYTES", 1_000_000)
 

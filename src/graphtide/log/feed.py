@@ -13,6 +13,9 @@ thousands of small batches a second takes little of the interpreter lock from th
 A replay is paced. After a loss all log readers read old records at the same moment, and the servers
 would queue the sequencer's cuts behind their answers. So while they are far behind, all log readers
 together ask for only `REPLAY_BYTES` of record batches at a time, and as much of cuts.
+
+That makes a long replay slow. So a feed may keep the *recent* batches that have been taken from it,
+and go back among those without asking the log: see `journal/replaying-from-memory.md`.
 """
 
 import asyncio
@@ -84,6 +87,19 @@ class _Held(NamedTuple):
     padding_bytes: int  # that its attributes gain when it is routed
 
 
+class _Taken(NamedTuple):
+    """All that one `take` dropped."""
+
+    after: int  # position
+    held: list[_Held]
+    audits: list[Audit]
+    clocks: list[tuple[int, int]]
+
+    @property
+    def size_bytes(self) -> int:
+        return _HELD_OVERHEAD_BYTES + sum(each.cost_bytes for each in self.held)
+
+
 _Group = list[tuple[int, Placement]]  # each with its first position
 
 
@@ -96,7 +112,7 @@ class _Step(NamedTuple):
 
 
 class _Stretch:
-    """All that belongs to one `seek`. Guarded by the feed's lock, but for the budgets."""
+    """The log from where it was last asked for. Guarded by the feed's lock, but for the budgets."""
 
     def __init__(self, position: int, max_held_bytes: int) -> None:
         self.taken = self.offered = position
@@ -105,6 +121,8 @@ class _Stretch:
         self.held: deque[_Held] = deque()
         self.audits: deque[Audit] = deque()
         self.clocks = [(-1, NO_TIME)]  # each position from which on it shows another time
+        self.recent: deque[_Taken] = deque()  # with no gap, up to `taken`
+        self.recent_bytes = 0
         self.trimmed: Trimmed | None = None
         self.holding = ByteBudget(max_held_bytes)
         self.fetching = ByteBudget(_MAX_FETCHING_BYTES)
@@ -116,6 +134,39 @@ class _Stretch:
     def up_to(self, position: int) -> list[Batches]:
         begun = takewhile(lambda held: held.first <= position, self.held)
         return [some for held in begun if (some := held.batches.between(self.taken, position))]
+
+    def drop_up_to(self, position: int, most_recent_bytes: int) -> int:
+        """Returns what the batches counted as while they were held."""
+        if position <= self.taken:
+            return 0
+        passed = slice(1, max(1, self.clock_place(position)))
+        taken, self.taken = _Taken(self.taken, [], [], self.clocks[passed]), position
+        del self.clocks[passed]
+        while self.held and self.held[0].last <= position:
+            taken.held.append(self.held.popleft())
+        while self.audits and self.audits[0].position <= position:
+            taken.audits.append(self.audits.popleft())
+        self.recent.append(taken._replace(held=list(map(_at_its_size, taken.held))))
+        self.recent_bytes += self.recent[-1].size_bytes
+        while self.recent_bytes > most_recent_bytes:
+            self.recent_bytes -= self.recent.popleft().size_bytes
+        return sum(each.cost_bytes for each in taken.held)
+
+    def covers(self, position: int) -> bool:
+        """Whether it can go on from there without the log."""
+        return bool(self.recent) and self.recent[0].after <= position <= self.offered
+
+    def hold_again(self, position: int) -> int:
+        """Undo takes, as far as that position or further. Returns what the batches count as."""
+        cost_bytes = 0
+        while self.taken > position:
+            taken = self.recent.pop()
+            self.taken, self.recent_bytes = taken.after, self.recent_bytes - taken.size_bytes
+            self.held.extendleft(reversed(taken.held))
+            self.audits.extendleft(reversed(taken.audits))
+            self.clocks[1:1] = taken.clocks
+            cost_bytes += sum(each.cost_bytes for each in taken.held)
+        return cost_bytes
 
     def clock_place(self, position: int) -> int:
         """In `clocks`. A position before them all has the first, which is no time."""
@@ -139,6 +190,9 @@ class LogFeed:
     ) -> None:
         self.taken_bytes = 0  # in all
         self.wanted_bytes = math.inf  # an offer goes little beyond that
+        self.most_recent_bytes = 0  # any thread may set it
+        # How many log readers share `REPLAY_BYTES`, as of a `seek`.
+        self.count_replaying: Callable[[], int] = lambda: log_readers
         self._report_skipped = report_skipped
         self._log = log
         self._schema = schema
@@ -163,6 +217,11 @@ class LogFeed:
         return max(0, self.held_bytes - self._stretch.fetching.used_bytes)
 
     @property
+    def recent_bytes(self) -> int:
+        """Of the batches that have been taken and are kept."""
+        return self._stretch.recent_bytes
+
+    @property
     def fetched(self) -> int:
         """The position up to which this worker's batches have arrived."""
         return self._stretch.offered
@@ -173,7 +232,15 @@ class LogFeed:
         self._stretch.holding.resize(size_bytes)
 
     def seek(self, position: int) -> None:
-        """Drop what is held, and go on with the batches after `position`."""
+        """Go on with the batches after `position`."""
+        stretch = self._stretch
+        with self._changed:
+            if stretch.covers(position) and not stretch.trimmed:
+                freed_bytes = -stretch.hold_again(position)
+                freed_bytes += stretch.drop_up_to(position, self.most_recent_bytes)
+                self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
+                return
+        self._replay_bytes = REPLAY_BYTES // self.count_replaying()
         self._stretch = _Stretch(position, self._max_held_bytes)
         self._loop.call_soon_threadsafe(self._sought.set)
 
@@ -216,19 +283,12 @@ class LogFeed:
     def take(self, position: int) -> list[Batches]:
         """As `peek`, and hold them no longer."""
         stretch = self._stretch
-        taken = []
         with self._changed:
             if position > stretch.offered:
                 raise RuntimeError(f"position {position} is beyond the offer, {stretch.offered}")
             batches = stretch.up_to(position)
-            stretch.taken = max(stretch.taken, position)
-            while stretch.held and stretch.held[0].last <= position:
-                taken.append(stretch.held.popleft())
-            while stretch.audits and stretch.audits[0].position <= position:
-                stretch.audits.popleft()
-            del stretch.clocks[1 : stretch.clock_place(position)]
-        if taken:
-            freed_bytes = sum(each.cost_bytes for each in taken)
+            freed_bytes = stretch.drop_up_to(position, self.most_recent_bytes)
+        if freed_bytes:
             self.taken_bytes += freed_bytes
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
         return batches
@@ -368,6 +428,13 @@ class LogFeed:
                 if step.position > stretch.offered:
                     stretch.offered = step.position
                     self._changed.notify_all()
+
+
+def _at_its_size(held: _Held) -> _Held:
+    """Before it was fetched, each of its batches had to count as if it would be held alone."""
+    batches = held.batches
+    arrays = batches.positions, batches.bounds, batches.clocks, *batches.updates
+    return held._replace(cost_bytes=_HELD_OVERHEAD_BYTES + sum(each.nbytes for each in arrays))
 
 
 def _grouped(placements: Iterable[tuple[int, Placement]], most_bytes: int) -> Iterator[_Group]:

@@ -17,6 +17,7 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
+from graphtide.dataflow.exchange.grid import MOST_DIRECT
 from graphtide.dataflow.exchange.intake import ANY_AMOUNT
 from graphtide.dataflow.reserve import Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
@@ -43,6 +44,8 @@ _INTAKE_BYTES = 16 << 20  # for each core, and as much again: the records of all
 _MOST_CORES = 11  # beyond which a larger window would save no work
 _LENT_FACTOR = 4  # over what is spare, so that room still shrinks to nothing
 _HELD_FACTOR = 2  # what a feed holds, over the intake
+_RECENT_FACTOR = 2  # what it keeps for a replay, over what it holds
+_CLEAR_OF_RECENT = 0.02  # of the limit: those batches give way before the graph's room is less
 _ROUTING_FACTOR = 5  # the memory for routing and applying records, over their size
 _MOST_FOR_WINDOWS = 0.2  # of the limit
 _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
@@ -130,6 +133,7 @@ class Capacity:
         self._bytes_per_end = bytes_per_end(model, workers)
         self._ends_per_addition = ends_per_addition(workers)
         self._cores = cores
+        self._keeps_recent = workers > MOST_DIRECT  # few workers replay quickly from the log
 
     def note(
         self,
@@ -192,6 +196,12 @@ class Capacity:
         least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
         return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, self._old_bytes)
 
+    def recent_bytes(self, kept_bytes: int) -> int:
+        """How much a feed may keep of the batches that it has given out, if it has kept so much."""
+        spare_bytes = self._spare_ends * self._bytes_per_end - _CLEAR_OF_RECENT * self.limit_bytes
+        wanted_bytes = _RECENT_FACTOR * self.window.held_bytes * self._keeps_recent
+        return int(max(0, min(wanted_bytes, kept_bytes + spare_bytes)))
+
     def interval_s(self, cost_s: float) -> float:
         """Until the next measurement. Room stays valid however old it is, and only a large worker
         is dear to measure. Unless that one is near its limit, its room lasts a long interval."""
@@ -216,6 +226,7 @@ async def keep_measuring(
         driver.dump_memory_bytes = capacity.dump_bytes
         if isinstance(driver.feed, LogFeed):
             driver.feed.hold_at_most(capacity.window.held_bytes)
+            driver.feed.most_recent_bytes = capacity.recent_bytes(driver.feed.recent_bytes)
         if capacity.should_trim:
             await asyncio.to_thread(tuning.return_freed_memory)
         await asyncio.sleep(capacity.interval_s(cost_s))
