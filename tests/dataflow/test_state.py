@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from graphtide import Op, Updates
-from graphtide.dataflow.audit import _stripe
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Offer
+from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import HUB, OWNED
@@ -198,9 +198,22 @@ def test_the_stripes_have_each_owned_vertex_once_among_long_runs_of_mirrors():
         *(np.array_split(ids[o], 7) for o in (~is_owned, is_owned)), strict=True
     ):
         graph.add_vertices(np.concatenate([owned[:-1], mirrors[:3000], owned[-1:], mirrors[3000:]]))
-    stripes = [_stripe(graph, Audit(0, stripe, 5)) for stripe in range(5)]
+    stripes = [Stripes().find(graph, Audit(0, stripe, 5)) for stripe in range(5)]
     assert min(map(len, stripes)) > 0
     assert sorted(graph.ids[np.concatenate(stripes)]) == ids[is_owned].tolist()
+
+
+def test_stripes_that_were_listed_ahead_follow_vertices_that_come_and_go():
+    graph, stripes, random = Partition(16, 2, 0), Stripes(), np.random.default_rng(0)
+    graph.on_new_owned = stripes.new_vertices
+    graph.add_vertices(random.integers(2**63, size=40_000))
+    for turn in [*range(250, 270), 300, 303, 304]:
+        gone = random.choice(np.flatnonzero(graph.ids >= 0), 2000, replace=False)
+        graph.release(gone)
+        graph.add_vertices(random.integers(2**63, size=9000 if turn == 261 else 2000))
+        in_stripe = UNKEYED.scramble(graph.ids[graph.owned()]) >> 40 & 255 == turn % 256
+        found = stripes.find(graph, Audit(0, turn % 256, 256))
+        assert found.tolist() == graph.owned()[in_stripe].tolist() != []
 
 
 def test_digests_tell_replicas_that_differ_by_one_edge():

@@ -6,10 +6,14 @@ import pytest
 from graphtide import Op
 from graphtide.dataflow import vertex_cuts
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.graph import edge_count
+from graphtide.graph.edge_count import EdgeCounter
 from graphtide.graph.vertex_cut import Outdated, SplitList
+from graphtide.log.graph_outline import GraphOutline, PartitionOutline
 from graphtide.model.files import load_model, save_chain
 from graphtide.model.steps import Aggregate, Chain
 from graphtide.protocol.partition import UNKEYED
+from graphtide.protocol.updates import Updates, check, encode
 from graphtide_lab.runners.simulator.replica import Replica
 from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, audit, marketplace, read, write
 from tests.graph.images import flat, restored
@@ -36,13 +40,26 @@ def test_vertex_cuts_changes_no_bit_and_no_digest():
 
 
 @pytest.mark.parametrize("workers", [1, 5])
-def test_each_edge_is_counted_once_wherever_it_is_kept(workers):
+def test_each_edge_is_counted_once_wherever_it_is_kept(workers, monkeypatch):
+    monkeypatch.setattr(edge_count, "_NUMBERS_IN_A_BLOCK", 100)
     replica = Replica(MODEL, workers, 0)
+    counters = [EdgeCounter(worker.graph) for worker in replica.workers]
     src, dst = np.random.default_rng(0).integers([[2000], [10]], size=(2, 9000))  # some repeat
     write(replica, Op.ADD_EDGE, src, dst)
     for listed in [], [3, 0, 1]:
         split(replica, listed)
-        assert sum(worker.graph.count_edge_ends() for worker in replica.workers) == 18_000
+        assert sum(EdgeCounter(worker.graph).count() for worker in replica.workers) == 18_000
+        assert [sum(each.count() for each in counters) for _ in range(6)][-1] == 18_000
+
+
+def test_the_sequencers_see_all_arcs_of_a_split_vertex():
+    replica, outline = Replica(MODEL, 3, 0), GraphOutline()
+    split(replica, [0])
+    write(replica, Op.ADD_EDGE, IDS[1:], 0)
+    for worker in replica.workers:
+        outline.note(PartitionOutline.of(worker.index, 3, 0, worker.graph.largest_hubs(1, 1500)))
+    updates = Updates(Op.SET_FEATURES, [0], features=np.ones((1, 16)))
+    assert outline.reach(encode(check(updates, MODEL.schema))) == len(IDS) - 1
 
 
 def test_split_vertices_are_dumped_once_and_listed_as_hubs():

@@ -1,16 +1,23 @@
-"""A whole copy gives up its readers' view, and not its life, to a window that is too large."""
+"""A worker gives up its readers' view, and not its life, to a window that is too large."""
+
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from graphtide.dataflow import reserve
+from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Budget
 from graphtide.graph import lists
 from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.reads import UNPUBLISHED
 from graphtide.protocol.updates import Op
-from tests.dataflow.test_reserve import MODEL, Lone, ring
+from graphtide_lab.runners.simulator.replica import Replica
+from graphtide_lab.runners.simulator.trial import Setup, Trial
+from tests.dataflow.test_reserve import MODEL, Lone, batch, ring
+from tests.dataflow.test_simulated import shrink_pieces
+from tests.programs import FAMILIES
 
 IDS = np.arange(20_000)
 ONES = np.ones((1, 16), np.float32)
@@ -55,3 +62,32 @@ def test_only_a_worker_with_a_share_of_the_reserve_has_such_a_budget(monkeypatch
         budgets.append(capacity.budget(0).old_bytes)
     assert budgets[0] == Budget().old_bytes
     assert 1 << 29 < budgets[1] < 1 << 30
+
+
+@pytest.mark.parametrize(
+    ("seed", "cores", "family"), [(0, 1, None), (1, 1, None), (2, 3, None), (3, 1, "gat")]
+)
+def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes(
+    seed, cores, family, monkeypatch
+):
+    shrink_pieces(monkeypatch)
+    withdrawals, withdraw = [], Reader.withdraw
+    monkeypatch.setattr(Reader, "withdraw", lambda it: withdrawals.append(withdraw(it)))
+    setup = replace(Setup.draw(seed), workers=3, depth=3, vertices=40, batches=20, crashes=3)
+    tuning = setup.tuning._replace(
+        hub_order=2, dense_fraction=1e9, giant_length=16, budget=Budget(old_bytes=seed % 3 * 2000)
+    )
+    program = FAMILIES[family]() if family else None
+    Trial(seed, replace(setup, tuning=tuning, cores=cores, program=program)).run()
+    assert len(withdrawals) > 3
+
+
+def test_only_a_worker_with_very_many_mirrors_reserves_for_a_share_of_them(monkeypatch):
+    replica = Replica(MODEL, 2, 0)
+    replica.log.batches.append(batch(Op.ADD_EDGE, *ring(len(IDS), [1, 2, 3])))
+    replica.run_until_quiet()
+    whole = reserve.reserve_for(replica.workers[0])
+    monkeypatch.setattr(reserve, "_ALWAYS_FOR_MIRRORS_BYTES", 0)
+    share = reserve.reserve_for(replica.workers[0])
+    assert whole.optional_bytes == 0 < share.optional_bytes
+    assert share.working_bytes < whole.working_bytes

@@ -29,6 +29,7 @@ from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.changes import Changes
+from graphtide.graph.edge_count import EdgeCounter
 from graphtide.graph.lists import Lists
 from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.restoring import restore
@@ -152,8 +153,10 @@ def first_windows(rig: Rig) -> None:
     with timed("statistics"):
         rig.worker.graph.largest_hubs(8)
         rig.worker.graph.fullness()
-    with timed("counting edges"):
-        rig.worker.graph.count_edge_ends()
+    counter = EdgeCounter(rig.worker.graph)
+    for _ in range(5):
+        with timed("counting edges"):
+            counter.count()
 
 
 def audits(rig: Rig) -> None:

@@ -11,24 +11,18 @@ window, before which nothing changes.
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 
 from graphtide.dataflow.exchange.rounds import Round
-from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport
-from graphtide.graph.columns import distinct, room_for
+from graphtide.dataflow.stripes import Stripes
+from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import degrees_of
-from graphtide.graph.views import HUB, OWNED, SPLIT
-from graphtide.kernels.atomics import fetch_add
-from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.threads import Work, claims
-from graphtide.protocol.arrays import Bytes, Float32s, Floats, Int64s
+from graphtide.graph.views import HUB, OWNED
+from graphtide.protocol.arrays import Float32s, Floats, Int64s
 
-_VERTICES_AT_ONCE = 1 << 18
 _DIGESTED_AT_ONCE = 1 << 13
-_FLAGS_SKIPPED = 512  # at once
 _HUBS_COMPARED = 32  # at once, since the reserve has only one copy of their totals
 
 
@@ -41,9 +35,10 @@ class StripeAudit:
         graph: Partition,
         layers: Sequence[Layer],
         read: Callable[[Int64s], Float32s],
+        stripes: Stripes | None = None,
     ) -> None:
         self._graph, self._layers, hubs = graph, layers, graph.hub_slots
-        stripe = _stripe(graph, mark)
+        stripe = (stripes or Stripes()).find(graph, mark)
         is_owned = graph.flags[stripe] & OWNED != 0
         self._vertices = vertices = stripe[is_owned]
         self._parts = np.sort(hubs.slots[stripe[~is_owned]]).astype(np.int64)
@@ -70,51 +65,6 @@ class StripeAudit:
     def _check_partials(self, layer: Layer) -> Iterator[Round]:
         wrong = yield from layer.partials.count_wrong(layer.hubs.totals, self._parts)
         self.report = self.report._replace(wrong_aggregators=self.report.wrong_aggregators + wrong)
-
-
-def _stripe(graph: Partition, mark: Audit) -> Int64s:
-    """The vertices of the mark's stripe that are owned here, or split."""
-    found = room_for(len(graph.ids), graph.ids)
-    count = np.zeros(1, np.int64)
-    arguments = (graph.ids, graph.flags, graph.partitioner.multipliers, mark, found, count)
-    graph.pool.share(len(graph.ids), _VERTICES_AT_ONCE, _list_stripe, *arguments)
-    assert count[0] <= len(found)
-    return np.sort(found[: count[0]])
-
-
-@kernel
-def _list_stripe(
-    work: Work,
-    ids: Int64s,
-    flags: Bytes,
-    multipliers: tuple[np.uint64, ...],
-    mark: Audit,
-    found: Int64s,
-    count: Int64s,
-) -> None:
-    """Among many workers nearly all numbers are mirrors', which come in long runs."""
-    for some in claims(work):
-        for first in range(some.start, some.stop, _FLAGS_SKIPPED):
-            stop, kinds = min(first + _FLAGS_SKIPPED, some.stop), np.uint8(0)
-            for i in range(first, stop):
-                kinds = np.uint8(kinds | flags[np.uint64(i)])
-            for run in range(first, stop if kinds & (OWNED | SPLIT) else first, 64):
-                members = np.uint64(0)  # found without a branch, in vectors
-                for i in range(run, min(run + 64, stop)):
-                    hashed = np.uint64(owner_of(ids[np.uint64(i)], multipliers, 1 << 32))
-                    is_in = _stripe_of(hashed, mark.stripes) == mark.stripe
-                    is_in &= flags[np.uint64(i)] & (OWNED | SPLIT) != 0
-                    members |= np.uint64(is_in) << np.uint64(i - run)
-                while members:
-                    vertex = run + np.int64(trailing_zeros(members))
-                    found[min(fetch_add(count, 0, 1), len(found) - 1)] = vertex
-                    members &= members - np.uint64(1)
-
-
-@inline
-def _stripe_of(hashed: np.uint64, stripes: int) -> np.int64:
-    """By the low bits, since the high ones choose the owner."""
-    return np.int64(hashed & np.uint64(0xFFFF)) * stripes >> 16
 
 
 def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:

@@ -9,8 +9,8 @@ Work that can be sliced is, and is not counted here. What is left grows with the
 - A column that was refused its address space is copied when it grows.
 
 For a large whole copy, the dearest window would double its memory. So it reserves only a share of
-that. If a window ever needs more than is free, it gives up its readers' view instead. Workers with
-peers cannot, since they send each other differences. See journal/a-bounded-reserve.md.
+that. If a window ever needs more than is free, it gives up its readers' view instead. Among many
+workers the same goes for the mirrors' rows. See journal/a-bounded-reserve.md.
 
 A restart needs less than all that, since it has no readers. Any thread may ask. Figures that are
 read during a window may be off by that window's changes.
@@ -28,6 +28,8 @@ from graphtide.protocol.arrays import Int64s
 _FREED_BYTES = 8  # for each vertex that gives up the place of its features
 _LEAST_SHARE = 0.03  # of the dearest window. An eighth of all hidden rows take about that
 _ALWAYS_RESERVED_BYTES = 1 << 30
+_LEAST_SHARE_OF_MIRRORS = 1 / 8  # the largest of the marketplace's vertices reaches a tenth
+_ALWAYS_FOR_MIRRORS_BYTES = 128 << 20
 _TOUCHED_BYTES = 8  # for each vertex whose list changes
 _CHANGED_BYTES = 24  # for each row that changes: waiting to be pushed, joined, and sifted
 _EXCHANGE_STAGES = 2  # sending and taking in, each with its own chunks. Carrying is a third
@@ -53,27 +55,43 @@ def reserve_for(worker: Worker) -> Reserve:
     stored = Footprint(graph, prices)
     old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
+    mirrors = _mirrors_reserved_for(worker)
+    of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
+    optional_bytes = int(share * old_bytes) * (share < 1)
+    if mirrors < graph.vertex_count - graph.owned_count:
+        optional_bytes = of_mirrors + _CHANGED_BYTES * mirrors
     return Reserve(
-        int(share * old_bytes) + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
+        int(share * old_bytes)
+        + of_mirrors
+        + (dump.unused_bytes if dump else 0)
+        + unreserved_bytes(),
         saving_bytes(graph),
-        _working_bytes(worker, stored.hub_lengths, share) + stored.longest_list_bytes(),
+        _working_bytes(worker, stored.hub_lengths, share, mirrors) + stored.longest_list_bytes(),
         stored.doublings(keeps_old=share == 1),
         stored.hub_bytes_per_end(),
-        int(share * old_bytes) if share < 1 else 0,
+        optional_bytes,
     )
 
 
-def _undo_bytes(worker: Worker) -> int:
+def _mirrors_reserved_for(worker: Worker) -> int:
+    """How many may change in each hidden layer, however full the worker is, with reads going on."""
+    mirrors = worker.graph.vertex_count - worker.graph.owned_count
+    row_bytes = _CHANGED_BYTES + sum(layer.rows.array.strides[0] for layer in worker.layers[1:])
+    least = max(_ALWAYS_FOR_MIRRORS_BYTES // row_bytes, int(_LEAST_SHARE_OF_MIRRORS * mirrors))
+    return min(mirrors, least)
+
+
+def _undo_bytes(worker: Worker, mirrors: int = 0) -> int:
     """Features change only where an update names them, and those that are set are priced as
     additions. Removals are not, and they make features zeros. But a removed vertex has no edges
     left, so its zeros are sent to no mirror unless it is split."""
     graph, (first, *later) = worker.graph, worker.layers
     of_features = first.rows.undo_bytes(graph.owned_count + len(graph.split_ranks))
-    of_hidden = sum(layer.rows.undo_bytes(graph.vertex_count) for layer in later)
+    of_hidden = sum(layer.rows.undo_bytes(graph.owned_count + mirrors) for layer in later)
     return of_features + of_hidden + _FREED_BYTES * graph.owned_count * graph.has_encoder
 
 
-def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float) -> int:
+def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: int) -> int:
     graph = worker.graph
     queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(int(hub_lengths.sum()))
     attribute_bytes = 4 * graph.widths.payload
@@ -84,7 +102,8 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float) -> int:
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
     stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0
     of_exchange = stages * HELD_BYTES * graph.pool.cores
-    return of_hubs + int(share * (of_vertices + _CHANGED_BYTES * graph.vertex_count)) + of_exchange
+    of_vertices += _CHANGED_BYTES * (graph.owned_count + mirrors)
+    return of_hubs + int(share * of_vertices) + of_exchange
 
 
 def _hub_bytes(worker: Worker) -> tuple[int, float]:

@@ -17,14 +17,15 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.tables import Broadcast, Table, scatter
 from graphtide.dataflow.ports import Garbled
 from graphtide.graph.changes import Changes
+from graphtide.graph.columns import distinct
 from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, attributes_of
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
-from graphtide.graph.views import SPLIT
+from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.graph.widths import Widths
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Int32s, Int64s
 
 QUIET_WINDOWS = 1024  # several minutes, on a replica that is large enough to split anything
 
@@ -87,27 +88,27 @@ class VertexCuts:
         keep_gathered(graph, arrived)
 
     def survey(self, changes: Changes) -> None:
-        """After a window: look at how large each hub is, and how much the window changed it."""
+        """After a window: look at the hubs that it changed, at how much, and at their sizes."""
         graph, arcs, busy = self._graph, changes.into_hubs, self._giant_length // _BUSY_DIVISOR
         judges = self._grid.index == 0 and len(graph.split_ranks) > 0 and arcs is not None
         if graph.workers == 1 and not judges:
             return
-        counts = np.bincount(
-            arcs.vertices if arcs else graph.leaving[:0], minlength=len(graph.hub_slots.vertices)
-        )
-        hubs = graph.hub_slots.vertices[owned := graph.slots_of_hubs()]
+        changed = np.sort(arcs.vertices) if arcs else graph.leaving[:0]  # a slot for each arc
+        hubs = graph.hub_slots.vertices[distinct(changed) if arcs else graph.slots_of_hubs()]
+        hubs = distinct(np.concatenate([hubs, changes.rehashed, graph.numbers_of(self.wanted)]))
+        hubs = hubs[graph.flags[hubs] & (OWNED | HUB) == OWNED | HUB]
         is_wanted = graph.lengths(hubs) > self._giant_length
         if len(graph.split_ranks) < _ROOM_FOR_BUSY:
-            is_wanted |= counts[owned] > busy
+            is_wanted |= _count_in(changed, graph.hub_slots.slots[hubs]) > busy
         ids = graph.ids[hubs[is_wanted & (graph.flags[hubs] & SPLIT == 0) & (graph.workers > 1)]]
         ids = ids[: LONGEST_LIST - len(graph.split_ranks)]
-        self.wanted = np.append(ids, self._judge_listed(counts, busy)) if judges else ids
+        self.wanted = np.append(ids, self._judge_listed(changed, busy)) if judges else ids
 
-    def _judge_listed(self, counts: Int64s, busy: int) -> Int64s:
-        """Set `unwanted`, given the changes by slot. Returns the leaving that are busy again."""
+    def _judge_listed(self, slots: Int64s, busy: int) -> Int64s:
+        """Set `unwanted`, given the changed arcs' slots. Returns the leaving that are busy."""
         graph, ids = self._graph, self._graph.split_ranks.ids
         numbers = graph.numbers_of(ids)
-        changed, lengths = counts[graph.hub_slots.slots[numbers]], graph.lengths(numbers)
+        changed, lengths = _count_in(slots, graph.hub_slots.slots[numbers]), graph.lengths(numbers)
         quiet_for = np.append(self._quiet_for, 0).take(self._judged.ranks(ids), mode="clip")
         self._judged = graph.split_ranks
         self._quiet_for = (quiet_for + 1) * (changed * graph.workers <= busy // _QUIET_DIVISOR)
@@ -117,6 +118,10 @@ class VertexCuts:
         self.unwanted = ids[may_leave][fits][:_MOST_LEAVING]
         busy_ids: Int64s = ids[changed * graph.workers > busy]
         return busy_ids[are_among(busy_ids, graph.leaving)]
+
+
+def _count_in(ordered: Int64s, values: Int32s) -> Int64s:
+    return ordered.searchsorted(values, "right") - ordered.searchsorted(values)
 
 
 def _are_edges(edges: Int64s, widths: Widths) -> bool:

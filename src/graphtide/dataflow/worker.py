@@ -10,9 +10,12 @@ complete window sends the rows that a peer may lack (`recovery`), and scans ever
 ever replayed, so none can be applied twice or lost. Meanwhile the last view is still read.
 """
 
+import threading
+import weakref
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 from graphtide.dataflow.audit import StripeAudit
@@ -34,6 +37,7 @@ from graphtide.dataflow.serving.dump import Dump, Gathered, Sink
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import MEMO_BYTES, View
 from graphtide.dataflow.split_latest import SplitLatest
+from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
 from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
@@ -65,7 +69,7 @@ class Budget(NamedTuple):
     size_bytes: int = ANY_AMOUNT  # as in `Intake`
     numbers: int = ANY_AMOUNT  # of vertices, with those that it has
     least_additions: int = 0
-    old_bytes: int = ANY_AMOUNT  # for readers' old rows and lists; limited only on a lone worker
+    old_bytes: int = ANY_AMOUNT  # for readers' old rows and, on a lone worker, lists
 
     def intake(self, graph: Partition) -> Intake:
         """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
@@ -176,6 +180,13 @@ class Worker:
             model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction
         )
         self.publication = Publication(self.graph, self.layers)
+        self._withdrawing = threading.Lock()
+        for layer in self.layers:  # by a proxy, or only the collector could free a worker
+            asking = partial(Worker._keeps_old_mirrors, weakref.proxy(self), layer.rows)
+            layer.multicast.may_keep_old = asking
+        self._stripes = Stripes()
+        self.graph.on_new_owned = self._stripes.new_vertices
+        self.replaying_readers = 1  # with whom it shares the log for a replay, itself included
         self._agreed_to = self.position  # the same on every worker; a graph may be ahead of it
         self._router = SlicingRouter(self.graph, [self.position] * workers, self.counters)
         self._whole_at = self.position  # before which some graph is ahead, or in pieces
@@ -244,7 +255,10 @@ class Worker:
         own = (self.position, whole_at, reads_log, *self.budget.intake(self.graph))
         told = yield from tell_all(self.grid, *own, graph.vertex_count, *graph.hash_key)
         positions, wholes, log_readers, sizes, additions, *indexes = told
-        self._log_readers = max(1, sum(log_readers))
+        self._log_readers = self.replaying_readers = max(1, sum(log_readers))
+        if not graph.vertex_count:  # newcomers get as much again as survivors, who may need none
+            readers = compress(indexes[0], log_readers)
+            self.replaying_readers = max(1, list(readers).count(0))
         self._shares = Shares.of([sizes, additions], self._log_readers, self.index)
         graph.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
         self._agreed_to, self._whole_at = min(positions), max(wholes)
@@ -268,7 +282,7 @@ class Worker:
     def window(self, feed: Feed) -> Iterator[Round]:
         """Take in as much of the log as every worker has ready. It may raise `Outdated`."""
         plan = yield from self._agree(feed)
-        self._most_bytes = self.graph.list_bytes + self.budget.old_bytes
+        self._most_bytes = self._list_bytes + self.budget.old_bytes
         if self._trust is not Trust.MIRRORS:  # all have what they were sent, or will get every row
             self._changes = Changes()
         is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
@@ -310,7 +324,7 @@ class Worker:
         """
         mark, self._due_audit = self._due_audit, None
         if mark:
-            self._audit = StripeAudit(mark, self.graph, self.layers, self._read_own)
+            self._audit = StripeAudit(mark, self.graph, self.layers, self._read_own, self._stripes)
         if self._is_refuted or (self._audit and self._audit.report.has_findings):
             self._trust, self._is_refuted = Trust.REFUTED, False
 
@@ -398,23 +412,40 @@ class Worker:
         It then goes on as if it had just started: it keeps no old value, answers no read, and
         computes everything afresh. That is slow, but takes no memory. See `dataflow.reserve`.
         """
-        if self._view is None or self._most_bytes >= ANY_AMOUNT:
+        if self._view is None or self.graph.workers > 1 or self._has_room(rows, changing):
             return True
-        needed_bytes = self.graph.list_bytes
+        self._trust = min(self._trust, Trust.NOTHING)
+        self._withdraw_view()
+        self.graph.withdraw(self._changes)
+        return False
+
+    def _keeps_old_mirrors(self, rows: Rows, changing: int) -> bool:
+        """The same among peers, on any thread. They notice nothing, and the window goes on."""
+        with self._withdrawing:
+            if self._view and not self._has_room(rows, changing):
+                self._withdraw_view()
+            return self._view is not None
+
+    @property
+    def _list_bytes(self) -> int:
+        """As far as they count against the budget. Among peers all old lists are reserved for."""
+        return self.graph.list_bytes * (self.graph.workers == 1)
+
+    def _has_room(self, rows: Rows | None, changing: int) -> bool:
+        needed_bytes = self._list_bytes
         for each in (layer.rows for layer in self.layers):
             count = len(each.changed) + changing * (each is rows)
             needed_bytes += count * (each.array.strides[0] + _BYTES_FOR_A_CHANGE)
-        if needed_bytes <= self._most_bytes:
-            return True
-        self._trust, self._view = min(self._trust, Trust.NOTHING), None
+        return needed_bytes <= self._most_bytes
+
+    def _withdraw_view(self) -> None:
+        self._view = None
         with self.publication.switching():
             self.publication.withdraw()
             self.reader.withdraw()
         if self.dump:
             self.dump.end()
             self.dump = None
-        self.graph.withdraw(self._changes)
-        return False
 
     def _publish(self) -> None:
         """Move the readers on, and only then reuse what their last view was made of."""

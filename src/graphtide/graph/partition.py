@@ -55,7 +55,6 @@ from graphtide.graph.rows import Rows
 from graphtide.graph.times import FOR_EVER, lifetimes_of
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
 from graphtide.graph.views import (
-    HUB,
     OWNED,
     SPLIT,
     HubSet,
@@ -151,6 +150,7 @@ class Partition:
         # number is released.
         self.watchers: list[Callable[[Int64s], None]] = []
         self.recorders: list[Recorder] = []
+        self.on_new_owned: Callable[[Int64s], object] = len  # is told their numbers
         self._sought = np.empty((self.pool.cores, 2 * RECORDS_AT_ONCE), np.int64)
         self.between_slices: Callable[[], object] = bool  # of many removals. It may `withdraw`
         self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
@@ -319,18 +319,9 @@ class Partition:
         slots = slots[np.argsort(-degrees[slots])]
         return dict(zip(self.ids[vertices[slots]].tolist(), degrees[slots].tolist(), strict=True))
 
-    def count_edge_ends(self) -> int:
-        """The degrees of the owned vertices, added up. Among several workers it reads every head
-        but no list, so where a short one has merged the copies of an edge, they count once."""
-        if self.workers == 1:
-            return self.arc_count
-
-        def in_short_lists(some: slice) -> int:
-            counted = np.flatnonzero((self.flags[some] & (OWNED | HUB)) == OWNED)
-            return int(self.lists.lengths(some.start + counted).sum())
-
-        of_hubs = int(self._stored_degrees(self.hubs.owned).sum())
-        return of_hubs + sum(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, in_short_lists))
+    def count_ends_at_hubs(self) -> int:
+        """The degrees of the owned hubs, added up."""
+        return int(self._stored_degrees(self.hubs.owned).sum())
 
     def fullness(self) -> dict[str, float]:
         """The fraction that is used of each limit that no amount of memory would lift."""
@@ -365,6 +356,7 @@ class Partition:
             self.vertices.masters[numbers] = owners = self.partitioner.owners(ids, self.workers)
             owned = numbers[owners == self.worker]
         self.flags[owned] = OWNED
+        self.on_new_owned(owned)
         self._count_owned(owned if len(self.index) - given == len(ids) else distinct(owned), 1)
         return numbers
 

@@ -289,7 +289,7 @@ class Trial:
         self.replica.replace(index, start)
 
     def _observe(self, worker: Worker) -> None:
-        is_news = worker.published != self._seen.get(worker)
+        is_news = worker.published not in (None, self._seen.get(worker))
         if is_news or self._chance.random() < 0.3 / self._setup.workers:
             self._check(worker)
         if is_news and self._chance.random() < (0.8 if self._setup.unsplits else 0.3):

@@ -86,6 +86,10 @@ class Multicast:
     ) -> None:
         """It sends their first `width` columns. They are multiples of `step`, unless that is 0."""
         self._step = step
+        # Asked, on any thread, before so many mirrors change. If it says no, they change with no
+        # undo, and are left out of `Rows.changed`. Owned rows always keep their bases.
+        self.may_keep_old: Callable[[int], bool] = lambda _: True
+        self.has_kept_old = True  # in all of the last `send`
         self._grid, self._graph, self._rows, self._counters = grid, graph, rows, counters
         self._width = width * rows.array.itemsize // 4  # a float64 travels as its two halves
         empty, one = largest_bytes(0, self._width), largest_bytes(1, self._width)
@@ -119,6 +123,7 @@ class Multicast:
         published row, sorted. Those pairs are left out of audiences, and must be among the orders.
         The mirrors that change here are appended to `changed`, as soon as they have been written.
         """
+        self.has_kept_old = True
         lacking = introduced and introduced.vertices << WORKER_BITS | introduced.workers
         return self._channel(orders, lacking, partial(self._deliver, changed))
 
@@ -185,7 +190,10 @@ class Multicast:
     def _unpack(self, chunks: list[Bytes], thread: int, *, writes: bool) -> tuple[int, Int64s]:
         packed = Packed.join([parse(chunk, self._width, has_audiences=False) for chunk in chunks])
         self._counters.rows_received += len(packed.short_ids)
-        return unpack(self._graph, self._rows.versions, self._step, packed, thread, writes=writes)
+        rows = self._rows.versions
+        if writes and not self.may_keep_old(len(packed.short_ids)):
+            rows, self.has_kept_old = rows._replace(is_published=False), False
+        return unpack(self._graph, rows, self._step, packed, thread, writes=writes)
 
 
 class _Batches:

@@ -126,6 +126,8 @@ class Layer:
         update = self._begin_update(self.owned_hubs, changes)
         if self.sends_rows or self._graph.split_ranks:
             yield from self._exchange(trust, changes, streamed, update)
+        if not self._knows_what_changed(changes):
+            update, is_incremental = self._begin_update(self.owned_hubs, changes), False
         self.compute_hubs(slots := update.finish(self.rows.changed))
         if self.changed_slots is not None:
             self.changed_slots.append(slots.copy())
@@ -188,12 +190,19 @@ class Layer:
         if graph.split_ranks and channels and self._weights.aggregation.attends:
             yield Round(self._grid, channels, graph.pool, update.next_task)
             channels = []  # a part's logits need the split vertex's row, which has only now arrived
+            self._knows_what_changed(changes)
         if graph.split_ranks:
             partials = self.partials.send(partial(self._update_parts, own, changes))
             channels.append(partials)
         yield Round(self._grid, channels, graph.pool, update.next_task)
         if graph.split_ranks:
             self.partials.keep(partials)
+
+    def _knows_what_changed(self, changes: Changes) -> bool:
+        """Not if there was no memory for the mirrors' old rows. Then all lists are scanned."""
+        if not self.multicast.has_kept_old:
+            changes.forget_arcs()
+        return self.multicast.has_kept_old
 
     def _send_rows(
         self,

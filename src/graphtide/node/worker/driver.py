@@ -17,6 +17,7 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
+from graphtide.graph.edge_count import EdgeCounter
 from graphtide.graph.snapshots import Save
 from graphtide.log.feed import LogFeed
 from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
@@ -33,8 +34,6 @@ from graphtide.node.worker.status import Timings
 RECENT_WINDOWS = 32
 HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
-COUNTING_SHARE = 0.001  # of the time, for counting edges, which looks at every vertex
-LONGEST_UNCOUNTED_S = 30.0
 DUMPING_S = 0.1  # at least, since a dump keeps more rows with each window that it outlasts
 
 logger = logging.getLogger(__name__)
@@ -63,7 +62,7 @@ class Driver:
         self.has_mesh = False
         self.dump_memory_bytes = 0  # any thread may set it
         self.fullness: dict[str, float] = {}
-        self._hubs_due_s = self._edges_due_s = 0.0
+        self._hubs_due_s, self._edges = 0.0, EdgeCounter(worker.graph)
         self._least_listed = 0  # degree
         self._thread = thread
         self._has_memory = False
@@ -190,14 +189,10 @@ class Driver:
         graph = self.worker.graph
         if time.monotonic() >= self._hubs_due_s:
             self.timer.begin("statistics")
+            self.edge_ends = self._edges.count()
             self._list_hubs()
             self.fullness = graph.fullness()
             self._hubs_due_s = time.monotonic() + HUBS_INTERVAL_S
-        if (began_s := time.monotonic()) >= self._edges_due_s:
-            self.timer.begin("statistics")
-            self.edge_ends = graph.count_edge_ends()
-            rest_s = (time.monotonic() - began_s) / COUNTING_SHARE
-            self._edges_due_s = began_s + min(max(HUBS_INTERVAL_S, rest_s), LONGEST_UNCOUNTED_S)
 
     def _list_hubs(self) -> None:
         """Those far smaller than the last list's smallest are not looked at."""

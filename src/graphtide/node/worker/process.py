@@ -178,6 +178,8 @@ class WorkerProcess:
         server.on_question, server.on_publication = answerer.handle, answerer.review
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
         feed = self._open_feed(assignment.partition, workers, tasks)
+        if isinstance(feed, LogFeed):
+            feed.count_replaying = lambda: worker.replaying_readers
         dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
         epochs = Epochs(ownership, rendezvous, driver, self._log)

@@ -1,0 +1,129 @@
+"""Finding the vertices of an audit's stripe, at a cost in proportion to the stripe.
+
+A vertex's *key* is 16 bits of its scrambled id, and a stripe is a range of keys. Nothing is stored
+in that order, so finding any range takes a pass over all ids. But routine audits go through the
+keys in order. So one pass lists a whole *band* of keys, and is spread over the audits of the band
+before it.
+"""
+
+import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
+from numpy.typing import NDArray
+
+from graphtide.dataflow.exchange.routing import owner_of
+from graphtide.dataflow.ports import Audit
+from graphtide.graph.columns import distinct, room_for
+from graphtide.graph.partition import Partition
+from graphtide.graph.views import OWNED
+from graphtide.kernels.atomics import fetch_add
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.threads import Work, claims
+from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
+from graphtide.protocol.partition import HALF
+
+Keys = NDArray[np.uint16]
+
+_KEYS, _KEYS_IN_A_BAND = 1 << 16, 1 << 10
+_MOST_NEW = 1 / 16  # of the numbers, between two audits. Beyond that the bands are listed afresh
+_VERTICES_AT_ONCE = 1 << 16
+_FLAGS_SKIPPED = 512  # at once
+
+
+class _Band:
+    """It lists every owned vertex with its keys below number `reached`, and some that have gone."""
+
+    def __init__(self, first: int) -> None:
+        self.keys, self.reached = range(first, first + _KEYS_IN_A_BAND), 0
+        self.parts: list[tuple[Int32s, Keys]] = []
+
+
+class Stripes:
+    """For one graph, which must tell `new_vertices` of each vertex that it begins to own."""
+
+    def __init__(self) -> None:
+        self._bands: list[_Band] = []  # none, or the present one and the next
+        self._new: list[Int64s] = []
+        self._room = 0  # for more of those
+
+    def new_vertices(self, numbers: Int64s) -> None:
+        self._room -= len(numbers)
+        if self._room < 0:
+            self._bands, self._new = [], []
+        elif len(numbers):
+            self._new.append(numbers)
+
+    def find(self, graph: Partition, mark: Audit) -> Int64s:
+        """The vertices of the mark's stripe that are owned here, or split, in order."""
+        keys = range(*(-(-each * _KEYS // mark.stripes) for each in (mark.stripe, mark.stripe + 1)))
+        first = keys.start - keys.start % _KEYS_IN_A_BAND
+        if keys.stop <= first + _KEYS_IN_A_BAND:
+            owned = self._from_band(graph, first, keys)
+        else:
+            owned = _search(graph, keys, range(len(graph.ids)))
+        split = graph.split_ranks.ids
+        split = graph.numbers_of(split[_are_within(_keys_of(graph, split), keys)])
+        return distinct(np.append(owned, split))
+
+    def _from_band(self, graph: Partition, first: int, keys: range) -> Int64s:
+        known = {band.keys.start: band for band in self._bands}
+        firsts = first, (first + _KEYS_IN_A_BAND) % _KEYS
+        self._bands = [known.get(each) or _Band(each) for each in firsts]
+        count = len(graph.ids)
+        goals = count, count * (keys.stop - first) // _KEYS_IN_A_BAND
+        for band, goal in zip(self._bands, goals, strict=True):
+            found = _search(graph, band.keys, range(band.reached, goal))
+            found, band.reached = np.concatenate([found, *self._new]), max(band.reached, goal)
+            theirs = _keys_of(graph, graph.ids.take(found))
+            if (are_in := _are_within(theirs, band.keys)).any():
+                band.parts.append((found[are_in].astype(np.int32), theirs[are_in]))
+        self._new, self._room = [], int(_MOST_NEW * count)
+        listed = [some.compress(_are_within(theirs, keys)) for some, theirs in self._bands[0].parts]
+        numbers: Int64s = np.concatenate([np.zeros(0, np.int64), *listed])
+        are_still_in = _are_within(_keys_of(graph, graph.ids.take(numbers)), keys)
+        return numbers.compress(are_still_in & (graph.flags.take(numbers) & OWNED != 0))
+
+
+def _keys_of(graph: Partition, ids: Int64s) -> Keys:
+    """Not the highest bits, since those choose the owner."""
+    return (graph.partitioner.scramble(ids) >> HALF).astype(np.uint16)
+
+
+def _are_within(keys: Keys, wanted: range) -> Bools:
+    return keys - np.uint16(wanted.start % _KEYS) < len(wanted)  # which wraps around
+
+
+def _search(graph: Partition, keys: range, numbers: range) -> Int64s:
+    """Those of these numbers that are owned and have these keys, in no order."""
+    some, count = slice(numbers.start, numbers.stop), np.zeros(1, np.int64)
+    found: Int64s = room_for(1 + len(numbers), graph.ids)
+    wanted = graph.partitioner.multipliers, (keys.start, keys.stop)
+    arguments = graph.ids[some], graph.flags[some], *wanted, found, count
+    graph.pool.share(len(numbers), _VERTICES_AT_ONCE, _list_owned, *arguments)
+    return found[: int(count[0])] + numbers.start
+
+
+@kernel
+def _list_owned(
+    work: Work,
+    ids: Int64s,
+    flags: Bytes,
+    multipliers: tuple[np.uint64, ...],
+    keys: tuple[int, int],
+    found: Int64s,
+    count: Int64s,
+) -> None:
+    """Among many workers nearly all numbers are mirrors', which come in long runs."""
+    for some in claims(work):
+        for first in range(some.start, some.stop, _FLAGS_SKIPPED):
+            stop, kinds = min(first + _FLAGS_SKIPPED, some.stop), np.uint8(0)
+            for i in range(first, stop):
+                kinds = np.uint8(kinds | flags[np.uint64(i)])
+            for run in range(first, stop if kinds & OWNED else first, 64):
+                members = np.uint64(0)  # found without a branch, in vectors
+                for i in range(run, min(run + 64, stop)):
+                    key = owner_of(ids[np.uint64(i)], multipliers, 1 << 32) & _KEYS - 1
+                    is_in = (keys[0] <= key) & (key < keys[1]) & (flags[np.uint64(i)] & OWNED != 0)
+                    members |= np.uint64(is_in) << np.uint64(i - run)
+                while members:
+                    found[fetch_add(count, 0, 1)] = run + np.int64(trailing_zeros(members))
+                    members &= members - np.uint64(1)
