@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -95,6 +96,13 @@ class Rig:
                 oracle.apply(pending.pop()[1])
             reads, rows = np.nonzero(positions == position)
             assert not oracle.reference(ids[rows]).wrong(embeddings[reads, rows]).any()
+
+    def edges_at(self, position: int) -> Counter[tuple[int, int, int]]:
+        """The copies of each (src, dst, kind)."""
+        oracle = Oracle(stand_in(), stand_in=True)
+        for updates in (updates for at, updates in self._history if at <= position):
+            oracle.apply(updates)
+        return Counter(tuple(copy[:3]) for copy in oracle.stored)
 
     def check_all_is_there(self) -> None:
         result = self.read(at_least=self.position)

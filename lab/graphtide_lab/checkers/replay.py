@@ -26,7 +26,7 @@ from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
 from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.children import child, receive
-from graphtide_lab.runners.bench.records import Rows, Table, select_rows
+from graphtide_lab.runners.bench.records import Assumed, Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
 from graphtide_lab.workloads.changes import Changes, concatenate, edge_changes, vertex_changes
 from graphtide_lab.workloads.marketplace import Edges, Purpose
@@ -98,6 +98,14 @@ class Replay:
         else:
             rows = _some_of(rows, position)
             checked.compare(rows.embeddings, *self._oracle.reference(rows.numbers))
+
+    def check_assumed(self, assumed: Assumed, position: int, checked: Checked) -> None:
+        """As `check`, with the edges added for the while. The model must have no `keep`."""
+        assert not isinstance(self._oracle, LatestOracle)
+        self._advance(position)
+        self._oracle.apply(additions := assumed.additions)
+        self.check(assumed.rows, position, checked)
+        self._oracle.apply(additions._replace(op=np.full_like(additions.op, Op.REMOVE_EDGE)))
 
     def _advance(self, position: int) -> None:
         """Apply every batch up to `position`."""
@@ -182,15 +190,22 @@ def replaying(
         yield Replay(scenario, oracle or loaded_oracle(scenario, model_bytes), log, batches, ticks)
 
 
-def check_samples(replay: Replay, samples: Iterable[Rows]) -> Checked:
+def check_samples(
+    replay: Replay, samples: Iterable[Rows], assumed: Iterable[Assumed] = ()
+) -> Checked:
     """From each sample, check all the rows at the position that most of them have."""
-    chosen = []
+    chosen: list[tuple[int, Rows | Assumed]] = [
+        (int(each.rows.positions[0]), each) for each in assumed
+    ]
     for sample in samples:
         positions, counts = np.unique(sample.positions, return_counts=True)
         chosen.append((int(positions[np.argmax(counts)]), sample))
     checked = Checked()
     for position, sample in sorted(chosen, key=lambda pair: pair[0]):
-        replay.check(select_rows(sample, sample.positions == position), position, checked)
+        if isinstance(sample, Assumed):
+            replay.check_assumed(sample, position, checked)
+        else:
+            replay.check(select_rows(sample, sample.positions == position), position, checked)
     return checked
 
 

@@ -55,6 +55,7 @@ class Scenario:
     is_large: bool = False
     slowdown: float = 1.0  # the rates have been divided by it, and giants get so much more time
     is_on_fleet: bool = False
+    assumed_per_second: float = 0.0  # reads that each assume one new edge
     calm_rate: float | None = None  # updates/s before and after an overload, if not the base rate
 
     @property

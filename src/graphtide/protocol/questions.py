@@ -37,7 +37,7 @@ SHARDED = (
     "`graphtide resize --workers 1` changes that"
 )
 
-HEADER = struct.Struct("<IqBIq")  # the body's bytes, the ticket, and then as `Question`
+HEADER = struct.Struct("<IqBIqI")  # the body's bytes, the ticket, and then as `Question`
 _REPLY = struct.Struct("<BB6xqq")  # as `Reply`
 _COUNT = struct.Struct("<q")
 _EDGE_LIST = struct.Struct("<qq")
@@ -69,9 +69,10 @@ class Question(NamedTuple):
     partition: int
     at_least: int
     body: bytes
+    range: int = 0  # of one of its ids, which says what replica to ask first
 
     def encode(self, ticket: int) -> bytes:
-        return HEADER.pack(len(self.body), ticket, *self[:-1]) + self.body
+        return HEADER.pack(len(self.body), ticket, *self[:3], self.range) + self.body
 
 
 class Reply(NamedTuple):

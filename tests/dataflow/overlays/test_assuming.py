@@ -47,7 +47,7 @@ def test_it_has_the_bits_of_writing(name):
 @pytest.mark.parametrize("name", ["depth 2", "depth 3, both", "typed weighted, by type"])
 def test_a_running_window_does_not_show(name):
     model, random = model_named(name), np.random.default_rng(0)
-    lone, assumer, answered = Lone(model), Assumer(model), []
+    lone, assumer, answered = Lone(model, Tuning(hub_order=5)), Assumer(model), []
     lone.worker.publication.keep_totals()
     lone.write(draw(random, model.schema, 900, 300))
 

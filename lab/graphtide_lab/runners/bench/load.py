@@ -26,6 +26,7 @@ from graphtide_lab.runners.bench.children import child, receive
 from graphtide_lab.runners.bench.meter import peak_resident_bytes
 from graphtide_lab.runners.bench.reader import Reader, Reads
 from graphtide_lab.runners.bench.records import Recording, Rows, join_rows
+from graphtide_lab.runners.bench.scorer import Scorer, Scores
 from graphtide_lab.runners.bench.writer import GiantWriter, Writer, Writes
 from graphtide_lab.workloads.requests import Request, probe_requests, shopper_requests
 from graphtide_lab.workloads.scenario import Scenario
@@ -78,7 +79,7 @@ class _Part(NamedTuple):
         return takewhile(lambda _: not self.board.is_cut_short(), blocks)
 
 
-_Role = Callable[[_Part], Awaitable[list[Writes] | Reads]]
+_Role = Callable[[_Part], Awaitable[list[Writes] | Reads | Scores]]
 
 
 class Load:
@@ -110,6 +111,7 @@ class Load:
         for each in reads:
             for moment, rows in each.samples.items():
                 samples.setdefault(moment, []).extend(rows)
+        scores = next((each for each in outcomes if isinstance(each, Scores)), None)
         return Recording(
             writes=np.concatenate([each.table for each in writes]),
             ticks={nth: each.ticks for nth, each in zip(self._writers, writes, strict=True)},
@@ -119,6 +121,8 @@ class Load:
             generator_cores=max(cpu_seconds) / self._scenario.total_seconds,
             load_cores=sum(cpu_seconds) / self._scenario.total_seconds,
             load_bytes=sum(peak_bytes),
+            scoring=scores.figures if scores else None,
+            assumed=scores.samples if scores else (),
         )
 
 
@@ -130,6 +134,7 @@ def prepared_load(scenario: Scenario, duty: Duty) -> Iterator[Load]:
         _write: duty.writers[:: duty.writers_per_client * duty.clients_per_process],
         _write_for_giants: range(min(1, duty.giant_writers)),
         _read: duty.readers,
+        _score: range(scenario.assumed_per_second > 0),
         _probe: range(min(1, len(duty.probed))),
     }
     with ExitStack() as children:
@@ -150,7 +155,7 @@ def _every_writer(duty: Duty) -> range:
 def _play(pipe: Connection, role: _Role, particulars: tuple[Scenario, Board, Duty, int]) -> None:
     part = _Part(pipe, *particulars, AsyncExitStack(), [])
 
-    async def play() -> list[Writes] | Reads:
+    async def play() -> list[Writes] | Reads | Scores:
         async with part.clients:
             return await role(part)
 
@@ -189,6 +194,12 @@ async def _read(part: _Part) -> Reads:
     requests = shopper_requests(part.scenario, part.nth, readers, board.recent_parties)
     await part.await_start()
     return await reader.run(part.until_cut_short(requests), board.clock(), part.duty.reader_nap_s)
+
+
+async def _score(part: _Part) -> Scores:
+    scorer = Scorer(await part.connect(), part.scenario)
+    await part.await_start()
+    return await scorer.run(part.board.clock())
 
 
 async def _probe(part: _Part) -> Reads:

@@ -12,6 +12,7 @@ from graphtide_lab.runners.bench import giants
 from graphtide_lab.runners.bench.discarding import Discarded
 from graphtide_lab.runners.bench.figures import Cost, Dataflow, Recovery, Second, Traffic
 from graphtide_lab.runners.bench.histogram import Percentiles
+from graphtide_lab.runners.bench.records import Scoring
 from graphtide_lab.runners.bench.rig import Rig
 from graphtide_lab.workloads.choices import Blow, Victim
 from graphtide_lab.workloads.scenario import Scenario
@@ -69,6 +70,7 @@ class Measurements(msgspec.Struct):
     audit_failures: int
     check_seconds: float = 0.0
     large: Large | None = None
+    scoring: Scoring | None = None
 
     @property
     def kept(self) -> list[Condition]:
@@ -106,6 +108,12 @@ def conditions(found: Measurements, replicas: int) -> list[Condition]:
         particular = _faulty(found.traffic, found.outage, found.recovery, replicas)
     if found.large:
         particular += _large(found.large, found.dataflow)
+    if (scoring := found.scoring) and (found.recovery is None or replicas > 1):
+        limit_ms = READ_P99_MS if found.recovery is None else READ_P99_IN_A_FAULT_MS
+        particular += [
+            Condition("assuming p99, ms", scoring.latency.p99, limit_ms),
+            Condition("failed or stale reads with assuming", scoring.failed + scoring.stale, 0),
+        ]
     return [*particular, *found.kept, checks_made(found.live_check, found.final_check)]
 
 

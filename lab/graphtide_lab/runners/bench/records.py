@@ -3,12 +3,16 @@
 Times are seconds since the start of the load, on the one monotonic clock of the clients' machine.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
+from graphtide_lab.runners.bench.histogram import Percentiles
+from graphtide_lab.workloads.changes import Changes
 
 Table = NDArray[np.void]
 
@@ -52,6 +56,23 @@ class Rows(NamedTuple):
     embeddings: Float32s  # [n, output width]
 
 
+class Scoring(msgspec.Struct):
+    """Of the reads with `assuming` that were due after the warm-up."""
+
+    calls: int
+    latency: Percentiles
+    sent_late: Percentiles
+    failed: int
+    stale: int
+
+
+class Assumed(NamedTuple):
+    """The answer to one read with `assuming`."""
+
+    rows: Rows
+    additions: Changes
+
+
 class Recording(NamedTuple):
     """The records of all clients on one machine."""
 
@@ -64,6 +85,8 @@ class Recording(NamedTuple):
     load_cores: float = 0.0  # that of all of them
     load_bytes: int = 0  # the sum of their peaks of memory
     giants_elsewhere: Table = np.zeros(0, WRITE)  # writes of giants' writers on other machines
+    scoring: Scoring | None = None
+    assumed: Sequence[Assumed] = ()
 
 
 def select_rows(rows: Rows, which: Bools | Int64s) -> Rows:

@@ -218,7 +218,10 @@ def check_answers(
     watcher.doing("checking live answers against the oracle")
     recording, model_bytes = evidence.recording, scenario.model()
     with replaying(scenario, model_bytes, recording.writes, recording.ticks, oracle) as replay:
-        live, final = check_samples(replay, recording.samples.values()), Checked()
+        live, final = (
+            check_samples(replay, recording.samples.values(), recording.assumed),
+            Checked(),
+        )
         watcher.doing("checking the last answers against the oracle")
         replay.check(evidence.quiet, int(recording.writes["position"].max(initial=0)), final)
     return live, final
@@ -260,6 +263,7 @@ def _conclude(
         audit_failures=evidence.audit_failures,
         check_seconds=check_seconds,
         large=_large(scenario, evidence) if scenario.is_large else None,
+        scoring=recording.scoring,
     )
     judged = conditions(found, rig.replicas)
     holds = all(condition.is_met for condition in judged)

@@ -17,9 +17,10 @@ from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
 from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
-from graphtide.protocol.reads import ANY_PARTITION, STALE, UNPUBLISHED, Answer
+from graphtide.protocol.reads import ANY_PARTITION, STALE, Answer
 
 LATE_AFTER_S = 0.05
+UNFIT_FOR_S = 1.0
 MAX_OPEN = 256  # questions on one link
 RELAYS_TRIED = 2
 
@@ -31,7 +32,7 @@ class QuestionLink(ServerChannel):
 
     def __init__(self, address: Address, greeting: Greeting) -> None:
         super().__init__(address, greeting, Pacer(lambda: None), RECONNECT_DELAY_S)
-        self.position = UNPUBLISHED  # of its last reply, unless that was stale or had none
+        self._unfit_until_s = 0.0
         self._tickets = itertools.count()
         self._open: dict[int, tuple[float, Callable[[Reply], None]]] = {}  # with when each left
         self._early: list[bytes] = []  # frames that wait for the first connection
@@ -45,6 +46,11 @@ class QuestionLink(ServerChannel):
     def is_late(self) -> bool:
         asked_s, _ = next(iter(self._open.values()), (time.monotonic(), None))
         return time.monotonic() - max(asked_s, self.heard_s) > LATE_AFTER_S
+
+    @property
+    def is_unfit(self) -> bool:
+        """Whether it has lately been stale, or could not answer."""
+        return time.monotonic() < self._unfit_until_s
 
     def ask(self, question: Question, hear: Callable[[Reply], None]) -> None:
         ticket = next(self._tickets)
@@ -71,8 +77,8 @@ class QuestionLink(ServerChannel):
         (asked_s, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
         if mark := self._judge_clock(asked_s):
             reply = reply._replace(mark=reply.mark | mark)
-        is_good = reply.outcome == Outcome.DONE and not reply.mark & STALE
-        self.position = reply.position if is_good else UNPUBLISHED
+        if reply.outcome == Outcome.LATER or reply.mark & STALE:
+            self._unfit_until_s = time.monotonic() + UNFIT_FOR_S
         hear(reply)
 
     def _forget_connection(self) -> None:
@@ -87,7 +93,9 @@ class Asker:
 
     def __init__(self, token: str, replica_set: ReplicaSet) -> None:
         self._token, self._replica_set = token, replica_set
-        self._replicas = random.sample(replica_set.replicas, len(replica_set.replicas))
+        self._orders = [
+            [replica_set.replicas[at] for at in each] for each in replica_set.slices.orders()
+        ]
         self._workers: Addresses = {}
         self._relays: Sequence[Address] = []
         self._links: dict[tuple[int, int, Address], QuestionLink] = {}
@@ -130,11 +138,11 @@ class Asker:
         yield from (link for link in relays if not link.is_late)
         workers = [
             self._link(replica, question.partition, address)
-            for replica in self._replicas
+            for replica in self._orders[question.range % len(self._orders)]
             if (address := self._workers.get((replica, question.partition)))
         ]
         if len(workers) > 1:
-            workers.sort(key=lambda link: (link.is_late, link.position < question.at_least))
+            workers.sort(key=lambda link: (link.is_late, link.is_unfit))
         yield from workers + relays
 
     def _link(self, replica: int, partition: int, address: Address) -> QuestionLink:

@@ -20,7 +20,7 @@ class EdgesResult(NamedTuple):
 
     src, dst     int64 [n]
     kind         uint8 [n]; in a graph with types, each is a triple (src type, name, dst type)
-    attributes   float32 [n, width]; or one row for each, if their types differ in width
+    attributes   float32 [n, width]; or a list of rows, if their types differ in width
     time         datetime64[ms] [n], which never rises; NaT without `keep`
     position     at which the vertex has just these edges
     count        of all its copies, of which these may be only some
@@ -29,7 +29,7 @@ class EdgesResult(NamedTuple):
     src: Int64s
     dst: Int64s
     kind: NDArray[Any]
-    attributes: NDArray[Any]
+    attributes: Float32s | list[Float32s]
     time: NDArray[np.datetime64]
     position: int
     count: int  # type: ignore[assignment]
@@ -55,14 +55,14 @@ def edges_result(
         raise InvalidInput(f"the vertex has {count:,} edges: give a limit of at most {most:,}")
     rows = newest_copies(np.concatenate([part.newest for part in parts]), limit)
     names = ("src", "dst", "kind", "attributes", "time")
-    src, dst, kind, attributes, time = (rows[name].repeat(rows["copies"], 0) for name in names)
+    src, dst, kind, padded, time = (rows[name].repeat(rows["copies"], 0) for name in names)
+    attributes: Float32s | list[Float32s] = padded
     if schema.is_typed:
         widths = type_tables(schema).attribute_widths[kind].tolist()
         if len(set(widths)) > 1:
-            own = (row[:width] for row, width in zip(attributes, widths, strict=True))
-            attributes = np.fromiter(own, object)
+            attributes = [row[:width] for row, width in zip(padded, widths, strict=True)]
         elif widths:
-            attributes = attributes[:, : widths[0]]
+            attributes = padded[:, : widths[0]]
         kind = np.fromiter(map(triple, schema.edge_types), object)[kind]
         src, dst = src & MAX_TYPED_ID, dst & MAX_TYPED_ID
     return EdgesResult(src, dst, kind, attributes, time.view(TIME), position, count)

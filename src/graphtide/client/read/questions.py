@@ -109,9 +109,10 @@ class Questions:
         return result_at(rows, *about, is_stale=bool(reply.mark & STALE)), reply.mark
 
     async def _ask(self, question: Question, ids: Int64s, deadline: float) -> Reply:
-        ranges = set(self._owners(ids, self._replica_set.slices.ranges).tolist())
-        at_least = max(question.at_least, *(self._seen[each] for each in ranges))
-        reply = await self.asker.ask(question._replace(at_least=at_least), deadline)
+        ranges = [*dict.fromkeys(self._owners(ids, self._replica_set.slices.ranges).tolist())]
+        furthest = max(ranges, key=self._seen.__getitem__)  # whose home can answer without waiting
+        at_least = max(question.at_least, self._seen[furthest])
+        reply = await self.asker.ask(question._replace(at_least=at_least, range=furthest), deadline)
         if reply.outcome != Outcome.DONE:
             reason = reply.body.decode(errors="replace")
             if reply.outcome == Outcome.LATER:

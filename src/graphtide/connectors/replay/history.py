@@ -14,7 +14,7 @@ from functools import partial
 import numpy as np
 
 from graphtide.dataflow.in_process import run_together
-from graphtide.dataflow.overlays.evaluation import NO_HUBS, Evaluator
+from graphtide.dataflow.overlays.evaluation import Evaluator
 from graphtide.dataflow.overlays.events import EventEncoder, Events
 from graphtide.dataflow.overlays.overlay import NEVER, add_events, empty_overlay, spread
 from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
@@ -188,7 +188,7 @@ class History:
             count = int(moments.searchsorted(min(stop, self._expire(base, clocks[:stop]))))
             spread(base.graph, self._overlay)
             rows = np.full(count, NEEDS_ROOM)
-            reads = Reads(named[2 * len(block) :][:count], moments[:count], rows, NO_HUBS)
+            reads = Reads(named[2 * len(block) :][:count], moments[:count], rows)
             embeddings = np.empty((count, self._model.output_width), np.float32)
             starts = iter(
                 range(0, count, size := min(_QUERIES_AT_ONCE, -(-count // self._pool.cores)))
@@ -234,5 +234,5 @@ class History:
             stop = min(first + size, len(embeddings))
             while first < stop:
                 some = slice(first, stop)
-                own = Reads(reads.vertices[some], reads.moments[some], reads.rows[some], NO_HUBS)
+                own = Reads(reads.vertices[some], reads.moments[some], reads.rows[some])
                 first += evaluate(own, embeddings[some])

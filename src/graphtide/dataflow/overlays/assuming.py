@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from graphtide.dataflow.overlays.evaluation import NO_HUBS, Evaluator, FixedTypes
+from graphtide.dataflow.overlays.evaluation import Evaluator, FixedTypes
 from graphtide.dataflow.overlays.events import EventEncoder, Events
 from graphtide.dataflow.overlays.overlay import add_events, empty_overlay, spread
-from graphtide.dataflow.overlays.planning import NEEDS_ROOM, NEEDS_SCAN, Reads
+from graphtide.dataflow.overlays.planning import Reads
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.graph.cells import length_of
 from graphtide.kernels.compiling import uncompiled
@@ -56,8 +56,8 @@ class Assumer:
         assert len(batch.op) <= MAX_ASSUMED
         events = self._encoder.encode(stamped(batch, base.clock), 0, np.array([base.clock]))
         embeddings = np.empty((len(ids), self._model.output_width), np.float32)
-        trouble = room.fill(base, events, np.concatenate([batch.src, batch.dst, ids]), embeddings)
-        return None if trouble else embeddings
+        named = np.concatenate([batch.src, batch.dst, ids])
+        return embeddings if room.fill(base, events, named, embeddings) else None
 
 
 class _Room:
@@ -71,21 +71,16 @@ class _Room:
         self._evaluator = Evaluator(model, arcs, nodes)
         self._add_events, self._spread = FixedTypes(add_events), FixedTypes(spread)
 
-    def fill(self, base: Base, events: Events, named: Int64s, embeddings: Float32s) -> int:
-        """Returns 0, or why it could not. `named` are the ids that `add_events` takes."""
-        overlay, count, scanned = self._overlay, len(embeddings), NO_HUBS
+    def fill(self, base: Base, events: Events, named: Int64s, embeddings: Float32s) -> bool:
+        """Says whether it could. `named` are the ids that `add_events` takes."""
+        overlay, count = self._overlay, len(embeddings)
         self._add_events(base.graph, overlay, events.table, events.payloads, named)
         if events.sets_features:
             _refuse_features_of_giants(base, events, named)
         self._spread(base.graph, overlay)
-        moments, rows = np.zeros((2, count), np.int64)
-        while True:
-            reads = Reads(named[-count:], moments, rows, scanned)
-            if self._evaluator.evaluate(base, overlay, events.features, reads, embeddings) < count:
-                return NEEDS_ROOM
-            if (trouble := min(0, *rows.tolist())) != NEEDS_SCAN:
-                return int(trouble)
-            scanned = np.union1d(scanned, self._evaluator.lost)
+        reads = Reads(named[-count:], np.zeros(count, np.int64), np.empty(count, np.int64))
+        planned = self._evaluator.evaluate(base, overlay, events.features, reads, embeddings)
+        return planned == count and min(reads.rows.tolist()) >= 0
 
 
 def _refuse_features_of_giants(base: Base, events: Events, numbers: Int64s) -> None:

@@ -13,7 +13,7 @@ from graphtide.dataflow.operators.aggregators.runners_up import PLACES, Rankings
 from graphtide.dataflow.operators.scan import Scratch
 from graphtide.dataflow.overlays.overlay import Overlay
 from graphtide.dataflow.overlays.planning import (
-    NEEDS_SCAN,
+    NEEDS_ROOM,
     PUBLISHED,
     Reads,
     empty_plan,
@@ -30,8 +30,6 @@ from graphtide.model.latest import limits_of
 from graphtide.model.update import GROUP, run_update
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Float32s, Floats
-
-NO_HUBS = np.zeros(0, np.int64)
 
 _ORDER = 3  # of a scratch, whose inbox then takes `_TERMS_AT_ONCE`
 _TERMS_AT_ONCE = GROUP << _ORDER
@@ -79,7 +77,6 @@ class Evaluator:
             (FixedTypes(_compute_level), weights, _empty_space(weights, nodes, output_type))
             for weights, output_type in zip(model.layers, types, strict=True)
         ]
-        self.lost = NO_HUBS  # those that the last call found to need a scan
 
     def evaluate(
         self, base: Base, overlay: Overlay, features: Floats, reads: Reads, embeddings: Float32s
@@ -88,19 +85,31 @@ class Evaluator:
 
         Each then has its embedding, or a reason in `reads.rows`. `features` are level 0's rows.
         """
-        plan, rows, is_lost = self._plan, features, False
-        count: int = self._plan_reads(base.graph, self.limits, overlay, plan, reads)
+        count, lost = self._attempt(base, overlay, features, reads, embeddings)
+        places, scanned = np.arange(count), reads.scanned
+        while lost is not None:
+            places = places[np.isin(reads.moments[places], lost["moment"])]
+            scanned, rows = np.union1d(scanned, lost["vertex"]), np.full(len(places), NEEDS_ROOM)
+            again, found = (
+                Reads(reads.vertices[places], reads.moments[places], rows, scanned),
+                embeddings[places],
+            )
+            _, lost = self._attempt(base, overlay, features, again, found)
+            reads.rows[places], embeddings[places] = rows, found
+        return count
+
+    def _attempt(
+        self, base: Base, overlay: Overlay, rows: Floats, reads: Reads, embeddings: Float32s
+    ) -> tuple[int, NDArray[Any] | None]:
+        """It also returns the nodes that must be scanned after all, if there are any."""
+        plan, is_lost = self._plan, False
+        count = self._plan_reads(base.graph, self.limits, overlay, plan, reads)
         nodes = plan.nodes[: plan.tally["nodes"][0]]
         for level, (compute, weights, space) in enumerate(self._layers):
             is_lost |= compute(weights, base.layers[level], nodes, plan.terms, level, rows, space)
             rows = space.outputs
         embeddings[:count] = rows.take(reads.rows[:count], 0)[:, : embeddings.shape[1]]
-        self.lost = NO_HUBS
-        if is_lost:
-            lost = nodes[nodes["is_lost"]]
-            reads.rows[:count][np.isin(reads.moments[:count], lost["moment"])] = NEEDS_SCAN
-            self.lost = lost["vertex"]
-        return count
+        return count, nodes[nodes["is_lost"]] if is_lost else None
 
 
 def _empty_space(weights: Weights, nodes: int, output_type: np.dtype[np.floating]) -> _Space:

@@ -184,7 +184,7 @@ def add_patch(
     """There must be room."""
     member, tally = _enrol(overlay, vertex), overlay.tally[0]
     patch = overlay.patches[tally.patches]
-    patch.role, patch.entry, patch.attributes = role, entry, attributes
+    patch.role, patch.entry, patch.attributes, patch.taken = role, entry, attributes, 0
     patch.first, patch.stop, patch.older = first, stop, overlay.members[member].newest
     overlay.members[member].newest = tally.patches
     tally.patches += 1

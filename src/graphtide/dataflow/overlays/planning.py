@@ -53,7 +53,7 @@ from graphtide.protocol.arrays import Bools, Int32s, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 
 PUBLISHED = -1  # in place of a computed row
-NEEDS_ROOM, NEEDS_QUIET, NEEDS_SCAN = -2, -3, -4  # why a read has no row
+NEEDS_ROOM, NEEDS_QUIET = -2, -3  # why a read has no row
 
 _NODE = np.dtype(
     [
@@ -98,7 +98,7 @@ class Reads(NamedTuple):
     vertices: Int64s
     moments: Int64s
     rows: Int64s  # of the last level, or why there is none
-    scanned: Int64s  # the hubs whose totals must not be used, in order
+    scanned: Int64s = np.zeros(0, np.int64)  # the hubs whose totals must not be used, in order
 
 
 def empty_plan(attends: Bools, types: int, groups: int, nodes: int, terms: int) -> Plan:

@@ -129,7 +129,8 @@ def _remove(
         block = block_at(lists, head, index)
         for cell in range(length_of(block)):
             entry, payload = entry_at(lists, block, cell), attributes_at(lists, block, cell)
-            if (rank := _rank(lists, given, sought, entry, payload)) < best.rank:
+            rank = _rank(lists, given, sought, entry, payload)
+            if rank < best.rank:
                 entry -= _copies_gone(overlay, sought.vertex, entry, payload)
                 best = _Copy(rank, entry, payload, ABSENT) if entry & MAX_COPIES else best
             if sought.takes_all and best.rank < NEVER:

@@ -117,7 +117,7 @@ class QuestionConnection(asyncio.Protocol):
         received, desk = self._received, self._desk
         if not self._wire or len(received) < HEADER.size:
             return False
-        size, ticket, *fields = HEADER.unpack_from(received)
+        size, ticket, *fields, id_range = HEADER.unpack_from(received)
         self._expect(size * (size > _BUFFER_BYTES))
         if size > MAX_QUESTION_BYTES or (
             self._arriving_bytes and desk.arriving_bytes > MAX_HELD_BYTES
@@ -126,7 +126,9 @@ class QuestionConnection(asyncio.Protocol):
             return False
         if len(received) < HEADER.size + size or self._wire.get_write_buffer_size() > _BUFFER_BYTES:
             return False
-        question = Question._make([*fields, bytes(received[HEADER.size : HEADER.size + size])])
+        question = Question._make(
+            [*fields, bytes(received[HEADER.size : HEADER.size + size]), id_range]
+        )
         del received[: HEADER.size + size]
         self._expect(0)
         self._open += 1

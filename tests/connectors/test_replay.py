@@ -1,0 +1,107 @@
+"""`graphtide replay`, from its files to its output."""
+
+import json
+from datetime import timedelta
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from typer.testing import CliRunner
+
+from graphtide import InvalidInput, Keep, Op, Updates
+from graphtide.cli.main import app
+from graphtide.model.files import load_model, stand_in
+from graphtide.protocol.updates import check
+from tests.dataflow.overlays.scenes import Lone
+
+FEATURES = np.random.default_rng(0).normal(size=(4, 16)).astype(np.float32)
+KEEPS = [None, Keep(within=timedelta(days=10), latest=2)]
+# The day, the op, the ends, and the day of the edge's time if it is given.
+EVENTS = [
+    (3, 0, 0, 2, 3),
+    (5, 0, 0, 3, 2),
+    (5, 1, 0, 3, None),
+    (6, 0, 0, 3, None),
+    (8, 4, 0, 2, None),
+]
+QUERIES = [(0, 9), (0, 3), (2, 4), (0, 5), (0, 6), (3, 7), (0, 11), (0, 30), (99, 2)]
+
+
+def day(number):
+    return f"2026-01-{number:02}" if number else None
+
+
+def ms(number):
+    return int(np.datetime64(day(number), "ms").view(np.int64))
+
+
+def save(path, rows):
+    if path.suffix == ".parquet":
+        pq.write_table(pa.Table.from_pylist(rows), path)
+    elif path.suffix == ".jsonl":
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    else:
+        lines = [rows[0], *(["" if x is None else str(x) for x in row.values()] for row in rows)]
+        path.write_text("".join(",".join(line) + "\n" for line in lines))
+    return str(path)
+
+
+def replay(folder, keep, form="parquet", events=(EVENTS,), queries=QUERIES):
+    (folder / "model").write_bytes(stand_in(keep=keep))
+    for table in ("vertices", "edges"):
+        (folder / "graph" / table).mkdir(parents=True)
+    vertices = [{"id": at, "features": row.tolist()} for at, row in enumerate(FEATURES)]
+    save(folder / "graph/vertices/0.parquet", vertices)
+    save(folder / "graph/edges/0.parquet", [{"src": 0, "dst": 1, "time": day(1)}])
+    names = "at", "op", "src", "dst", "time"
+    files = [
+        save(
+            folder / f"events-{number}.{form}",
+            [
+                dict(zip(names, (day(at), *rest, day(time)), strict=True))
+                for at, *rest, time in some
+            ],
+        )
+        for number, some in enumerate(events)
+    ]
+    asked = [{"label": "007", "id": vertex, "time": day(at)} for vertex, at in queries]
+    arguments = ["--model", folder / "model", "--graph", folder / "graph", "--events", *files]
+    arguments += ["--queries", save(folder / f"queries.{form}", asked), folder / "out.parquet"]
+    CliRunner().invoke(app, ["replay", *map(str, arguments)], catch_exceptions=False)
+    return pq.read_table(folder / "out.parquet")
+
+
+def served(keep, vertex, before):
+    model = load_model(stand_in(keep=keep))
+    lone, schema = Lone(model), model.schema
+    lone.write(check(Updates(Op.SET_FEATURES, np.arange(4), features=FEATURES), schema))
+    for at, op, src, dst, time in [(1, 0, 0, 1, 1), *EVENTS]:
+        if at < before:
+            lone.write(check(Updates(op, [src], [dst], time=keep and day(time)), schema), ms(at))
+    lone.write(check(Updates([], []), schema), ms(before))
+    return lone.read([vertex])[0].tolist()
+
+
+@pytest.mark.parametrize("form", ["parquet", "csv", "jsonl"])
+@pytest.mark.parametrize("keep", KEEPS)
+def test_each_query_gets_what_serving_had_just_before_it(tmp_path, keep, form):
+    interleaved = [EVENTS[0], EVENTS[1], EVENTS[4]], EVENTS[2:4]
+    found = replay(tmp_path, keep, form, interleaved)
+    assert found["embedding"].to_pylist() == [served(keep, *query) for query in QUERIES]
+    assert found["id"].to_pylist() == [vertex for vertex, _ in QUERIES]
+    assert set(found["label"].to_pylist()) == {"007"}
+
+
+@pytest.mark.parametrize(
+    ("given", "reason"),
+    [
+        ({"events": [EVENTS[::-1]]}, r"events-0.parquet: row 1: .* sort the file"),
+        ({"events": [[EVENTS[0], (None, 1, 0, 2, 3)]]}, "row 1: give the time when it happened"),
+        ({"queries": [(0, 2), (0, None)]}, "queries.parquet: row 1: time is null"),
+    ],
+)
+def test_input_that_could_leak_is_refused_and_nothing_is_written(tmp_path, given, reason):
+    with pytest.raises(InvalidInput, match=reason):
+        replay(tmp_path, KEEPS[1], **given)
+    assert not list(tmp_path.glob("*out*"))
