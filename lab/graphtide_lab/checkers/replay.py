@@ -201,11 +201,11 @@ def check_samples(
         positions, counts = np.unique(sample.positions, return_counts=True)
         chosen.append((int(positions[np.argmax(counts)]), sample))
     checked = Checked()
-    for position, sample in sorted(chosen, key=lambda pair: pair[0]):
-        if isinstance(sample, Assumed):
-            replay.check_assumed(sample, position, checked)
+    for position, each in sorted(chosen, key=lambda pair: pair[0]):
+        if isinstance(each, Assumed):
+            replay.check_assumed(each, position, checked)
         else:
-            replay.check(select_rows(sample, sample.positions == position), position, checked)
+            replay.check(select_rows(each, each.positions == position), position, checked)
     return checked
 
 

@@ -93,6 +93,9 @@ def bench(
     width: Width = 16,
     model: ModelFile = None,
     latest: Latest = None,
+    assuming: Annotated[
+        float, typer.Option(min=0, help="Further reads a second, each assuming one new edge.")
+    ] = 0,
     scale: Scale = 1.0,
     cpus: Cpus = None,
     json: JsonFile = None,
@@ -182,7 +185,9 @@ def bench(
         _go_on_in_a_sandbox()
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
     scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
-    scenario = serving(scenario, model, latest)
+    if assuming and (model or workers > 1):
+        raise typer.BadParameter("--assuming is for the stand-in on whole copies")
+    scenario = replace(serving(scenario, model, latest), assumed_per_second=assuming)
     scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
         famous = 1 if celebrities is None else celebrities

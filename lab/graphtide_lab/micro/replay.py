@@ -3,7 +3,7 @@
 python -m graphtide_lab.micro.replay [--shares 1] [--events N] [--width 64] [--cores 8] [CASE...]
 
 The graph is the benchmark's, with its edges spread over 30 days, and events go on at that pace.
-Each query is for one end of the event before it, so half are for listings, drawn by their popularity.
+Each query is for one end of the event before it, so half are for listings, drawn by popularity.
 The time is that of the whole command, less loading the graph and the kernels. Some queries are then
 replayed alone, which takes a window for each and no overlay, and must get the same bits.
 """

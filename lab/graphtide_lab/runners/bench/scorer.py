@@ -35,6 +35,7 @@ class Scorer:
         self._began, self._ended = np.zeros((2, count))
         self._failed, self._stale = np.zeros((2, count), np.bool_)
         self._sampled = max(2, count // scenario.samples)  # one call in so many
+        self._is_checked = not market.has_times  # those oracles cannot take an edge back
         self._samples, self._failures = list[Assumed](), Reasons()
 
     async def run(self, clock: Clock) -> Scores:
@@ -60,7 +61,7 @@ class Scorer:
             self._ended[call], self._failed[call] = clock.now(), True
             return
         self._ended[call], self._stale[call] = clock.now(), result.stale[0]
-        if call % self._sampled == self._sampled // 2:
+        if self._is_checked and call % self._sampled == self._sampled // 2:
             own = Edges._make(column[call : call + 1] for column in self._edges)
             rows = Rows(np.append(own.buyers, own.listings), result.positions, result.embeddings)
             self._samples.append(Assumed(rows, edge_changes(Op.ADD_EDGE, own)))
