@@ -189,7 +189,7 @@ def ranked_afresh(messages, held):
     maxima[OTHER] = maxima[PART]
     strips = maxima.reshape(3, maxima.shape[1] // LANES, LANES)
     others = strips.repeat(runners_up.OTHERS, axis=1).reshape(3, -1)
-    rankings, gates = runners_up.Rankings(maxima, others), maxima.copy()
+    rankings, gates = runners_up.Rankings(maxima, others, maxima.copy()), maxima.copy()
     for sender, arc, copies in held:
         delta = messages.message(None, arc), messages.message(sender, arc), copies
         rank(messages.aggregation, rankings, gates, *delta)

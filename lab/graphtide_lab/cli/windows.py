@@ -23,6 +23,12 @@ def windows(
     rate: Annotated[str, typer.Option(help=f"Updates. {bench.RATE_HELP}")] = "1x",
     window: Annotated[float, typer.Option(min=0.02, help="Seconds of the stream in each.")] = 0.5,
     count: Annotated[int, typer.Option("--windows", min=1, help="How many to time.")] = 9,
+    warm_up: Annotated[
+        int, typer.Option(min=0, help="Windows before those. The caches settle in about 100.")
+    ] = 100,
+    takeover: Annotated[
+        bool, typer.Option("--takeover", help="Then a seventh of another copy's reads come too.")
+    ] = False,
     celebrities: Annotated[
         int, typer.Option(min=0, max=5, help="So many get new features in the last window.")
     ] = 0,
@@ -39,7 +45,7 @@ def windows(
     from rich.console import Console
 
     from graphtide_lab.runners.bench import report
-    from graphtide_lab.runners.bench.windows import WARM_UP_WINDOWS, run_windows
+    from graphtide_lab.runners.bench.windows import run_windows
     from graphtide_lab.workloads.requests import COPIES
     from graphtide_lab.workloads.scenario import TICKS_PER_SECOND
 
@@ -49,8 +55,8 @@ def windows(
     scenario = replace(
         bench.scenario_of(workload, shares, 1, rate, f"{1 / COPIES}x", count, seed, width, scale),
         seconds=count * window,
-        warm_up_seconds=WARM_UP_WINDOWS * window,
-        celebrity_changes_at=((WARM_UP_WINDOWS + count - 0.99) * window,) * celebrities,
+        warm_up_seconds=warm_up * window,
+        celebrity_changes_at=((warm_up + count - 0.99) * window,) * celebrities,
         is_large=True,
     )
     scenario, console = bench.serving(scenario, model, latest), Console(highlight=False)
@@ -60,7 +66,7 @@ def windows(
     )
     profiler = cProfile.Profile() if profile else None
     with report.live_view(scenario) as view:
-        outcome = run_windows(scenario, window, _cores(cores), view, profiler, check)
+        outcome = run_windows(scenario, window, _cores(cores), view, profiler, check, takeover)
     if profiler:
         pstats.Stats(profiler).sort_stats("tottime").print_stats(_FUNCTIONS_LISTED)
     report.print_windows(outcome, console)

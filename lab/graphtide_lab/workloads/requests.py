@@ -41,12 +41,23 @@ class Request(NamedTuple):
     ids: Int64s
 
 
-class _Readable:
-    """The vertices whose reads come here: all, or on the large rig those of one copy."""
+class Slice(NamedTuple):
+    """One of so many equal ranges of the hashed ids."""
 
-    def __init__(self, scenario: Scenario) -> None:
-        self._scenario = scenario
-        self.copies = COPIES if scenario.is_large else 1
+    number: int
+    of: int
+
+
+OWN_SLICE = Slice(0, COPIES)
+TAKEN_OVER = Slice(COPIES - 1, COPIES * (COPIES - 1))  # this copy's part of a failed one's
+
+
+class _Readable:
+    """The vertices whose reads come here: all, or on the large rig those of one slice."""
+
+    def __init__(self, scenario: Scenario, ids: Slice) -> None:
+        self._scenario, self._number = scenario, ids.number
+        self.copies = ids.of if scenario.is_large else 1
         self._listings = np.zeros(0, np.int32)
         if scenario.is_large:
             end, step = scenario.market.vertices, _LISTINGS_AT_ONCE * LISTING_STRIDE
@@ -60,7 +71,9 @@ class _Readable:
         if self.copies == 1:
             return numbers
         ids = self._scenario.market.ids(numbers)
-        return np.asarray(numbers[self._scenario.partitioner.owners(ids, self.copies) == 0])
+        return np.asarray(
+            numbers[self._scenario.partitioner.owners(ids, self.copies) == self._number]
+        )
 
     def drawn(self, draw: Callable[[int], Int32s], count: int) -> Int32s:
         """So many of what `draw(n)` draws n of."""
@@ -79,10 +92,14 @@ class _Readable:
 
 
 def shopper_requests(
-    scenario: Scenario, reader: int, readers: int, recent_parties: Callable[[], Int32s]
+    scenario: Scenario,
+    reader: int,
+    readers: int,
+    recent_parties: Callable[[], Int32s],
+    ids: Slice = OWN_SLICE,
 ) -> Iterator[list[Request]]:
     """One reader's part of the base reads, a block of time at a time. Arrivals are Poisson."""
-    market, readable = scenario.market, _Readable(scenario)
+    market, readable = scenario.market, _Readable(scenario, ids)
     random = scenario.random(Purpose.READS, reader)
     ids_per_block = scenario.reads_per_second / readers * BLOCK_SECONDS
 

@@ -13,6 +13,8 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 
 from graphtide.dataflow.exchange.rounds import Round
+from graphtide.dataflow.operators.hub_aggregates import HubAggregates
+from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport
 from graphtide.dataflow.stripes import Stripes
@@ -69,11 +71,28 @@ class StripeAudit:
 
 def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:
     """Compute everything again. `owned` and `parts` are slots of hubs."""
-    slots = np.append(owned, parts)
+    cache, embeddings = layer.cache, None if layer.outputs else layer.hub_outputs
+    of_hubs = layer.hubs, embeddings, np.append(owned, parts)
+    wrong = _check_kept(layer, *of_hubs, lambda: layer.compute_hubs(owned))
+    slots = cache.members.index.find(vertices[cache.members.numbers.has(vertices)])
+    of_cached = cache.aggregates, cache.outputs, slots
+    wrong += _check_kept(layer, *of_cached, lambda: layer.compute_cached(slots))
+    if layer.outputs:
+        layer.compute(vertices)
+        wrong += int(np.count_nonzero(layer.outputs.changed))
+    return wrong
 
+
+def _check_kept(
+    layer: Layer,
+    aggregates: HubAggregates,
+    embeddings: HubOutputs | None,
+    slots: Int64s,
+    compute: Callable[[], None],
+) -> int:
     def state(some: slice) -> list[Floats | Int64s]:
-        outputs = [] if layer.outputs else [layer.hub_outputs.latest(slots[some])]
-        return [column[slots[some]] for column in layer.hubs.totals] + outputs
+        outputs = [embeddings.latest(slots[some])] if embeddings else []
+        return [column[slots[some]] for column in aggregates.totals] + outputs
 
     def count_changed(some: slice) -> int:
         pairs = zip(before, state(some), strict=True)
@@ -81,14 +100,10 @@ def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s)
         return int(np.count_nonzero(np.any(differs, axis=0)))
 
     before = state(slice(None))
-    layer.hubs.rescan(layer.inputs, slots)
-    layer.compute_hubs(owned)
-    firsts = range(0, len(slots), _HUBS_COMPARED)
-    wrong = sum(count_changed(slice(first, first + _HUBS_COMPARED)) for first in firsts)
-    if layer.outputs:
-        layer.compute(vertices)
-        wrong += int(np.count_nonzero(layer.outputs.changed))
-    return wrong
+    aggregates.rescan(layer.inputs, slots)
+    compute()
+    size = max(_HUBS_COMPARED, len(slots) // _HUBS_COMPARED)
+    return sum(count_changed(slice(first, first + size)) for first in range(0, len(slots), size))
 
 
 def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32s]) -> int:

@@ -6,6 +6,7 @@ Work that can be sliced is, and is not counted here. What is left grows with the
   and each short list that it changes, and one update to a hub may change them all.
 - A snapshot has a queue. A dump keeps old rows, within what was spare when it began.
 - A full list moves and the index doubles, so one more edge may cost far more than its share.
+- Each layer's cache of aggregates may fill up.
 - A column that was refused its address space is copied when it grows.
 
 For a large whole copy, the dearest window would double its memory. So it reserves only a share of
@@ -55,6 +56,7 @@ def reserve_for(worker: Worker) -> Reserve:
     stored = Footprint(graph, prices)
     old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
+    of_caches = sum(layer.cache.room * layer.cache.slot_bytes for layer in worker.layers)
     mirrors = _mirrors_reserved_for(worker)
     of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
     optional_bytes = int(share * old_bytes) * (share < 1)
@@ -63,6 +65,7 @@ def reserve_for(worker: Worker) -> Reserve:
     return Reserve(
         int(share * old_bytes)
         + of_mirrors
+        + of_caches
         + (dump.unused_bytes if dump else 0)
         + unreserved_bytes(),
         saving_bytes(graph),

@@ -7,6 +7,7 @@ import numpy as np
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.in_process import OneAtATime, run_together
+from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.serving.inspection import stored_edges
@@ -53,6 +54,7 @@ def compile_kernels(model: Model | None = None) -> None:
     batches += [_batch(Op.REMOVE_EDGE, ids[3:4], ids[4:5], model.schema)] * 2
     ids = batches[0].src
     tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1, budget=Budget(size_bytes=0))
+    tuning = tuning._replace(cache=CacheTuning(least_length=0, delta_cost=0))
     workers = [Worker(model, index, 2, None, tuning, pool=_EagerPool()) for index in range(2)]
     feeds: list[Feed] = [OneAtATime(batches), EmptyFeed()]
     run_together([worker.join(feed) for worker, feed in zip(workers, feeds, strict=True)])

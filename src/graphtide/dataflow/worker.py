@@ -26,6 +26,7 @@ from graphtide.dataflow.exchange.large_batches import SlicingRouter
 from graphtide.dataflow.exchange.rounds import Round, carrying
 from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
+from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.operators.layer import build_layers
 from graphtide.dataflow.operators.scan import Inputs
 from graphtide.dataflow.overlays.publication import Publication
@@ -47,6 +48,7 @@ from graphtide.graph.rows import Rows, Versions
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.graph.views import PublishedGraph
+from graphtide.graph.widths import Widths
 from graphtide.kernels.threads import Pool
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
@@ -55,6 +57,7 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.times import NO_TIME
 
 _AUDITS_KEPT = 16
+_WHOLE_COPY_ORDER = 3
 _BYTES_FOR_A_CHANGE = 24  # besides a row's old value: its number, in three lists
 _RELEASED_AT_ONCE = 1 << 16  # vertices, since reads wait meanwhile
 
@@ -92,6 +95,7 @@ class Tuning(NamedTuple):
     quiet_windows: int = QUIET_WINDOWS
     hash_key: int | None = None  # of hubs' lists; by default, a secret one
     budget: Budget = Budget()  # to begin with
+    cache: CacheTuning = CacheTuning()
 
 
 class Start(NamedTuple):
@@ -102,11 +106,16 @@ class Start(NamedTuple):
     fill: Callable[[Partition, Callable[[float], None]], None]
 
 
-def hub_order_for(model: Model) -> int:
-    """A read folds a whole list unless it is a hub's. With wide rows, only short ones are cheap."""
-    lines, limits = model.layers[-1].aggregation.cache_lines, limits_of(model)
-    order = HUB_ORDER - (lines >= 4) - (lines >= 8)
-    return HUB_ORDER if limits and limits.longest <= 1 << order else order
+def hub_order_for(model: Model, *, is_whole: bool) -> int:
+    """A read may fold any list but a hub's. With wide rows, only short ones are cheap.
+
+    A whole copy has fewer hubs, so that it need not keep the last layer for vertices that only
+    other copies are asked for: see journal/last-layer-in-slices.md. Not so if arcs have a payload,
+    which makes a long list slow to search and copy.
+    """
+    lines = model.layers[-1].aggregation.cache_lines
+    is_sliced = is_whole and not Widths.of(model.schema).payload
+    return HUB_ORDER - (lines >= 4) - (lines >= 8) + _WHOLE_COPY_ORDER * is_sliced
 
 
 class Worker:
@@ -129,7 +138,8 @@ class Worker:
     ) -> None:
         tuning, pool = tuning or Tuning(), pool or Pool()
         self._patchwork = start.patchwork if isinstance(start, Repartition) else None
-        hub_order = tuning.hub_order or hub_order_for(model)
+        hub_order = tuning.hub_order or hub_order_for(model, is_whole=workers == 1)
+        caching = tuning.cache._replace(long_length=1 << hub_order_for(model, is_whole=False))
         self.index = index
         self.grid = Grid(index, workers, tuning.most_direct)
         self.graph = Partition(
@@ -176,8 +186,10 @@ class Worker:
         self.dump: Dump | None = None
         self._view: View | None = None  # the published one
         *blank_rows, self._blank_embeddings = blank_outputs(model)
+        if self.graph.latest:  # its lists are not symmetric, and are cheap to fold
+            caching = caching._replace(share=0)
         self.layers = build_layers(
-            model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction
+            model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction, caching
         )
         self.publication = Publication(self.graph, self.layers)
         self._withdrawing = threading.Lock()
@@ -462,15 +474,17 @@ class Worker:
             table, lists, slots, *_ = shown = self.graph.publish()
             hubs = hub_outputs.publish(self.graph.slots_given_up)
             inputs = Inputs(weights, lists, versions[-1])
-            view = View(0, table, inputs, slots, hubs, self._blank_embeddings)
+            cached = self.layers[-1].cache.publish()
+            view = View(0, table, inputs, slots, hubs, cached, self._blank_embeddings)
             self.reader.publish(self.position, view, self.clock)
-        self._audit_reader.publish(self.position, view)
+        self._audit_reader.publish(self.position, view._replace(cached=cached.unnoticed()))
         self._view = view
         self._count_window()
         self._trust = Trust.EVERYTHING
         self.graph.settle(self._changes)
         for layer in self.layers:
             layer.rows.settle()
+            layer.cache.settle()
         return shown, versions
 
     def _sweep(self) -> None:

@@ -135,7 +135,7 @@ class ListBuilder:
             staged = words[starts[first] : starts[stop]]
             cells = len(staged) // (1 + lists.attribute_width)
             # Blocks are rounded up, may be widened, and may fill little over half of their pages.
-            lists.make_room(5 * len(staged), 3 * cells >> lists.short_order - FIRST_LEVEL)
+            lists.make_room(5 * len(staged), 3 * cells >> lists.leaf_order)
             staging = (self._staging, self._plan, starts[: stop + 1], first)
             making = (lists.adjacency, lists.bookkeeping, *staging)
             _require(all(self._pool.share(len(making[1].allocators), 1, _make_lists, *making)))
@@ -333,7 +333,7 @@ def _make_lists(
 def _hashed_list(heap: Heap, staging: Adjacency, staged: int, length: int) -> int:
     """Its head, or 0 if it does not fit. The directory first counts the cells of each leaf."""
     lists, crowded = heap.lists, 1 << heap.lists.short_order
-    leaves, level = (length - 1 >> lists.short_order - FIRST_LEVEL) + 1, FIRST_LEVEL
+    leaves, level = (length - 1 >> lists.leaf_order) + 1, FIRST_LEVEL
     while 2 << level <= leaves:
         level += 1
     order = max(LEAST_DIRECTORY_ORDER, level + 1)

@@ -62,6 +62,7 @@ class Adjacency(NamedTuple):
     directories: Int64s
     payload: int  # words, in each cell
     short_order: int  # a short list has at most 2^this cells
+    leaf_order: int  # leaves are split once they have 2^this cells on average
     multiplier: int  # of the hash: odd, and secret, since outsiders choose a hub's neighbours
 
 

@@ -21,6 +21,7 @@ class Changes:
         # `Partition.classify` sets these two.
         self.touched: Int64s = none  # the vertices whose lists changed
         self.rehashed: Int64s = none  # those of them that became hubs, or whose table was resized
+        self.arcs: list[Arcs] | None = []  # all that came or went, in order, if they were kept
         self._into_hubs: list[Arcs] | None = [NO_ARCS]
 
     @property
@@ -38,9 +39,16 @@ class Changes:
             if sum(len(some.copies) for some in self._into_hubs) > limit:
                 self.forget_arcs()
 
+    def keep_arcs(self, arcs: Arcs, limit: int) -> None:
+        """Likewise for those into any vertex. They must not be overwritten during the window."""
+        if self.arcs is not None:
+            self.arcs.append(arcs)
+            if sum(len(some.copies) for some in self.arcs) > limit:
+                self.forget_arcs()
+
     def forget_arcs(self) -> None:
         """No delta will be applied, or all have been."""
-        self._into_hubs = None
+        self._into_hubs = self.arcs = None
 
     def introduce(self, vertices: Int64s, workers: Int64s | int) -> None:
         """Note that these workers may lack these vertices' rows. The two are broadcast."""

@@ -31,7 +31,7 @@ from graphtide.graph.pages import (
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
 
-FIRST_LEVEL = 2  # so the longest short list makes four leaves, each as long as the average may be
+FIRST_LEVEL = 2  # so the longest short list makes four leaves. Further additions split those
 
 _SPARSE_EIGHTHS = 3  # of its longest: a list becomes short again, and the average leaf is too short
 
@@ -85,7 +85,7 @@ def directory_needed(lists: Adjacency, head: int, copies: int) -> int:
     if not is_hashed(head):
         return LEAST_DIRECTORY_ORDER * _outgrows(lists, head, copies)
     leaves, order = count_blocks(lists, head), _order_of(lists, head)
-    may_split = length_of(head) + MOST_REPEATS > leaves << lists.short_order - FIRST_LEVEL
+    may_split = length_of(head) + MOST_REPEATS > leaves << lists.leaf_order
     return (order + 1) * (may_split and leaves + 1 == 1 << order)
 
 
@@ -183,7 +183,7 @@ def changed(
 def balanced(heap: Heap, head: int, copies: int) -> int:
     """The head after one step of splitting if copies came, or of merging if they went."""
     length, leaves = length_of(head), count_blocks(heap.lists, head)
-    longest = leaves << heap.lists.short_order - FIRST_LEVEL
+    longest = leaves << heap.lists.leaf_order
     if copies > 0 and length > longest:
         return _with_one_more_leaf(heap, head)
     if copies < 0 and 8 * length < _SPARSE_EIGHTHS << heap.lists.short_order:

@@ -12,17 +12,17 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from graphtide.graph.arcs import Arcs, Filter
+from graphtide.graph.arcs import NO_ARCS, Arcs, Filter
 from graphtide.graph.cells import entry_at, length_of
 from graphtide.graph.columns import Column, places_in
 from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
 from graphtide.graph.lists import Lists
-from graphtide.graph.number_sets import Members, NumberSet, include, prefetch_member
+from graphtide.graph.number_sets import Members, NumberSet, include, is_member, prefetch_member
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.lanes import address_of
+from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
@@ -38,14 +38,15 @@ class Hubs:
         self.slots = Column(np.int32)  # by vertex. A demoted hub keeps its slot until `settle`
         self.vertices = Column(np.int64)  # by slot; 0 if it is free or being given up
         self.degrees = Column(np.int64)  # by slot, set by whoever adds up the hub's aggregates
-        self.links = Lists(_LINKS_ORDER, pool, hash_key, lists.attribute_width)  # by slot
+        self._lists, self._flags, self._pool, self._hash_key = lists, flags, pool, hash_key
+        self.links = self.empty_links()  # by slot
+        self.switched: Int64s = np.zeros(0, np.int64)  # whom the last `update` promoted or demoted
         self.sources = NumberSet()  # the vertices that have had an arc into a hub
         self.owned_set, self.part_set = NumberSet(), NumberSet()  # see `HubSet`
         self.looped = NumberSet()  # the vertices that have had a self loop while they were hubs
         self.by_vertex = (self.slots, self.sources, self.owned_set, self.part_set, self.looped)
         self.owned_count = 0
         self._is_owned = Column(np.bool_)  # by slot
-        self._lists, self._flags, self._pool, self._hash_key = lists, flags, pool, hash_key
         self._free = self._demoted = np.zeros(0, np.int64)
         self._extend_to(1)
 
@@ -76,16 +77,13 @@ class Hubs:
 
     def update(self, into_hubs: Arcs) -> Int64s:
         """Follow all changes since the last call. Returns the vertices that were rehashed."""
-        are_links = np.empty(len(into_hubs.keys), np.bool_)
-        noting = (self._flags.array, into_hubs.keys, self.sources.members, are_links)
-        self._pool.share(len(are_links), _ARCS_AT_ONCE, _note_sources, *noting)
-        if are_links.any():
-            self._change_links(into_hubs.select(are_links))
+        if len((links := self.note_sources(into_hubs)).copies):
+            self._change_links(links)
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
             self._unlink(demoted)
         if len(promoted):
-            for new in self._survey(promoted):
+            for new in self.survey(promoted):
                 from_older = new.select(~places_in(promoted, new.neighbours)[1])
                 self._link(Arcs.join(new, from_older.reversed()))
         return rehashed
@@ -93,10 +91,9 @@ class Hubs:
     def rebuild(self) -> None:
         """As `update`, whatever has happened to the lists."""
         self._switch()
-        self.links = Lists(_LINKS_ORDER, self._pool, self._hash_key, self._lists.attribute_width)
-        self._extend_to(len(self.vertices.array))
+        self.links = self.empty_links()
         self.sources.members.bits.fill(0)
-        for arcs in self._survey(self.vertices.array[self.vertices.array != 0]):
+        for arcs in self.survey(self.vertices.array[self.vertices.array != 0]):
             self._link(arcs)
 
     def settle(self) -> None:
@@ -105,11 +102,22 @@ class Hubs:
             self._free = np.append(self._free, self.slots.array[demoted])
             self.slots.array[demoted], self._demoted = 0, demoted[:0]
 
-    def _are_long(self, vertices: Int64s) -> Bools:
-        return self._lists.are_hashed(vertices)
+    def empty_links(self) -> Lists:
+        """A list for each slot."""
+        links = Lists(_LINKS_ORDER, self._pool, self._hash_key, self._lists.attribute_width)
+        links.extend_to(len(self.vertices.array))
+        return links
 
-    def _survey(self, hubs: Int64s) -> Iterator[Arcs]:
-        """Note these hubs' neighbours as sources. Returns the arcs into them from other hubs."""
+    def note_sources(self, arcs: Arcs, into: Members = EVERY_LIST) -> Arcs:
+        """Those of the arcs `into` some vertices. Returns the arcs among them from hubs."""
+        are_links = np.empty(len(arcs.keys), np.bool_)
+        noting = (self._flags.array, arcs, into, self.sources.members, are_links)
+        if any(self._pool.share(len(are_links), _ARCS_AT_ONCE, _note_sources, *noting)):
+            return arcs.select(are_links)
+        return NO_ARCS
+
+    def survey(self, hubs: Int64s) -> Iterator[Arcs]:
+        """Note these vertices' neighbours as sources. Returns the arcs into them from hubs."""
         walk, flags = walk_blocks(self._pool, self._lists.adjacency, hubs), self._flags.array
         are_linked = np.zeros(len(hubs), np.bool_)
         noting = (_note_neighbours, walk, flags, self.sources.members, are_linked)
@@ -117,6 +125,9 @@ class Hubs:
         if not are_linked.any():
             return iter(())
         return self._lists.arcs_in_slices(hubs[are_linked], Filter(flags, HUB, HUB))
+
+    def _are_long(self, vertices: Int64s) -> Bools:
+        return self._lists.are_hashed(vertices)
 
     def _link(self, arcs: Arcs) -> None:
         if len(arcs.copies):
@@ -139,10 +150,12 @@ class Hubs:
         """Set flags and slots. Returns the rehashed vertices, the promoted and the demoted."""
         flags, rehashed = self._flags.array, self._lists.rehashed.numbers(self._pool, clear=True)
         if len(rehashed) == 0:
+            self.switched = rehashed
             return rehashed, rehashed, rehashed
         should_be = self._are_long(rehashed) | (flags[rehashed] & SPLIT != 0)
         is_hub = flags[rehashed] & HUB != 0
         promoted, demoted = rehashed[should_be & ~is_hub], rehashed[is_hub & ~should_be]
+        self.switched = rehashed[should_be != is_hub]
         if len(mirrors := rehashed[flags[rehashed] & OWNED == 0]):
             self.part_set.remove(mirrors)
             self.part_set.add(mirrors[flags[mirrors] & SPLIT != 0])
@@ -177,14 +190,23 @@ class Hubs:
 
 @kernel
 def _note_sources(
-    work: Work, flags: Bytes, keys: Int64s, sources: Members, are_hubs: Bools
-) -> None:
+    work: Work, flags: Bytes, arcs: Arcs, into: Members, sources: Members, are_links: Bools
+) -> bool:
+    """Says whether any is a link."""
+    found = False
     for some in claims(work):
         for i in some:
-            prefetch_member(sources, keys[i] >> TAG_BITS)
-            are_hubs[i] = flags[keys[i] >> TAG_BITS] & HUB != 0
+            is_into = len(into.bits) == 0 or is_member(into, arcs.vertices[i])
+            are_links[i] = is_into & (arcs.copies[i] != 0)
         for i in some:
-            include(sources, keys[i] >> TAG_BITS)
+            prefetch_member(sources, arcs.keys[i] >> TAG_BITS & -np.int64(are_links[i]))
+            prefetch(flags, arcs.keys[i] >> TAG_BITS & -np.int64(are_links[i]))
+        for i in some:
+            if are_links[i]:
+                include(sources, arcs.keys[i] >> TAG_BITS)
+                are_links[i] = flags[arcs.keys[i] >> TAG_BITS] & HUB != 0
+                found |= are_links[i]
+    return found
 
 
 @kernel

@@ -76,6 +76,7 @@ ARCS_IN_A_SLICE = 1 << 17  # for each core
 _AHEAD = 12
 _HEADS_AT_ONCE = 1 << 20
 _LISTS_AT_ONCE = 256
+_MOST_LEAF_ORDER = 6
 _TOO_LONG = -1
 _WORD_BYTES = 4
 
@@ -117,6 +118,7 @@ class Lists:
     ) -> None:
         assert FIRST_LEVEL <= short_order < MOST_CELLS_IN_A_BLOCK.bit_length() - 1
         self.short_order, self.attribute_width = short_order, attribute_width
+        self.leaf_order = min(short_order - FIRST_LEVEL, _MOST_LEAF_ORDER)
         self.copies = 0  # of all arcs, in all lists
         self.emptied = 0  # how often a list has lost its last arc
         self.checksums = Checksums(threads)
@@ -148,7 +150,9 @@ class Lists:
     def adjacency(self) -> Adjacency:
         """The lists as kernels see them, until the next change."""
         arrays = self.heads, self._words.array, self._directories.array
-        return Adjacency(*arrays, self.attribute_width, self.short_order, self._multiplier)
+        return Adjacency(
+            *arrays, self.attribute_width, self.short_order, self.leaf_order, self._multiplier
+        )
 
     @property
     def size_bytes(self) -> int:
@@ -199,7 +203,7 @@ class Lists:
 
     def room_in_segments(self, lists: Int64s) -> Int64s:
         """How many more cells each of these hashed lists can get before it has twice as many."""
-        longest = (2 * self.count_segments(lists) - 1) << self.short_order - FIRST_LEVEL
+        longest = (2 * self.count_segments(lists) - 1) << self.leaf_order
         return np.maximum(0, longest - self.lengths(lists))
 
     def extend_to(self, count: int) -> None:

@@ -29,7 +29,7 @@ from graphtide.kernels.lanes import prefetch
 from graphtide.protocol.arrays import Int32s, Int64s
 
 CLASSES = 1 << START_SHIFT - CLASS_SHIFT
-MOST_CELLS_IN_A_BLOCK = 2048
+MOST_CELLS_IN_A_BLOCK = 4096
 SPARE_PAGES = 8  # no change makes more blocks than this
 # Wide payloads make larger pages. Most of those are barely begun, unless the graph is very large,
 # so they take memory only as far as they have been written.

@@ -80,6 +80,7 @@ _RECORDS_SCANNED = 1 << 13  # at once, where each takes only a nanosecond
 _HUBS_AT_ONCE = 1 << 16
 _FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
+_ARCS_FOR_ONE_INTO_A_HUB = 4
 _SWEEP_SLACK = 64
 _SWEPT_AT_ONCE = 1 << 15  # numbers, and at least so many after each window
 _SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
@@ -219,6 +220,11 @@ class Partition:
         return self.hubs.owned_count
 
     @property
+    def has_links(self) -> bool:
+        """Whether any hub has another for a neighbour."""
+        return self.hubs.links.copies > 0
+
+    @property
     def slots_given_up(self) -> Int64s:
         """Those of the hubs that have been demoted since `settle`."""
         return self.hubs.given_up
@@ -237,6 +243,13 @@ class Partition:
     def list_bytes(self) -> int:
         """The most memory that the lists have had, with the old ones of readers."""
         return sum(lists.size_bytes for lists in self.families)
+
+    @property
+    def owned_bytes(self) -> int:
+        """About what its arcs and the rows of all layers take, less the mirrors' share."""
+        row_bytes = sum(rows.array.shape[1] * rows.array.itemsize for rows in self._all_rows)
+        arc_bytes = self.arc_count * self.lists.cell_bytes / max(1, self.vertex_count)
+        return int(self.owned_count * (arc_bytes + row_bytes))
 
     @property
     def hash_key(self) -> list[int]:
@@ -318,6 +331,11 @@ class Partition:
             slots = slots[np.argpartition(-degrees[slots], count)[:count]]
         slots = slots[np.argsort(-degrees[slots])]
         return dict(zip(self.ids[vertices[slots]].tolist(), degrees[slots].tolist(), strict=True))
+
+    def count_long_lists(self, length: int) -> int:
+        """About how many short lists have more cells than this. Any thread may ask."""
+        blocks, block_bytes, _ = self.lists.usage()
+        return int(blocks[block_bytes > length * self.lists.cell_bytes].sum())
 
     def count_ends_at_hubs(self) -> int:
         """The degrees of the owned hubs, added up."""
@@ -414,6 +432,8 @@ class Partition:
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
         self.sweep_for(self.lists.emptied - emptied)
+        if not self.latest:
+            changes.keep_arcs(arcs, _ARCS_FOR_ONE_INTO_A_HUB * self.most_arcs_kept)
         self._note_counted(self.latest.follow(arcs) if self.latest else arcs, changes)
 
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:

@@ -140,7 +140,10 @@ def print_windows(outcome: "WindowsOutcome", console: Console) -> None:
         ),
         ("  CPU", f"{median(each.cpu_ms for each in windows):,.1f} ms"),
         *((f"  {n}", f"{median(each.counted[n] for each in windows):,.0f}") for n in counted),
+        ("cached, by layer", " and ".join(f"{count:,}" for count in windows[-1].cached)),
         ("a read, for each id", f"{outcome.read_ns:,.0f} ns"),
+        ("  after each window", " ".join(f"{each.reads.ns:,.0f}" for each in windows)),
+        ("  worst p99", f"{max(each.reads.p99_ms for each in windows)} ms for a request"),
         ("peak memory", f"{outcome.peak_mib_per_share:,.1f} MiB for each share, with loading"),
         ("loading", f"{outcome.load_seconds} s"),
     ]

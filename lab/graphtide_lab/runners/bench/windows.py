@@ -1,18 +1,21 @@
 """A worker's windows alone: one process, with no log, no sockets and no clients.
 
 Every window holds the same span of the large rig's stream, so runs can be compared with each other
-and with the yardstick. The batches are made between windows, and that is not timed.
+and with the yardstick. The batches are made between windows, and that is not timed. After each
+window come the reads of its span, from which the worker learns what to cache.
 """
 
 import cProfile
 import gc
+import heapq
 import resource
 import statistics
 import time
+from collections.abc import Iterator
 from contextlib import nullcontext
 from dataclasses import asdict
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -35,15 +38,13 @@ from graphtide_lab.runners.bench.run import Watcher
 from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import Changes
 from graphtide_lab.workloads.loading import GeneratedGraph
-from graphtide_lab.workloads.requests import shopper_requests
+from graphtide_lab.workloads.requests import COPIES, TAKEN_OVER, Request, shopper_requests
 from graphtide_lab.workloads.scenario import TICK_MS, TICKS_PER_SECOND, Scenario
 from graphtide_lab.workloads.writers import open_stream
 
-WARM_UP_WINDOWS = 2
 COUNTED = ("records", "deltas", "arcs_scanned", "cells_searched", "outputs")
 
 _CHUNKS_AHEAD = 4
-_IDS_READ = 400_000
 
 
 class Phase(msgspec.Struct):
@@ -51,11 +52,20 @@ class Phase(msgspec.Struct):
     gathered_rows: float = 0
 
 
+class Reads(msgspec.Struct):
+    """Whole requests on one thread, so with a call from Python for each."""
+
+    ns: float = 0  # for each id
+    p99_ms: float = 0  # of the requests
+
+
 class Window(msgspec.Struct):
     ms: float
     cpu_ms: float
     phases: dict[str, Phase]
     counted: dict[str, int]
+    cached: list[int]  # vertices, in each layer
+    reads: Reads = msgspec.field(default_factory=Reads)  # after it
 
 
 class WindowsOutcome(msgspec.Struct):
@@ -75,7 +85,6 @@ class WindowsOutcome(msgspec.Struct):
 class _Timed(NamedTuple):
     load_seconds: float
     windows: list[Window]
-    read_ns: float
     peak_bytes: int
     answers: Rows
 
@@ -135,11 +144,17 @@ def run_windows(
     watcher: Watcher,
     profile: cProfile.Profile | None = None,
     is_checked: bool = True,
+    takes_over: bool = False,
 ) -> WindowsOutcome:
-    """The scenario's warm-up is applied first, in windows of the same length."""
+    """The scenario's warm-up is applied first, in windows of the same length.
+
+    If it `takes_over`, then after that the worker also gets a part of another copy's reads.
+    """
     model = load_model(scenario.model())
     log = _Log(scenario, model)
-    timed = _time_worker(scenario, model, log, window_s, cores, watcher, profile)
+    timed = _time_worker(
+        scenario, model, log, _requests(scenario, takes_over), window_s, cores, watcher, profile
+    )
     gc.collect()  # the worker, since the oracle may not fit beside it
     checked = Checked() if is_checked else None
     if checked:
@@ -160,7 +175,7 @@ def run_windows(
         },
         windows=timed.windows,
         load_seconds=timed.load_seconds,
-        read_ns=timed.read_ns,
+        read_ns=statistics.median(window.reads.ns for window in timed.windows),
         peak_mib_per_share=round(timed.peak_bytes / MIB / scenario.market.shares, 1),
         checked=checked,
     )
@@ -170,6 +185,7 @@ def _time_worker(
     scenario: Scenario,
     model: Model,
     log: _Log,
+    requests: Iterator[Request],
     window_s: float,
     cores: int,
     watcher: Watcher,
@@ -195,16 +211,16 @@ def _time_worker(
     for first in range(0, scenario.ticks, step):
         watcher.doing("running windows", first / scenario.ticks)
         log.fill(range(first, min(first + step, scenario.ticks)))
-        if first < scenario.tick_at(0):
-            _timed_window(worker, log)
-        else:
-            with profile or nullcontext():
-                windows.append(_timed_window(worker, log))
+        is_timed = first >= scenario.tick_at(0)
+        with profile if profile and is_timed else nullcontext():
+            window = _timed_window(worker, log)
+        window.reads = _timed_reads(worker, requests, (first + step) / TICKS_PER_SECOND)
+        windows += [window] * is_timed
     peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
     numbers = quiet_vertices(scenario)
     position, embeddings = worker.read(scenario.market.ids(numbers))
     answers = Rows(numbers, np.full(len(numbers), position), embeddings)
-    return _Timed(load_seconds, windows, _read_ns(scenario, worker), peak_bytes, answers)
+    return _Timed(load_seconds, windows, peak_bytes, answers)
 
 
 def _timed_window(worker: Worker, log: _Log) -> Window:
@@ -224,17 +240,29 @@ def _timed_window(worker: Worker, log: _Log) -> Window:
         phase.ms += ended - began
         phase.gathered_rows += gathered_after - gathered
     counted = {name: int(after[name] - before[name]) for name in COUNTED}
-    return Window(round(marks[-1][1] - marks[0][1], 2), round(cpu_ms, 2), phases, counted)
+    cached = [len(layer.cache.members) for layer in worker.layers]
+    return Window(round(marks[-1][1] - marks[0][1], 2), round(cpu_ms, 2), phases, counted, cached)
 
 
-def _read_ns(scenario: Scenario, worker: Worker) -> float:
-    """The requests are whole, so this includes a call from Python for each."""
-    parties, requests, ids = quiet_vertices(scenario), [], 0
-    for block in shopper_requests(scenario, 0, 1, lambda: parties):
-        requests += block
-        if (ids := ids + sum(len(each.ids) for each in block)) >= _IDS_READ:
-            break
-    began = time.thread_time()
+def _requests(scenario: Scenario, takes_over: bool) -> Iterator[Request]:
+    parties = quiet_vertices(scenario)
+    own = chain.from_iterable(shopper_requests(scenario, 0, 1, lambda: parties))
+    if not takes_over:
+        return own
+    blocks = shopper_requests(scenario, 1, COPIES - 1, lambda: parties, TAKEN_OVER)
+    others = (each for block in blocks for each in block if each.due >= scenario.warm_up_seconds)
+    return iter(heapq.merge(own, others, key=lambda request: request.due))
+
+
+def _timed_reads(worker: Worker, requests: Iterator[Request], until_s: float) -> Reads:
+    seconds, ids = [], 0
     for request in requests:
+        began = time.perf_counter()
         worker.read(request.ids)
-    return round(1e9 * (time.thread_time() - began) / max(1, ids))
+        seconds.append(time.perf_counter() - began)
+        ids += len(request.ids)
+        if request.due >= until_s:
+            break
+    if ids == 0:
+        return Reads()
+    return Reads(round(1e9 * sum(seconds) / ids), round(1e3 * float(np.quantile(seconds, 0.99)), 2))

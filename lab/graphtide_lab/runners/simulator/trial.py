@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.serving.dump import Dump, Gathered
 from graphtide.dataflow.worker import Tuning, Worker
@@ -31,6 +32,9 @@ from graphtide_lab.runners.simulator.times import with_times
 
 _MOST_STEPS = 3_000_000
 _MANY = 255
+
+# One that admits and keeps all, one that is soon full, one that evicts for debts, and the default.
+CACHES = (CacheTuning(100, 0, 0), CacheTuning(0.01, 0, 0), CacheTuning(100, 0, 1), CacheTuning())
 
 
 class Violation(Exception):
@@ -81,7 +85,9 @@ class Setup:
         most_direct, giant_length = pick((2, 16)), pick((None, 16, 300))
         tuning = setup.tuning._replace(most_direct=most_direct, giant_length=giant_length)
         cores = pick((1, 1, 1, 2, 3)) if setup.workers <= 4 else 1
-        return replace(setup, tuning=tuning, cores=cores, link_chunks=pick((None, 1)))
+        link_chunks, cache = pick((None, 1)), pick(CACHES)
+        tuning = tuning._replace(cache=cache)
+        return replace(setup, tuning=tuning, cores=cores, link_chunks=link_chunks)
 
 
 def churn(random: np.random.Generator, ids: Int64s, width: int, batches: int) -> list[Updates]:

@@ -26,6 +26,7 @@ from graphtide.dataflow.operators.hub_aggregates import (
 from graphtide.dataflow.operators.hub_marks import DUE, LOST, SCANNED, Marks, extend_list
 from graphtide.dataflow.operators.hub_state import HubState
 from graphtide.graph.arcs import Arcs
+from graphtide.graph.buckets import IdTable, look_up
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
@@ -63,7 +64,9 @@ _DELTAS_FOR_A_THREAD = 1 << 10
 _STEPS_FOR_AN_OWNER = 128
 _OWNERS_FOR_A_CORE = 8  # so that a giant's owner does not hold up the rest
 _LEAST_OWNERS, _MOST_OWNERS = 64, 256  # of a large window: an owner's hubs should fit the cache
-_SLOTS_TOGETHER = 16  # so that no two threads write to one cache line
+_LEAST_SHIFT = 4  # so that no two threads write to one cache line
+_RUNS_FOR_AN_OWNER = 16  # of slots. More would spread it over more pages, and fewer be less even
+_LOOKED_UP_AT_ONCE = 1 << 10
 
 
 class Receivers(NamedTuple):
@@ -75,11 +78,27 @@ class Receivers(NamedTuple):
     aggregation: Aggregation
     lists: Adjacency
     versions: Versions
+    debts: Int32s  # by slot, of cached vertices only
+    delta_cost: int
+
+
+class Targets(NamedTuple):
+    """Whom one update's deltas are for. One search finds those for hubs and cached vertices."""
+
+    hubs: Receivers
+    cached: Receivers | None
+    members: Members  # of both
+    table: IdTable  # the cached vertices' slots
+    links: list[Adjacency]
 
 
 class _Outbox(NamedTuple):
-    queues: Queues
-    hubs: HubSet
+    queues: Queues  # the owners of hubs, and then as many of cached vertices if there are any
+    hubs: HubSet  # its members are all the targets
+    table: IdTable
+    sought: Int64s  # [threads, 3, `_LOOKED_UP_AT_ONCE`]: working space
+    owners: int  # of each kind
+    shifts: tuple[int, int]  # for each kind, 2^this slots in a row have one owner
     sent: Int64s  # [1]: see `_RUN_SHIFT`
     limit: int  # of items, beyond which no thread claims more work
 
@@ -91,56 +110,78 @@ class Deltas:
         self._graph, self._counters, cores = graph, counters, graph.pool.cores
         self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.payload)
         self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
+        self._sought = np.empty((cores, 3, _LOOKED_UP_AT_ONCE), np.int64)
 
     def size_bytes(self, deltas: int) -> int:
         """What the queues take in a window with so many."""
         boxed = min(deltas, RUN) * self._graph.pool.cores
         return 8 * self._width * (min(deltas, self._room) + 2 * boxed)
 
-    def apply_arcs(self, receivers: Receivers, arcs: Arcs) -> None:
-        """Those that came or went, by slot. Each hub gets its own in order."""
-        pool = self._graph.pool
+    def apply_arcs(self, targets: Targets, arcs: Arcs, *, are_by_slot: bool) -> None:
+        """Those that came or went, by vertex or by the hub's slot. Each gets its own in order."""
+        pool, undo_slots = self._graph.pool, targets.hubs.versions.slots
         grain = pool.grain(_ARCS_AT_ONCE)
         size = min(self._limit, grain * len(self._queues.starts))
         for first in range(0, len(arcs.copies), size):
             count = min(size, len(arcs.copies) - first)
-            outbox = self._outbox(receivers.hubs, count // 4)
-            pool.share(count, grain, _queue_arcs, arcs, first, receivers.versions.slots, outbox)
-            self._apply(receivers, outbox.queues, -(-count // grain), count)
+            outbox = self._outbox(targets, count // 8)
+            arguments = (arcs, are_by_slot, first, undo_slots, outbox)
+            queued = sum(pool.share(count, grain, _queue_arcs, *arguments))
+            self._deliver(targets, outbox, -(-count // grain), queued)
 
-    def push(self, receivers: Receivers, changed: Int64s) -> None:
+    def push(self, targets: Targets, changed: Int64s) -> None:
         """These vertices' rows, which are in place."""
         pool, view = self._graph.pool, self._graph.neighbours
         if view.counted:
             walk = walk_short_lists(pool, view.links, changed, len(changed))
         else:
-            walk = walk_short_lists(pool, view.lists, changed, len(receivers.hubs.vertices))
-        self._push_along(receivers, walk, changed, view.sources)
-        if len(hubs := walk.hashed):
-            places = hubs if view.counted else receivers.hubs.slots[hubs].astype(np.int64)
-            self._push_along(receivers, walk_blocks(pool, view.links, places), hubs, view.sources)
+            walk = walk_short_lists(pool, view.lists, changed, len(targets.hubs.hubs.vertices))
+        self._push_along(targets, walk, changed, view.sources)
+        for links in targets.links if len(hubs := walk.hashed) else ():
+            places = hubs if view.counted else view.slots[hubs].astype(np.int64)
+            self._push_along(targets, walk_blocks(pool, links, places), hubs, view.sources)
 
     @cached_property
     def _queues(self) -> Queues:
         cores = self._graph.pool.cores
-        owners = max(_LEAST_OWNERS, cores, min(_OWNERS_FOR_A_CORE * cores, _MOST_OWNERS))
+        owners = 2 * max(_LEAST_OWNERS, cores, min(_OWNERS_FOR_A_CORE * cores, _MOST_OWNERS))
         return empty_queues(self._room, self._room // _ARCS_AT_ONCE, owners, self._width, cores)
 
-    def _outbox(self, hubs: HubSet, steps: int) -> _Outbox:
-        owners = min(1 + steps // self._graph.pool.grain(_STEPS_FOR_AN_OWNER), self._queues.owners)
-        queues = self._queues._replace(owners=owners)
-        return _Outbox(queues, hubs, np.zeros(1, np.int64), self._limit)
+    def _outbox(self, targets: Targets, steps: int) -> _Outbox:
+        owners = 1 + steps // self._graph.pool.grain(_STEPS_FOR_AN_OWNER)
+        owners = min(owners, self._queues.owners // 2)
 
-    def _push_along(
-        self, receivers: Receivers, walk: Walk, senders: Int64s, sources: Members
-    ) -> None:
+        def shift_for(receivers: Receivers) -> int:
+            run = len(receivers.hubs.vertices) // (_RUNS_FOR_AN_OWNER * owners)
+            return max(_LEAST_SHIFT, run.bit_length() - 1)
+
+        return _Outbox(
+            self._queues._replace(owners=owners << bool(targets.cached)),
+            targets.hubs.hubs._replace(members=targets.members),
+            targets.table,
+            self._sought,
+            owners,
+            (shift_for(targets.hubs), shift_for(targets.cached or targets.hubs)),
+            np.zeros(1, np.int64),
+            self._limit,
+        )
+
+    def _push_along(self, targets: Targets, walk: Walk, senders: Int64s, sources: Members) -> None:
         first = 0
         while first < walk.steps:
-            outbox = self._outbox(receivers.hubs, walk.steps)
-            arguments = (walk, first, senders, sources, receivers.versions.slots, outbox)
+            outbox = self._outbox(targets, walk.steps)
+            arguments = (walk, first, senders, sources, targets.hubs.versions.slots, outbox)
             share = self._graph.pool.share
             first += max(share(walk.steps - first, walk.grain, _queue_pushes, *arguments))
-            self._apply(receivers, outbox.queues, *divmod(int(outbox.sent[0]), 1 << _RUN_SHIFT))
+            self._deliver(targets, outbox, *divmod(int(outbox.sent[0]), 1 << _RUN_SHIFT))
+
+    def _deliver(self, targets: Targets, outbox: _Outbox, runs: int, count: int) -> None:
+        queues = outbox.queues._replace(owners=outbox.owners)
+        self._apply(targets.hubs, queues, runs, count)
+        if targets.cached and count:
+            starts = queues.starts[:runs, outbox.owners : 2 * outbox.owners + 1].copy()
+            count = int((starts[:, -1] - starts[:, 0]).sum()) // queues.width
+            self._apply(targets.cached, queues._replace(starts=starts), runs, count)
 
     def _apply(self, receivers: Receivers, queues: Queues, runs: int, count: int) -> None:
         if count:
@@ -152,41 +193,65 @@ class Deltas:
 
 
 @inline
-def _address(outbox: _Outbox, thread: int, count: int) -> None:
-    """The deltas in the thread's box have their hubs' numbers. Give them slots, and owners."""
-    queues, slots = outbox.queues, outbox.hubs.slots
-    box, addressees = queues.boxes[thread], queues.addressees[thread]
-    for i in range(count):
-        later = box[np.uint64(min(i + 2 * _AHEAD, count - 1) * queues.width)]
-        prefetch(slots, later >> SLOT_SHIFT & FIELD_MASK)
-        addressees[i] = slots[
-            np.uint64(box[np.uint64(i * queues.width)] >> SLOT_SHIFT & FIELD_MASK)
-        ]
-    for i in range(count):
-        at, slot = np.uint64(i * queues.width), np.int64(addressees[i])
-        box[at] = box[at] & ~(FIELD_MASK << SLOT_SHIFT) | slot << SLOT_SHIFT
-        group = np.int64(np.uint64(slot) // np.uint64(_SLOTS_TOGETHER))
-        addressees[i] = (group * 40503 & 0xFFFF) * queues.owners >> 16
+def _give_slot(outbox: _Outbox, thread: int, i: int, slot: int, kind: int) -> None:
+    queues, at = outbox.queues, np.uint64(i * outbox.queues.width)
+    box, mixed = queues.boxes[thread], (slot >> outbox.shifts[kind]) * 40503 & 0xFFFF
+    box[at] = box[at] & ~(FIELD_MASK << SLOT_SHIFT) | slot << SLOT_SHIFT
+    queues.addressees[thread][np.uint64(i)] = (kind << 16 | mixed) * outbox.owners >> 16
 
 
 @kernel
-def _queue_arcs(work: Work, arcs: Arcs, first: int, undo_slots: Int32s, outbox: _Outbox) -> None:
+def _address(outbox: _Outbox, thread: int, count: int) -> None:
+    """The deltas in the thread's box have their targets' numbers. Give them slots, and owners."""
+    box, width, slots = outbox.queues.boxes[thread], outbox.queues.width, outbox.hubs.slots
+    space = outbox.sought[thread]
+    places, numbers, found = space[0], space[1], space[2]
+    for first in range(0, count, _LOOKED_UP_AT_ONCE):
+        some, cached = min(_LOOKED_UP_AT_ONCE, count - first), 0
+        for i in range(some):
+            later = box[np.uint64(min(first + i + 2 * _AHEAD, count - 1) * width)]
+            prefetch(slots, later >> SLOT_SHIFT & FIELD_MASK)
+            numbers[i] = box[np.uint64((first + i) * width)] >> SLOT_SHIFT & FIELD_MASK
+            found[i] = slots[np.uint64(numbers[i])]
+        for i in range(some):
+            _give_slot(outbox, thread, first + i, found[i], 0)
+            places[np.uint64(cached)], numbers[np.uint64(cached)] = first + i, numbers[i]
+            cached += found[i] == 0
+        look_up(outbox.table, numbers[:cached], found[:cached])
+        for i in range(cached):
+            _give_slot(outbox, thread, places[i], found[i], 1)
+
+
+@kernel
+def _queue_arcs(
+    work: Work, arcs: Arcs, are_by_slot: bool, first: int, undo_slots: Int32s, outbox: _Outbox
+) -> int:
+    """Returns how many it queued."""
+    queued = 0
     hubs, width, box = outbox.hubs, outbox.queues.width, outbox.queues.boxes[work.thread]
     for some in claims(work):
         count = 0
         for i in range(first + some.start, first + some.stop):
             later = min(i + _AHEAD, first + some.stop - 1)
-            prefetch(undo_slots, arcs.keys[later] >> NUMBER_SHIFT - COPY_BITS)
-            prefetch(hubs.vertices, arcs.vertices[later])
-            hub, copies, at = hubs.vertices[arcs.vertices[i]], arcs.copies[i], count * width
+            hub, copies, at = arcs.vertices[i], arcs.copies[i], count * width
+            if are_by_slot:
+                prefetch(hubs.vertices, arcs.vertices[later])
+                hub = hubs.vertices[hub]
+            else:
+                prefetch_member(hubs.members, arcs.vertices[later])
             entry = arcs.keys[i] << COPY_BITS | abs(copies)
-            undo, kind = np.int64(undo_slots[entry >> NUMBER_SHIFT]), CAME if copies > 0 else WENT
+            kind = CAME if copies > 0 else WENT
             box[at + width - 1] = address_of(arcs.attributes, i)
-            box[at], box[at + 1] = undo << UNDO_SHIFT | hub << SLOT_SHIFT | kind, entry
-            count += is_member(hubs.members, hub)
+            box[at], box[at + 1] = hub << SLOT_SHIFT | kind, entry
+            count += is_member(hubs.members, hub) & (copies != 0)
+        for i in range(count):
+            prefetch(undo_slots, box[min(i + _AHEAD, count - 1) * width + 1] >> NUMBER_SHIFT)
+            box[i * width] |= np.int64(undo_slots[box[i * width + 1] >> NUMBER_SHIFT]) << UNDO_SHIFT
         _address(outbox, work.thread, count)
         places = range(some.start, some.start + count)
         send(outbox.queues, work.thread, some.start // work.grain, places)
+        queued += count
+    return queued
 
 
 @kernel
@@ -264,8 +329,9 @@ def _queue_pushes(
 
 
 @inline
-def _mark_due(marks: Marks, deltas: Int64s, width: int, space: Int32s) -> int:
+def _mark_due(receivers: Receivers, deltas: Int64s, width: int, space: Int32s) -> int:
     """And drop the deltas of hubs that will be scanned. Returns how many words are left."""
+    marks, debts = receivers.marks, receivers.debts
     by_slot, kept, new = marks.by_slot, 0, 0
     for at in range(0, len(deltas), width):
         later = deltas[np.uint64(min(at + 2 * _AHEAD * width, len(deltas) - width))]
@@ -274,6 +340,9 @@ def _mark_due(marks: Marks, deltas: Int64s, width: int, space: Int32s) -> int:
         mark, space[np.uint64(new)] = by_slot[slot], slot
         by_slot[slot] = max(mark, marks.stamp + DUE)
         new += mark < marks.stamp
+        if len(debts):
+            prefetch(debts, later >> SLOT_SHIFT & FIELD_MASK)
+            debts[slot] += receivers.delta_cost
         if mark != marks.stamp + SCANNED:
             for word in range(width if kept < at else 0):
                 deltas[np.uint64(kept + word)] = deltas[np.uint64(at + word)]
@@ -317,13 +386,13 @@ def _unpack(
 @kernel
 def _apply_queued(work: Work, receivers: Receivers, queues: Queues) -> int:
     """Returns how many it applied."""
-    _, state, marks, aggregation, lists, _ = receivers
+    _, state, marks, aggregation, lists = receivers[:5]
     width, space, applied = queues.width, queues.addressees[work.thread], 0
     for owners in claims(work):
         run = 0
         while run < len(queues.starts):
             deltas, run = receive(queues, work.thread, owners.start, run)
-            words = _mark_due(marks, deltas, width, space)
+            words = _mark_due(receivers, deltas, width, space)
             for first in range(-_AHEAD * width, words, _DELTAS_AT_ONCE * width):
                 unfinished = lost = 0
                 for at in range(first, min(first + _DELTAS_AT_ONCE * width, words), width):

@@ -55,7 +55,7 @@ def write_hidden_rows(work: Work, due: Due, scratch: Scratch, outputs: Versions)
 def write_embeddings(
     work: Work, due: Due, scratch: Scratch, outputs: HubRows, degrees: Int64s
 ) -> None:
-    """For the last layer, which also tells the graph its hubs' degrees."""
+    """For the last layer, which also tells the graph its hubs' `degrees`, if given any."""
     weights, own_rows, ids, _, totals, slots, rows = due
     for some in claims(work):
         for first in range(some.start, some.stop, GROUP):
@@ -64,11 +64,12 @@ def write_embeddings(
             _find_vertices(due, first, vertices)
             for slot in slots[first:stop]:
                 prefetch(outputs.versions, slot)
-                prefetch(degrees, slot)
+                prefetch(degrees, min(slot, len(degrees)))
             for slot in slots[first:stop]:
                 prefetch_row(outputs.rows, unpublished_row(outputs, slot))
             compute_hubs(weights, own_rows, ids, totals, rows[first:stop], vertices, scratch)
             for i in range(first, stop):
                 row = unpublished_row(outputs, slots[i])
                 copy_row(scratch.outputs, i - first, outputs.rows, row)
-                degrees[slots[i]] = totals.counts[rows[i], DEGREE]
+                if len(degrees):
+                    degrees[slots[i]] = totals.counts[rows[i], DEGREE]

@@ -27,6 +27,7 @@ from graphtide.dataflow.operators.hub_state import (
     region_order,
 )
 from graphtide.dataflow.operators.scan import Inputs
+from graphtide.graph.cached import CachedVertices
 from graphtide.graph.cells import Adjacency, count_segments, segment_of
 from graphtide.graph.columns import Column
 from graphtide.graph.entries import Arc
@@ -38,20 +39,32 @@ from graphtide.kernels.threads import PerThread
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Bools, Int64s
 
-_PIECES_AT_ONCE = 4
+_PIECES_AT_ONCE, _SHORT_LISTS_AT_ONCE = 4, 16
+_SCANNED_AT_ONCE = 1 << 15  # hubs, for each core
 _FINER = 4  # each further attempt at a repair has so many times the pieces
 
 
 class HubAggregates:
-    """A slot's state means nothing until it has been scanned, nor once its list is rehashed."""
+    """Those of the graph's hubs, or of the `cached` vertices.
+
+    A slot's state means nothing until it has been scanned, nor once its list is rehashed.
+    """
 
     def __init__(
-        self, aggregation: Aggregation, graph: Partition, scratch: PerThread, counters: Counters
+        self,
+        aggregation: Aggregation,
+        graph: Partition,
+        scratch: PerThread,
+        counters: Counters,
+        cached: CachedVertices | None = None,
     ) -> None:
-        self._graph, self._scratch, self._counters = graph, scratch, counters
+        self._graph, self._scratch, self._counters, self._cached = graph, scratch, counters, cached
         self._hubs, self._pieces = TotalsTable(aggregation), TotalsTable(aggregation)
         row_type, width = aggregation.row_type, extrema.state_width(aggregation)
-        self._gates, self._bounds, self._pieces_maxima = (Column(row_type, width) for _ in range(3))
+        self._bounds, self._pieces_maxima = (Column(row_type, width) for _ in range(2))
+        self._floors, self._pieces_floors = (Column(row_type, width) for _ in range(2))
+        # No short list is large, so its gates are always its floors.
+        self._gates = Column(row_type, width) if cached is None else self._floors
         self._others, self._pieces_others = (Column(row_type, OTHERS * width) for _ in range(2))
         self._is_large = Column(np.bool_)
 
@@ -63,14 +76,22 @@ class HubAggregates:
     @property
     def state(self) -> HubState:
         """It holds from `extend_to` until the graph next changes."""
-        rankings = Rankings(self.totals.maxima, self._others.array)
+        rankings = Rankings(self.totals.maxima, self._others.array, self._floors.array)
         of_maxima = (rankings, self._gates.array, self._bounds.array, self._is_large.array)
-        return HubState(self.totals, *of_maxima, self._graph.hub_slots.vertices)
+        return HubState(self.totals, *of_maxima, self.vertices)
+
+    @property
+    def vertices(self) -> Int64s:
+        """By slot."""
+        return (self._graph.hub_slots if self._cached is None else self._cached).vertices
 
     @property
     def hub_bytes(self) -> int:
         """What is kept for each hub."""
-        columns = (*self.totals, self._others.array, self._gates.array)
+        columns = (
+            *self.totals,
+            *(each.array for each in {self._others, self._floors, self._gates}),
+        )
         return sum(column.shape[1] * column.itemsize for column in columns)
 
     @property
@@ -82,16 +103,17 @@ class HubAggregates:
 
     def extend_to(self, slots: int) -> None:
         """Make room for so many slots, and for the lists as they are now."""
-        for by_slot in (self._hubs, self._others, self._gates, self._is_large):
+        for by_slot in (self._hubs, self._others, self._floors, self._gates, self._is_large):
             by_slot.extend_to(slots)
         lists = self._graph.inbound
         self._bounds.extend_to((len(lists.directories) // 2 >> uncompiled(region_order)(lists)) + 1)
 
     def rescan(self, inputs: Inputs, slots: Int64s) -> Int64s:
         """Set these hubs' state from their lists, whatever it was. Returns the slots."""
-        if len(slots):
-            self.extend_to(len(self._graph.hub_slots.vertices))
-            self._read(inputs, slots, self._count_pieces(inputs.lists, slots), is_repair=False)
+        size = _SCANNED_AT_ONCE * self._graph.pool.cores
+        for some in (slots[first : first + size] for first in range(0, len(slots), size)):
+            self.extend_to(len(self.vertices))
+            self._read(inputs, some, self._count_pieces(inputs.lists, some), is_repair=False)
         return slots
 
     def repair(self, inputs: Inputs, slots: Int64s) -> None:
@@ -114,19 +136,23 @@ class HubAggregates:
                 slots = slots[~is_scanned]
 
     def _count_pieces(self, lists: Adjacency, slots: Int64s) -> Int64s:
-        counts = uncompiled(count_segments)(lists.heads[self._graph.hub_slots.vertices[slots]])
+        if self._cached is not None:
+            return np.ones_like(slots)
+        counts = uncompiled(count_segments)(lists.heads[self.vertices[slots]])
         return np.maximum(1, counts >> uncompiled(piece_order)(lists))  # type: ignore[no-any-return]
 
     def _read(self, inputs: Inputs, slots: Int64s, counts: Int64s, is_repair: bool) -> Bools:
         """In so many pieces each. Says which hubs still have a lost maximum."""
         pool = self._graph.pool
         pieces, rows = segments.cut_into_pieces(slots, counts, pool.cores)
-        for by_piece in (self._pieces, self._pieces_maxima, self._pieces_others):
+        of_rankings = self._pieces_maxima, self._pieces_others, self._pieces_floors
+        for by_piece in (self._pieces, *of_rankings):
             by_piece.extend_to(rows)
-        rankings = Rankings(self._pieces_maxima.array, self._pieces_others.array)
+        rankings = Rankings._make(column.array for column in of_rankings)
         found = segments.Findings(self._pieces.totals, rankings)
         arguments = (inputs, self.state, pieces, found, self._scratch, is_repair)
-        read = pool.share(len(pieces.hubs), _PIECES_AT_ONCE, segments.read_pieces, *arguments)
+        grain = _PIECES_AT_ONCE if self._cached is None else _SHORT_LISTS_AT_ONCE
+        read = pool.share(len(pieces.hubs), grain, segments.read_pieces, *arguments)
         for segments_read, cells in read:
             if is_repair:
                 self._counters.segments_repaired += segments_read

@@ -7,11 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.graph.buckets import IdTable, look_up
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import is_member
 from graphtide.graph.views import HubSet
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Int64s
 
@@ -46,7 +48,7 @@ class HubMarks:
     def __init__(self, pool: Pool) -> None:
         self._pool, self._stamp = pool, 0
         self._columns = [Column(np.int64) for _ in range(3)]
-        self._found = np.empty((pool.cores, _VERTICES_AT_ONCE), np.int64)
+        self._found = np.empty((pool.cores, 2, _VERTICES_AT_ONCE), np.int64)
 
     def begin(self, slots: int) -> Marks:
         """None is marked."""
@@ -57,9 +59,14 @@ class HubMarks:
         marked[0] = lost[0] = 0
         return Marks(by_slot, self._stamp, marked, lost)
 
-    def mark(self, marks: Marks, hubs: HubSet, vertices: Int64s, state: int) -> None:
-        """Give a state to those of these distinct vertices that are in `hubs`, and have none."""
-        arguments = (_mark, marks, hubs, vertices, state, self._found)
+    def mark(
+        self, marks: Marks, hubs: HubSet, table: IdTable, vertices: Int64s, state: int
+    ) -> None:
+        """Give a state to those of these distinct vertices that are in `hubs`, and have none.
+
+        If the set has no slots by vertex, they are looked up in the `table`.
+        """
+        arguments = (_mark, marks, hubs, table, vertices, state, self._found)
         self._pool.share(
             len(vertices), _VERTICES_AT_ONCE, *arguments, per_thread=_VERTICES_FOR_A_THREAD
         )
@@ -76,16 +83,26 @@ def extend_list(listed: Int64s, slots: Int64s) -> None:
 
 @kernel
 def _mark(
-    work: Work, marks: Marks, hubs: HubSet, vertices: Int64s, state: int, space: Int64s
+    work: Work,
+    marks: Marks,
+    hubs: HubSet,
+    table: IdTable,
+    vertices: Int64s,
+    state: int,
+    space: Int64s,
 ) -> None:
-    found = space[work.thread]
+    members, found = space[work.thread, 0], space[work.thread, 1]
     for some in claims(work):
         count = new = 0
         for i in some:
-            found[np.uint64(count)] = vertices[np.uint64(i)]
+            members[np.uint64(count)] = vertices[np.uint64(i)]
             count += is_member(hubs.members, vertices[np.uint64(i)])
+        if len(hubs.slots) == 0:
+            look_up(table, members[:count], found[:count])
+        for i in range(count if len(hubs.slots) else 0):
+            found[i] = hubs.slots[np.uint64(members[i])]
         for i in range(count):
-            found[i] = hubs.slots[np.uint64(found[i])]
+            prefetch(marks.by_slot, found[i])
         for i in range(count):
             if marks.by_slot[np.uint64(found[i])] < marks.stamp:
                 marks.by_slot[np.uint64(found[i])], found[new] = marks.stamp + state, found[i]

@@ -61,6 +61,10 @@ class HubOutputs:
         """For writing, until it is extended or published."""
         return HubRows(self._rows.array, self._versions.array, self._edition)
 
+    @property
+    def slot_bytes(self) -> int:
+        return 2 * self._rows.array.shape[1] * self._rows.array.itemsize + 8  # type: ignore[no-any-return]
+
     def latest(self, slots: Int64s) -> Float32s:
         """A copy of the rows that were written last."""
         rows: Int64s = 2 * slots + (self._versions.array[slots] & 1)
@@ -69,6 +73,12 @@ class HubOutputs:
     def extend_to(self, slots: int) -> None:
         self._rows.extend_to(2 * slots)
         self._versions.extend_to(slots)
+
+    def hand_over(self, slots: Int64s) -> None:
+        """Before other vertices get these slots. A read may still be copying a published row."""
+        versions = self._versions.array[slots]
+        rows = versions & 1 ^ (versions >> _EDITION_SHIFT != self._edition)
+        self._versions.array[slots] = self._edition << _EDITION_SHIFT | rows
 
     def publish(self, given_up: Int64s) -> HubRows:
         """For readers, given the slots that have lost their hubs. No read may be running."""

@@ -32,13 +32,13 @@ class HubState(NamedTuple):
 @inline
 def region_order(lists: Adjacency) -> int:
     """A region has 2^this segments. Where rows are wide, short lists and regions are shorter."""
-    return max(0, lists.short_order - 5)
+    return max(0, lists.leaf_order - 3)
 
 
 @inline
 def piece_order(lists: Adjacency) -> int:
     """One thread scans up to 2^this segments of a hub."""
-    return lists.short_order - 2
+    return lists.leaf_order
 
 
 @inline

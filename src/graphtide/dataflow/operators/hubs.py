@@ -17,13 +17,16 @@ from typing import Any
 import numpy as np
 
 from graphtide.dataflow.counters import Counters
-from graphtide.dataflow.operators.deltas import Deltas, Receivers
+from graphtide.dataflow.operators.cache import Cache
+from graphtide.dataflow.operators.deltas import Deltas, Receivers, Targets
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
 from graphtide.dataflow.operators.scan import Inputs
-from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.arcs import NO_ARCS
+from graphtide.graph.changes import Changes
 from graphtide.graph.number_sets import Members, is_member
 from graphtide.graph.partition import Partition
+from graphtide.graph.views import HubSet
 from graphtide.kernels.compiling import brief_kernel
 from graphtide.kernels.threads import Task
 from graphtide.model.aggregation import Aggregation
@@ -54,28 +57,33 @@ class HubGroup:
 
     def __init__(self, graph: Partition, counters: Counters, *, are_parts: bool) -> None:
         self.graph, self.are_parts = graph, are_parts
-        self.deltas, self.marks = Deltas(graph, counters), HubMarks(graph.pool)
+        self.deltas = Deltas(graph, counters)
+        self.marks, self.cached_marks = HubMarks(graph.pool), HubMarks(graph.pool)
 
 
 class HubUpdate:
     """Follows one window's arcs and changed rows, for one layer and one group of hubs.
 
+    The layer's cached vertices are updated with the owned hubs.
+
     After `start_early`, any thread appends to `backlog` each changed row that is in place, once,
-    and `next_task` pushes them. Either way, `finish` does what is left. Without `arcs` it is dense.
+    and `next_task` pushes them. Either way, `finish` does what is left.
     """
 
     def __init__(
         self,
         group: HubGroup,
         hubs: HubAggregates,
+        cache: Cache,
         density: Density,
         inputs: Inputs,
-        arcs: Arcs | None,
+        changes: Changes,
     ) -> None:
         self.backlog: deque[Int64s] = deque(maxlen=0)
         self._group, self._hubs, self._density, self._inputs = group, hubs, density, inputs
         self._graph = graph = group.graph
-        self._arcs = arcs  # that are still to be applied; None once all are scanned
+        self._cache, self._into_any = cache, changes.arcs or []
+        self._arcs = changes.into_hubs  # that are still to be applied; None once all are scanned
         self._has_pushed = False
         self._cost = 0.0  # of the deltas so far, in scans
         # One core has no thread to spare, and leaves what it saves to reads.
@@ -86,13 +94,26 @@ class HubUpdate:
         self._marks = group.marks.begin(len(members.vertices))
         self._scanned = self._marks.marked
         senders = (inputs.weights.aggregation, inputs.lists, inputs.versions)
-        self._receivers = Receivers(members, hubs.state, self._marks, *senders)
+        self._receivers = Receivers(members, hubs.state, self._marks, *senders, cache.debts[:0], 0)
+        table, links = cache.members.index.table, [graph.neighbours.links] * graph.has_links
+        self._targets = Targets(self._receivers, None, members.members, table, links)
+        self._cached_scanned = self._scanned
+        if len(cached := cache.members) and not group.are_parts:
+            marks = group.cached_marks.begin(len(cached.vertices))
+            members = HubSet(cached.numbers.members, cached.vertices, members.slots[:0])
+            costs = cache.debts, cache.tuning.delta_cost
+            self._targets = self._targets._replace(
+                cached=Receivers(members, cache.aggregates.state, marks, *senders, *costs),
+                members=cached.keepers.members,
+                links=links + [cached.links.adjacency] * bool(cached.links.copies),
+            )
 
     def scan(self, vertices: Int64s) -> None:
         """Before any delta: the hubs among these distinct vertices will be scanned instead."""
         if self._arcs is not None and len(vertices):
-            self._group.marks.mark(self._marks, self._receivers.hubs, vertices, SCANNED)
-            self._scanned = self._marks.marked
+            self._scanned = self._mark(self._receivers, vertices, SCANNED)
+            if self._targets.cached:
+                self._cached_scanned = self._mark(self._targets.cached, vertices, SCANNED)
 
     def start_early(self) -> None:
         """Unless the last window was far too dense for it. No thread may be writing a row."""
@@ -113,18 +134,39 @@ class HubUpdate:
 
         Returns the slots whose totals or own rows may differ, which last until the next update.
         """
-        hubs, inputs, marks, density = self._hubs, self._inputs, self._marks, self._density
+        hubs, inputs, density = self._hubs, self._inputs, self._density
         self._push(self._take(math.inf) if self._has_pushed else changed)
         density.is_dense, density.last_cost = self._arcs is None, self._cost
         if density.is_dense:
             slots = self._graph.slots_of_hubs(are_parts=self._group.are_parts)
             hubs.rescan(inputs, slots)
             return slots
-        if len(marks.lost):
-            hubs.repair(inputs, marks.lost)
-        hubs.rescan(inputs, self._scanned)
-        self._group.marks.mark(marks, self._receivers.hubs, changed, DUE)
-        return marks.marked
+        return self._complete(hubs, self._receivers, self._scanned, changed)
+
+    def finish_cached(self, changed: Int64s) -> Int64s:
+        """The same for the cached vertices, after `finish`."""
+        cache, receivers = self._cache, self._targets.cached
+        if receivers is None:
+            return changed[:0]
+        scanned = cache.members.slots() if self._arcs is None else self._cached_scanned
+        cache.charge_scans(scanned)
+        if self._arcs is None:
+            return cache.aggregates.rescan(self._inputs, scanned)
+        return self._complete(cache.aggregates, receivers, scanned, changed)
+
+    def _complete(
+        self, aggregates: HubAggregates, receivers: Receivers, scanned: Int64s, changed: Int64s
+    ) -> Int64s:
+        if len(receivers.marks.lost):
+            aggregates.repair(self._inputs, receivers.marks.lost)
+        aggregates.rescan(self._inputs, scanned)
+        return self._mark(receivers, changed, DUE)
+
+    def _mark(self, receivers: Receivers, vertices: Int64s, state: int) -> Int64s:
+        """Returns all slots that are marked so far."""
+        table = self._targets.table
+        self._group.marks.mark(receivers.marks, receivers.hubs, table, vertices, state)
+        return receivers.marks.marked
 
     def _take(self, rows: float) -> Int64s:
         """At least so many rows of the backlog, or all."""
@@ -143,14 +185,18 @@ class HubUpdate:
             self._arcs = None
             return
         self._apply_arcs()
-        if sends and len(self._receivers.hubs.vertices) > 1:
-            self._group.deltas.push(self._receivers, changed)
+        if sends and (self._targets.cached or len(self._receivers.hubs.vertices) > 1):
+            self._group.deltas.push(self._targets, changed)
 
     def _apply_arcs(self) -> None:
         """Those that came or went, which go before any push."""
-        arcs, self._arcs = self._arcs, NO_ARCS
-        if arcs is not None and len(arcs.copies):
-            self._group.deltas.apply_arcs(self._receivers, arcs)
+        into_hubs, self._arcs = self._arcs, NO_ARCS
+        into_any, self._into_any = self._into_any, []
+        if self._targets.cached:
+            for arcs in into_any:
+                self._group.deltas.apply_arcs(self._targets, arcs, are_by_slot=False)
+        elif into_hubs is not None and len(into_hubs.copies):
+            self._group.deltas.apply_arcs(self._targets, into_hubs, are_by_slot=True)
 
     def _foretell_cost(self, changed: Int64s) -> float:
         """Of these rows' deltas, in scans. It goes by the share of the hubs' sources among them."""

@@ -3,15 +3,15 @@
 In a window, a layer does message passing in three steps:
 
 1. Exchange the input rows that changed with the workers that mirror them.
-2. Update the hubs' incremental aggregators, and compute the hubs' outputs.
+2. Update the incremental aggregators of hubs and cached vertices, and compute their outputs.
 3. Find the other vertices that a change reaches, which are computed from scratch.
 
 They overlap. Most of step 3 is *deferred* to the next layer's step 1, where each slice is sent as
 soon as it has been computed. And step 2 applies the deltas of the rows that have arrived while it
 waits for the others. Only scans, lost maxima and outputs need all of them.
 
-The last layer has no step 3. A vertex with few arcs is changed far more often than it is read, so
-its embedding is computed when it is read (`graphtide.dataflow.serving`).
+The last layer has no step 3. Most vertices are changed far more often than they are read, so
+their embeddings are computed when they are read (`graphtide.dataflow.serving`).
 """
 
 from collections import deque
@@ -27,12 +27,14 @@ from graphtide.dataflow.exchange.multicast import Multicast, Order
 from graphtide.dataflow.exchange.rounds import Channel, Round
 from graphtide.dataflow.operators import finishing, scan
 from graphtide.dataflow.operators.aggregators import Totals
+from graphtide.dataflow.operators.cache import Cache, CacheTuning
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.hubs import Density, HubGroup, HubUpdate
 from graphtide.dataflow.operators.partials import Partials
 from graphtide.dataflow.operators.reach import Reach
 from graphtide.dataflow.recovery import Trust
+from graphtide.graph.cached import CachedVertices
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
@@ -66,6 +68,7 @@ class Layer:
         counters: Counters,
         dense_fraction: float,
         groups: tuple[HubGroup, HubGroup],
+        caching: CacheTuning,
     ) -> None:
         self.rows = upstream.outputs if upstream and upstream.outputs else graph.features
         self.outputs: Rows | None = outputs
@@ -80,6 +83,10 @@ class Layer:
         )
         aggregation = weights.aggregation
         self.hubs = HubAggregates(aggregation, graph, self._scratch, counters)
+        cached = CachedVertices(graph)
+        of_cached = HubAggregates(aggregation, graph, self._scratch, counters, cached)
+        embeddings = None if outputs else HubOutputs(weights.output_width)
+        self.cache = Cache(graph, cached, of_cached, embeddings, caching)
         self.density = Density(aggregation, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)
         step = upstream._weights.update.output_step if upstream else 0.0
@@ -87,6 +94,7 @@ class Layer:
         self._reach = Reach(graph, aggregation)
         self.changed_slots: list[Int64s] | None = None  # of hubs; whoever wants them sets a list
         self._deferred: Int64s | None = _NONE  # whose outputs are still to be computed; or all
+        self._are_all_owned = False  # of those. Then their flags need not be fetched
         self._flooded = _NONE  # hubs whose neighbours' outputs all change in this window
         self._unconfirmed = [_NONE]  # those whose input rows were due in the last exchange
 
@@ -107,6 +115,7 @@ class Layer:
 
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
+        self.cache.members.extend()
         if self.outputs:
             self.outputs.extend_to(len(self._graph.ids))
         else:
@@ -123,6 +132,8 @@ class Layer:
         is_incremental = trust is Trust.EVERYTHING
         may_stream = is_incremental and self.sends_rows
         streamed = self._upstream.take_deferred(may_stream) if self._upstream else _NONE
+        self.cache.forget_window()
+        self.cache.members.follow(changes)
         update = self._begin_update(self.owned_hubs, changes)
         if self.sends_rows or self._graph.split_ranks:
             yield from self._exchange(trust, changes, streamed, update)
@@ -131,23 +142,33 @@ class Layer:
         self.compute_hubs(slots := update.finish(self.rows.changed))
         if self.changed_slots is not None:
             self.changed_slots.append(slots.copy())
+        self.compute_cached(cached := update.finish_cached(self.rows.changed))
+        self.cache.review(cached)
+        self.compute_cached(self.cache.admit(self.inputs))
         self._counters.dense_passes += self.density.is_dense
         if self.outputs:
             self._reach_others(changes, is_incremental)
 
     def compute(self, vertices: Int64s) -> None:
-        """Compute the outputs of those of these vertices that are owned and are not hubs."""
+        """Compute the outputs of those of these vertices that are owned and keep no aggregates."""
         pool, arguments = self._graph.pool, self._recomputing(vertices, self._scratch)
         self._count(*pool.share(len(vertices), _VERTICES_AT_ONCE, scan.recompute, *arguments))
 
     def compute_hubs(self, slots: Int64s) -> None:
         """Compute these hubs' outputs from their totals, and all owned split vertices'."""
         graph, totals = self._graph, self.hubs.totals
+        kept = graph.hub_slots.vertices, graph.hub_slots.degrees, self.hub_outputs
         if len(split := graph.split_owned):
             slots = slots[graph.flags[graph.hub_slots.vertices[slots]] & SPLIT == 0]
             of_split = graph.hub_slots.slots[split].astype(np.int64)
-            self._finish(of_split, self.partials.add_up(totals), np.arange(len(split)))
-        self._finish(slots, totals, slots)
+            self._finish(*kept, of_split, self.partials.add_up(totals), np.arange(len(split)))
+        self._finish(*kept, slots, totals, slots)
+
+    def compute_cached(self, slots: Int64s) -> None:
+        """Compute these cached vertices' outputs from their totals."""
+        cache, no_degrees = self.cache, self._graph.hub_slots.degrees[:0]
+        kept = cache.members.vertices, no_degrees, cache.outputs
+        self._finish(*kept, slots, cache.aggregates.totals, slots)
 
     def take_deferred(self, may_stream: bool) -> Int64s:
         """For the next layer: the vertices to pass to `compute_on`. The others are computed now."""
@@ -169,8 +190,16 @@ class Layer:
 
     def _recomputing(self, vertices: Int64s, scratch: object) -> tuple[Any, ...]:
         assert self.outputs is not None
-        graph = self._graph
-        return self.inputs, graph.flags, graph.ids, vertices, scratch, self.outputs.versions
+        graph, cache = self._graph, self.cache
+        flags = graph.flags[:0] if self._are_all_owned else graph.flags
+        caching = cache.members.keepers.members, cache.nominees, self._counters.windows
+        return (
+            self.inputs,
+            scan.Folding(flags, graph.ids, *caching),
+            vertices,
+            scratch,
+            self.outputs.versions,
+        )
 
     def _count(self, *results: tuple[int, int]) -> None:
         for outputs, arcs in results:
@@ -246,7 +275,7 @@ class Layer:
 
     def _begin_update(self, group: HubGroup, changes: Changes) -> HubUpdate:
         """With attention, the hubs' own rows must be in place."""
-        update = HubUpdate(group, self.hubs, self.density, self.inputs, changes.into_hubs)
+        update = HubUpdate(group, self.hubs, self.cache, self.density, self.inputs, changes)
         update.scan(changes.rehashed)
         if self._upstream:
             update.scan(self._upstream._flooded)
@@ -259,29 +288,37 @@ class Layer:
         slots = self._begin_update(self._parts, changes).finish(np.concatenate(own))
         return self.hubs.totals, slots
 
-    def _finish(self, slots: Int64s, totals: Totals, rows: Int64s) -> None:
+    def _finish(
+        self,
+        vertices: Int64s,
+        degrees: Int64s,
+        embeddings: HubOutputs | None,
+        slots: Int64s,
+        totals: Totals,
+        rows: Int64s,
+    ) -> None:
         if len(slots) == 0:
             return
-        graph, hubs = self._graph, self._graph.hub_slots
-        own = (self._weights, self.rows.versions.rows, graph.ids, hubs.vertices)
+        graph = self._graph
+        own = (self._weights, self.rows.versions.rows, graph.ids, vertices)
         arguments = (finishing.Due(*own, totals, slots, rows), self._scratch)
         share = partial(graph.pool.share, len(slots), _VERTICES_AT_ONCE)
         if self.outputs:
             share(finishing.write_hidden_rows, *arguments, self.outputs.versions)
-        else:
-            outputs = self.hub_outputs.unpublished
-            share(finishing.write_embeddings, *arguments, outputs, hubs.degrees)
+        elif embeddings:
+            share(finishing.write_embeddings, *arguments, embeddings.unpublished, degrees)
         self._counters.outputs += len(slots)
 
     def _reach_others(self, changes: Changes, is_incremental: bool) -> None:
         """A vertex whose list changed may be introduced, so its row cannot wait to be streamed."""
         graph, changed, has_peers = self._graph, self.rows.changed, self._graph.workers > 1
-        self._deferred, self._flooded = None, _NONE
+        self._deferred, self._flooded, self._are_all_owned = None, _NONE, False
         if not is_incremental:
             return
         most = _MOSTLY * graph.vertex_count
         if len(changed) <= most or np.count_nonzero(changed) <= most:
             self._deferred = self._reach.find(changed, None if has_peers else changes.touched)
+            self._are_all_owned = not has_peers
             if len(hashed := self._reach.hashed):
                 self._flooded = hashed[graph.lengths(hashed) > FLOODED_LENGTH]
         elif has_peers:
@@ -297,6 +334,7 @@ def build_layers(
     graph: Partition,
     counters: Counters,
     dense_fraction: float,
+    caching: CacheTuning,
 ) -> list[Layer]:
     """The model's layers, each reading what the one before it writes, which starts as `blanks`."""
     layers: list[Layer] = []
@@ -304,6 +342,11 @@ def build_layers(
     owned, parts = (HubGroup(graph, counters, are_parts=each) for each in (False, True))
     for weights, rows in zip(model.layers, outputs, strict=True):
         upstream = layers[-1] if layers else None
-        shared = (counters, dense_fraction, (owned, parts))
+        shared = (
+            counters,
+            dense_fraction,
+            (owned, parts),
+            caching.for_layer(len(outputs), not rows),
+        )
         layers.append(Layer(weights, grid, graph, upstream, rows, *shared))
     return layers

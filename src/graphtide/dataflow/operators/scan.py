@@ -3,8 +3,8 @@
 A scan costs one cache miss for each arc. So the entries of a whole group of vertices are first
 copied to one buffer, where their rows can be prefetched far ahead.
 
-A vertex that is not a hub keeps no aggregates. Its list is short, and a delta would lose one of its
-maxima about every other time, so it is scanned whenever any of its inputs has changed.
+A vertex that is neither a hub nor cached keeps no aggregates. It is scanned whenever any of its
+inputs has changed.
 """
 
 from typing import NamedTuple
@@ -23,6 +23,7 @@ from graphtide.dataflow.operators.aggregators.messages import (
     tag_of,
 )
 from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
+from graphtide.dataflow.operators.nominees import Nominees, nominate
 from graphtide.graph.cells import (
     NARROW_TAG_BITS,
     NARROW_TAG_MASK,
@@ -35,6 +36,7 @@ from graphtide.graph.cells import (
     stride_of,
 )
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.number_sets import Members, is_member, prefetch_member
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
 from graphtide.graph.views import OWNED
 from graphtide.kernels.atomics import fence
@@ -69,6 +71,16 @@ class Inputs(NamedTuple):
     weights: Weights
     lists: Adjacency
     versions: Versions
+
+
+class Folding(NamedTuple):
+    """What `recompute` knows of the vertices."""
+
+    flags: Bytes  # or none, if all that it is given are owned
+    ids: Int64s
+    keepers: Members  # of aggregates
+    nominees: Nominees
+    edition: int
 
 
 class Scratch(NamedTuple):
@@ -296,26 +308,29 @@ def _stage_lists(
 def recompute(
     work: Work,
     inputs: Inputs,
-    flags: Bytes,
-    ids: Int64s,
+    folding: Folding,
     vertices: Int64s,
     scratch: Scratch,
     outputs: Versions,
 ) -> tuple[int, int]:
-    """Write the outputs of those vertices that are owned and are not hubs.
+    """Write the outputs of those vertices that are owned and keep no aggregates.
 
     Returns how many those were, and how many entries they had.
     """
+    flags, ids, keepers, nominees, edition = folding
     computed = scanned = 0
     for some in claims(work):
         i = some.start
         while i < some.stop:
             count = 0
             while i < some.stop and count < GROUP:
-                prefetch(flags, vertices[min(i + GROUP, len(vertices) - 1)])
+                later = vertices[min(i + GROUP, len(vertices) - 1)]
+                prefetch(flags, min(later, len(flags)))
+                prefetch_member(keepers, later)
                 scratch.vertices[count] = vertices[i]
                 scratch.group.types[count] = _type_at(inputs.weights, ids, vertices[i])
-                count += flags[vertices[i]] == OWNED
+                is_owned = len(flags) == 0 or flags[vertices[i]] == OWNED
+                count += is_owned & (not is_member(keepers, vertices[i]))
                 i += 1
             compute_group(inputs, count, scratch, False)
             for vertex in scratch.vertices[:count]:
@@ -323,6 +338,7 @@ def recompute(
                 prefetch(outputs.slots, vertex)
             for member in range(count):
                 write_row(outputs, work.thread, scratch.vertices[member], scratch.outputs, member)
+            nominate(nominees, inputs.lists, scratch.vertices[:count], edition)
             computed += count
             scanned += scratch.ends[count * inputs.weights.aggregation.relations]
     return computed, scanned

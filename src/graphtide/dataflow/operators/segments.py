@@ -36,7 +36,14 @@ from graphtide.dataflow.operators.scan import (
     prefetch_first,
     reduce,
 )
-from graphtide.graph.cells import count_segments, half_of, length_of, prefetch_block
+from graphtide.graph.cells import (
+    Adjacency,
+    count_segments,
+    half_of,
+    length_of,
+    prefetch_block,
+    prefetch_list,
+)
 from graphtide.graph.entries import MAX_COPIES
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
@@ -49,6 +56,7 @@ from graphtide.kernels.lanes import (
     load,
     maximum,
     minimum,
+    prefetch,
     prefetch_at,
     size_of,
     splat_like,
@@ -307,6 +315,14 @@ def _join(
     return is_lost
 
 
+@inline
+def _prefetch_lists(lists: Adjacency, state: HubState, pieces: Pieces, some: range) -> None:
+    for i in some:
+        prefetch(lists.heads, state.vertices[pieces.slots[pieces.hubs[i]]])
+    for i in some:
+        prefetch_list(lists, lists.heads[state.vertices[pieces.slots[pieces.hubs[i]]]], RUN)
+
+
 @kernel
 def read_pieces(
     work: Work,
@@ -320,6 +336,7 @@ def read_pieces(
     """Scan or repair some hubs. Returns how many segments and messages it read."""
     aggregation, lists, segments, messages = inputs.weights.aggregation, inputs.lists, 0, 0
     for some in claims(work):
+        _prefetch_lists(lists, state, pieces, some)
         for i in some:
             hub = pieces.hubs[i]
             slot, count, place = pieces.slots[hub], pieces.counts[hub], i - pieces.firsts[hub]

@@ -136,7 +136,7 @@ class Dump:
         """For the vertices that are due: none was a hub, though one may have been split since."""
         assert self._old is not None
         inputs = view.inputs._replace(versions=self._old.versions)
-        return view._replace(inputs=inputs, hubs=view.hubs.emptied())
+        return view._replace(inputs=inputs, hubs=view.hubs.emptied(), cached=view.cached.emptied())
 
     def _fold(self, vertices: Int64s, view: View) -> None:
         for first in range(0, len(vertices), self._slice):

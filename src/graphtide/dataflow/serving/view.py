@@ -1,7 +1,7 @@
 """The last layer at one position, and the kernel that reads embeddings from it.
 
-A hub's embedding is ready. Any other is *folded* from its neighbours' published rows, and then
-remembered in a memo, so that a popular vertex is folded once in each window.
+The embeddings of hubs and cached vertices are ready. Any other is *folded* from its neighbours'
+published rows, and then remembered in a memo, so that it is folded once in each window at most.
 
 A view never changes, so a remembered row is the very row that a fold would give. Each is stamped
 with its view's edition, so publishing forgets them all at no cost. The first vertex to take a slot
@@ -12,7 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.operators.cache import CachedRows
 from graphtide.dataflow.operators.hub_outputs import HubRows, published_row
+from graphtide.dataflow.operators.nominees import nominate
 from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
 from graphtide.graph.buckets import IdTable, look_up
 from graphtide.kernels.atomics import compare_and_swap, fence
@@ -26,6 +28,7 @@ MEMO_BYTES = 8 << 20  # for each core
 LAST_EDITION = 2**31 - 1
 
 _EDITION_SHIFT = 32
+_RECALLED_AT_ONCE = 4 * GROUP  # so many fit in any inbox
 
 
 class View(NamedTuple):
@@ -36,6 +39,7 @@ class View(NamedTuple):
     inputs: Inputs
     slots: Int32s  # by vertex
     hubs: HubRows
+    cached: CachedRows
     blanks: Float32s  # by type: the embedding of an id that is not known
 
 
@@ -58,18 +62,40 @@ def _stamp(view: View, vertex: int) -> int:
 
 
 @inline
+def _recall_cached(
+    cached: CachedRows, vertices: Int64s, some: range, space: Int64s, embeddings: Float32s
+) -> None:
+    """Set the embeddings of those vertices that are cached, and replace their numbers by -1."""
+    if len(cached.outputs.versions) == 0:
+        return
+    found, debts = space[: len(some)], cached.debts
+    look_up(cached.table, vertices[some.start : some.stop], found)
+    for slot in found:
+        prefetch(cached.outputs.versions, slot)
+        prefetch(debts, slot)
+    for i, slot in enumerate(found):
+        found[i] = published_row(cached.outputs, slot)
+        prefetch_row(cached.outputs.rows, found[i])
+        if slot < len(debts) and debts[slot]:
+            debts[slot] = 0
+    for i, row in enumerate(found):
+        copy_row(cached.outputs.rows, row, embeddings, some.start + i)
+        vertices[some.start + i] |= -np.int64(row != 0)
+
+
+@inline
 def _prefetch_ready(view: View, memo: Memo, vertices: Int64s) -> None:
     """What `_recall` reads. Each fetch needs the one before, so each has a pass over all."""
     for vertex in vertices:
-        prefetch(view.slots, vertex)
+        prefetch(view.slots, max(0, vertex))
         prefetch(memo.stamps, vertex & len(memo.stamps) - 1)
     for vertex in vertices:
-        prefetch(view.hubs.versions, view.slots[np.uint64(vertex)])
+        prefetch(view.hubs.versions, view.slots[np.uint64(max(0, vertex))])
     for vertex in vertices:
-        row = published_row(view.hubs, view.slots[np.uint64(vertex)])
+        row = published_row(view.hubs, view.slots[np.uint64(max(0, vertex))])
         prefetch_row(view.hubs.rows, row)
         prefetch_row(memo.rows, 0 if row else vertex & len(memo.stamps) - 1)
-        prefetch(view.inputs.lists.heads, 0 if row else vertex)
+        prefetch(view.inputs.lists.heads, 0 if row else max(0, vertex))
 
 
 @inline
@@ -113,6 +139,9 @@ def fold(
         for i in some:
             if vertices[i] >= len(view.inputs.lists.heads):  # numbered since it was published
                 vertices[i] = 0
+        for first in range(some.start, some.stop, _RECALLED_AT_ONCE):
+            part = range(first, min(first + _RECALLED_AT_ONCE, some.stop))
+            _recall_cached(view.cached, vertices, part, scratch.inbox.entries, embeddings)
         _prefetch_ready(view, memo, vertices[some.start : some.stop])
         i = some.start
         while i < some.stop:
@@ -121,7 +150,7 @@ def fold(
                 vertex_type = type_of(view.inputs.weights.update, ids[i])
                 if vertices[i] == 0:
                     copy_row(view.blanks, vertex_type, embeddings, i)
-                if vertices[i] == 0 or _recall(view, memo, vertices[i], embeddings, i):
+                if vertices[i] <= 0 or _recall(view, memo, vertices[i], embeddings, i):
                     vertices[i] = -1
                 else:
                     scratch.vertices[count], scratch.group.types[count] = vertices[i], vertex_type
@@ -134,3 +163,6 @@ def fold(
                     copy_row(scratch.outputs, member, embeddings, at)
                     _remember(view, memo, vertices[at], scratch.outputs, member)
                     member += 1
+            nominate(
+                view.cached.nominees, view.inputs.lists, scratch.vertices[:count], view.edition
+            )

@@ -8,7 +8,8 @@ then found again from the list, by `graphtide.dataflow.operators.segments`.
 A lane's *gate* is at most its floor. A delta that stays below the gates reads nothing else here.
 
     maxima  as the rows [strips, LANES]      those of the totals
-    others  as the rows [strips, 3, LANES]   the second, the third and the floor
+    others  as the rows [strips, 2, LANES]   the second and the third
+    floors  as the rows [strips, LANES]
     gates   as the rows [strips, LANES]
 
 All but the maxima depend on the order of events, so nothing may compare or send them.
@@ -23,8 +24,8 @@ from graphtide.kernels.lanes import LANES, Lanes, any_lane, load, maximum, minim
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Floats
 
-OTHERS = 3
-PLACES = OTHERS + 1  # in a ranking, with the floor. Further copies of a message change nothing
+OTHERS = 2
+PLACES = OTHERS + 2  # in a ranking, with the floor. Further copies of a message change nothing
 
 
 class Rankings(NamedTuple):
@@ -32,6 +33,7 @@ class Rankings(NamedTuple):
 
     maxima: Floats
     others: Floats
+    floors: Floats
 
 
 class Ranking(NamedTuple):
@@ -54,7 +56,7 @@ def ranking_at(rankings: Rankings, row: int, cell: int) -> Ranking:
     """Given the cell of its maxima."""
     others, at = rankings.others, OTHERS * cell
     second, third = load(others, row, at), load(others, row, at + LANES)
-    floor = load(others, row, at + 2 * LANES)
+    floor = load(rankings.floors, row, cell)
     return Ranking(load(rankings.maxima, row, cell), second, third, floor)
 
 
@@ -64,7 +66,7 @@ def set_ranking(rankings: Rankings, row: int, cell: int, ranking: Ranking) -> No
     store(rankings.maxima, row, cell, ranking.first)
     store(rankings.others, row, OTHERS * cell, ranking.second)
     store(rankings.others, row, OTHERS * cell + LANES, ranking.third)
-    store(rankings.others, row, OTHERS * cell + 2 * LANES, ranking.floor)
+    store(rankings.floors, row, cell, ranking.floor)
 
 
 @inline

@@ -1,0 +1,284 @@
+"""Choosing the vertices with short lists for which a layer keeps aggregates.
+
+Such a vertex can always be folded from its list, with the same bits. So each worker decides alone,
+by what it sees. A vertex is *used* when its output is needed: in the last layer by a read, and in
+any other by a change. All costs here are counted in rows gathered.
+
+- Folds nominate vertices. A nominee is admitted unless so many of its neighbours keep changing
+  that even a use in every window would not repay their deltas.
+- Each delta adds to the vertex's *debt*, and a use clears that. It is evicted once it owes more
+  than `_PATIENCE` folds.
+- A full cache charges rent for those that it turns away, to the slots under a clock's hand. A
+  nominee displaces one of those if a single fold costs more than that one's remaining credit.
+
+A worker that has just started has seen nothing, and begins with the longest lists.
+See journal/state-by-use.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.dataflow.operators.aggregators import DEGREE
+from graphtide.dataflow.operators.hub_aggregates import HubAggregates
+from graphtide.dataflow.operators.hub_outputs import HubOutputs, HubRows
+from graphtide.dataflow.operators.nominees import NOBODY, Nominees
+from graphtide.dataflow.operators.scan import Inputs
+from graphtide.graph.buckets import IdTable
+from graphtide.graph.cached import CachedVertices
+from graphtide.graph.cells import Adjacency, entry_at, length_of, prefetch_block
+from graphtide.graph.columns import Column, distinct
+from graphtide.graph.entries import NUMBER_SHIFT
+from graphtide.graph.index import FREE
+from graphtide.graph.number_sets import Members, is_member, prefetch_member
+from graphtide.graph.partition import Partition
+from graphtide.graph.views import HUB, OWNED
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Work, claims
+from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
+
+_PATIENCE = 2
+_ARCS_ADMITTED = 1 << 20  # for each core, in one window
+_NOMINEES = 1 << 14  # for each core
+_MOST_DISPLACING = 1 << 8  # for each core, in one window
+_SLOTS_FOR_A_NOMINEE = 8  # that the hand passes
+_LEAST_SLOTS = 16
+_SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and the marks
+_LAST_LAYERS_PART = 0.55  # of the memory, if there are other layers
+# In a hidden layer every use brings a delta, so it saves less than a read does.
+_HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
+_NEIGHBOURS_SAMPLED = 32
+_LISTS_SAMPLED = 1 << 16
+_NOMINEES_AT_ONCE = 64
+_SLOTS_AT_ONCE = 1 << 13
+_AHEAD = 32
+_NONE = np.zeros(0, np.int64)
+
+
+class CacheTuning(NamedTuple):
+    """Tests set these so that a tiny graph has cached vertices too."""
+
+    share: float = 0.08  # of the memory of the lists and rows, for all layers together
+    least_length: int = 16  # what computing an output costs, so a shorter list cannot gain
+    delta_cost: int = 4
+    long_length: int = 256  # there is always room for as many as have longer lists
+
+    def for_layer(self, layers: int, is_last: bool) -> "CacheTuning":
+        """With the share of one of so many."""
+        if layers == 1:
+            return self
+        part = _LAST_LAYERS_PART if is_last else (1 - _LAST_LAYERS_PART) / (layers - 1)
+        return self._replace(share=self.share * part)
+
+
+class CachedRows(NamedTuple):
+    """The last layer's cache as reads see it. The table goes on changing."""
+
+    table: IdTable  # from numbers to slots
+    outputs: HubRows
+    debts: Int32s
+    nominees: Nominees
+
+    def unnoticed(self) -> "CachedRows":
+        """For reads that are no evidence of use."""
+        return self._replace(debts=self.debts[:0], nominees=NOBODY)
+
+    def emptied(self) -> "CachedRows":
+        """And as if no vertex were cached."""
+        return self.unnoticed()._replace(outputs=self.outputs.emptied())
+
+
+class Cache:
+    """One layer's. The last layer has `outputs`."""
+
+    def __init__(
+        self,
+        graph: Partition,
+        members: CachedVertices,
+        aggregates: HubAggregates,
+        outputs: HubOutputs | None,
+        tuning: CacheTuning,
+    ) -> None:
+        self.members, self.aggregates, self.outputs = members, aggregates, outputs
+        self.tuning, self._graph, self._debts = tuning, graph, Column(np.int32)
+        least, price = (1, _LAST_PRICE) if outputs else (_HIDDEN_LEAST, _HIDDEN_PRICE)
+        listed, unit = np.zeros(1 + _NOMINEES * graph.pool.cores, np.int64), tuning.least_length
+        nominees = Nominees(listed, max(1, least * unit), price * unit)
+        self.nominees = nominees if tuning.share else NOBODY
+        self._leaving = [_NONE]  # slots, which are evicted once the window is published
+        self._hand = 0
+
+    @property
+    def debts(self) -> Int32s:
+        """By slot. Reads clear them with no lock, so they are not exact."""
+        return self._debts.array
+
+    @property
+    def slot_bytes(self) -> int:
+        of_outputs = self.outputs.slot_bytes if self.outputs else 0
+        carries = self.aggregates.totals.carries  # which ordinary sums never write
+        return int(self.aggregates.hub_bytes - 8 * carries.shape[1] + of_outputs + _SLOT_BYTES)
+
+    @property
+    def room(self) -> int:
+        """How many more vertices it may hold, for the graph's present size. Any thread may ask."""
+        graph, tuning = self._graph, self.tuning
+        slots = max(_LEAST_SLOTS, int(tuning.share * graph.owned_bytes) // self.slot_bytes)
+        slots = max(slots, graph.count_long_lists(tuning.long_length))
+        eligible = min(graph.owned_count, graph.arc_count // self.nominees.least_length)
+        return max(0, min(slots, eligible) - len(self.members))
+
+    def admit(self, inputs: Inputs) -> Int64s:
+        """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""
+        if not inputs.versions.is_published and len(self.members) == 0:
+            nominees, most_arcs = self._longest_lists(), self._graph.arc_count
+        elif self.nominees.listed[0]:
+            nominees = distinct(self.nominees.take())
+            most_arcs = _ARCS_ADMITTED * self._graph.pool.cores
+        else:
+            return _NONE
+        vertices = self._choose(nominees, self._savings(inputs, nominees), most_arcs)
+        if len(vertices) == 0:
+            return _NONE
+        slots = self.members.index.next_numbers(len(vertices))
+        self._debts.extend_to(int(slots.max()) + 1)
+        self.debts[slots] = 0
+        if self.outputs:
+            self.outputs.extend_to(len(self.debts))
+            self.outputs.hand_over(slots)
+        return self.aggregates.rescan(inputs, self.members.add(vertices))
+
+    def charge_scans(self, slots: Int64s) -> None:
+        """For those that a window scanned in place of deltas."""
+        if len(slots):
+            self.debts[slots] += self._graph.lengths(self.members.vertices[slots])
+
+    def review(self, slots: Int64s) -> None:
+        """Of those that a window has changed, note which are to leave."""
+        are_leaving = np.empty(len(slots), np.bool_)
+        accounts = self.aggregates.totals.counts, self.debts, self.nominees.least_length
+        arguments = (*accounts, self._longest, self.outputs is None, slots, are_leaving)
+        if any(self._graph.pool.share(len(slots), _SLOTS_AT_ONCE, _review, *arguments)):
+            self._leaving.append(slots[are_leaving])
+
+    def forget_window(self) -> None:
+        """It was interrupted, and the next reviews every slot."""
+        self._leaving = [_NONE]
+
+    def publish(self) -> CachedRows:
+        """No read may be running."""
+        assert self.outputs is not None
+        outputs = self.outputs.publish(_NONE)
+        return CachedRows(self.members.index.table, outputs, self.debts, self.nominees)
+
+    def settle(self) -> None:
+        """After a publication, and before any vertex loses its number."""
+        if len(self._leaving) > 1:
+            self.members.remove(distinct(np.concatenate(self._leaving)))
+            self.forget_window()
+
+    @property
+    def _longest(self) -> int:
+        return 1 << self._graph.adjacency.short_order
+
+    def _longest_lists(self) -> Int64s:
+        """About as many as there is room for. Reads may never come, so they get only long ones."""
+        graph, least = self._graph, self.nominees.least_length
+        step = 1 + len(graph.ids) // _LISTS_SAMPLED
+        sampled = np.flatnonzero(graph.flags[::step] == OWNED) * step
+        lengths = np.sort(graph.lengths(sampled))[::-1][self.room // step :]
+        least = max(least, *lengths[:1], (self.tuning.long_length + 1) * bool(self.outputs))
+        return graph.owned(lambda some: graph.lengths(some) >= least)
+
+    def _savings(self, inputs: Inputs, nominees: Int64s) -> Int64s:
+        """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
+        graph, savings = self._graph, np.empty_like(nominees)
+        evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots
+        arguments = (*evidence, self.tuning.least_length, self.tuning.delta_cost, nominees, savings)
+        graph.pool.share(len(nominees), _NOMINEES_AT_ONCE, _appraise, *arguments)
+        return savings
+
+    def _choose(self, nominees: Int64s, savings: Int64s, most_arcs: int) -> Int64s:
+        ranked = np.sort(savings << NUMBER_SHIFT | nominees)[::-1][: np.count_nonzero(savings)]
+        if len(ranked) == 0:
+            return _NONE
+        savings, room = ranked >> NUMBER_SHIFT, self.room
+        count = int(savings.cumsum().searchsorted(most_arcs, "right"))
+        if count > room:
+            most = _MOST_DISPLACING * self._graph.pool.cores
+            count = room + self._displace(savings[room:count][:most])
+        return np.sort(ranked[:count] & (1 << NUMBER_SHIFT) - 1)
+
+    def _displace(self, savings: Int64s) -> int:
+        """Given those of some nominees, the highest first. Returns how many get a place."""
+        vertices, count = self.members.vertices, _SLOTS_FOR_A_NOMINEE * len(savings)
+        first = self._hand if self._hand < len(vertices) else 0
+        slots = first + np.flatnonzero(vertices[first : first + count] != FREE)
+        self._hand = first + count
+        self.debts[slots] += savings.sum() // count
+        degrees = np.minimum(self.aggregates.totals.counts[slots, DEGREE], self._longest)
+        left = _PATIENCE * degrees - self.debts[slots]
+        poorest = np.argsort(left)[: len(savings)]
+        leaving = slots[poorest[left[poorest] < savings[: len(poorest)]]]
+        if len(leaving):
+            self._leaving.append(leaving)
+        return len(leaving)
+
+
+@kernel
+def _appraise(
+    work: Work,
+    lists: Adjacency,
+    flags: Bytes,
+    keepers: Members,
+    undo_slots: Int32s,
+    output_cost: int,
+    delta_cost: int,
+    nominees: Int64s,
+    savings: Int64s,
+) -> None:
+    """A neighbour that is a hub counts twice: its row may well keep changing, and needs a link."""
+    for some in claims(work):
+        for i in some:
+            prefetch(lists.heads, nominees[i])
+            prefetch(flags, nominees[i])
+            prefetch_member(keepers, nominees[i])
+        for i in some:
+            may_join = flags[nominees[i]] == OWNED and not is_member(keepers, nominees[i])
+            savings[i] = lists.heads[nominees[i]] * may_join
+            prefetch_block(lists, savings[i], _NEIGHBOURS_SAMPLED)
+        for i in some:
+            block, deltas = savings[i], 0
+            length, sampled = length_of(block), min(length_of(block), _NEIGHBOURS_SAMPLED)
+            for cell in range(sampled):
+                neighbour = np.uint64(entry_at(lists, block, cell) >> NUMBER_SHIFT)
+                deltas += (undo_slots[neighbour] != 0) + 2 * (flags[neighbour] & HUB != 0)
+            repays = (length - output_cost) * sampled >= delta_cost * deltas * length
+            savings[i] = length * repays
+
+
+@kernel
+def _review(
+    work: Work,
+    counts: Int64s,
+    debts: Int32s,
+    least_length: int,
+    longest: int,
+    are_used: bool,
+    slots: Int64s,
+    are_leaving: Bools,
+) -> bool:
+    """Says whether any is leaving. A degree stands in for the length, which is not at hand."""
+    found = False
+    for some in claims(work):
+        for i in some:
+            later, slot = slots[min(i + _AHEAD, some.stop - 1)], slots[i]
+            prefetch(counts, later * counts.shape[1])
+            prefetch(debts, later)
+            length = min(counts[slot, DEGREE], longest)
+            are_leaving[i] = 2 * length < least_length or debts[slot] > _PATIENCE * length
+            found |= are_leaving[i]
+            if are_used:
+                debts[slot] = 0
+    return found
