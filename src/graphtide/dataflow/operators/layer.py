@@ -325,6 +325,9 @@ class Layer:
             self._deferred = self._reach.all_untouched()
         if has_peers:
             self.compute(changes.touched)
+        if has_peers and self._deferred is not None and len(cached := self.cache.members):
+            # Their rows are in place already, and would be sent a second time.
+            self._deferred = self._deferred.compress(~cached.numbers.has(self._deferred))
 
 
 def build_layers(
