@@ -11,7 +11,7 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.recovery import introduce_to_newcomers
 from graphtide.dataflow.reserve import reserve_for
-from graphtide.dataflow.worker import Worker
+from graphtide.dataflow.worker import Tuning, Worker, hub_order_for
 from graphtide.graph import features, lists
 from graphtide.graph.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
@@ -92,7 +92,7 @@ class Lone:
     """One worker that has applied and published whatever it was given."""
 
     def __init__(self, model=MODEL):
-        self._replica = Replica(model, 1, 0)
+        self._replica = Replica(model, 1, 0, Tuning(hub_order_for(model, is_whole=False)))
 
     @property
     def worker(self):

@@ -17,7 +17,7 @@ from graphtide_lab.runners.simulator import replica as simulated
 from graphtide_lab.runners.simulator.replica import Replica
 
 MODEL = load_model(stand_in())
-ALWAYS_DELTAS = Tuning(dense_fraction=1e9)
+ALWAYS_DELTAS = Tuning(hub_order=8, dense_fraction=1e9)
 
 
 def write(replica, op, src, dst=0, features=None):

@@ -49,6 +49,7 @@ class CachedVertices:
     def add(self, vertices: Int64s) -> Int64s:
         """Give slots to these distinct owned vertices, none of which is among the `keepers`."""
         self.numbers.add(vertices)
+        self._graph.cached.add(self.numbers)
         self._connect(vertices)
         return self.index.add_missing(vertices, are_distinct=True)
 

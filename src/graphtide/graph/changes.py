@@ -21,7 +21,9 @@ class Changes:
         # `Partition.classify` sets these two.
         self.touched: Int64s = none  # the vertices whose lists changed
         self.rehashed: Int64s = none  # those of them that became hubs, or whose table was resized
-        self.arcs: list[Arcs] | None = []  # all that came or went, in order, if they were kept
+        # If any vertex is cached: the changes to the lists of those and of hubs, and maybe more.
+        self.arcs: list[Arcs] | None = []
+        self.arc_count = 0
         self._into_hubs: list[Arcs] | None = [NO_ARCS]
 
     @property
@@ -40,10 +42,11 @@ class Changes:
                 self.forget_arcs()
 
     def keep_arcs(self, arcs: Arcs, limit: int) -> None:
-        """Likewise for those into any vertex. They must not be overwritten during the window."""
+        """Likewise for `arcs`. They must not be overwritten during the window."""
         if self.arcs is not None:
             self.arcs.append(arcs)
-            if sum(len(some.copies) for some in self.arcs) > limit:
+            self.arc_count += len(arcs.copies)
+            if self.arc_count > limit:
                 self.forget_arcs()
 
     def forget_arcs(self) -> None:

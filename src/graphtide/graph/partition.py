@@ -33,9 +33,9 @@ from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
 from graphtide.graph.latest import Latest
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
-from graphtide.graph.lists import Lists
+from graphtide.graph.lists import ARCS_IN_A_SLICE, Lists
 from graphtide.graph.matching import resolve
-from graphtide.graph.number_sets import Members
+from graphtide.graph.number_sets import Members, NumberSet
 from graphtide.graph.placing import (
     RECORDS_AT_ONCE,
     ArcPlacer,
@@ -80,7 +80,6 @@ _RECORDS_SCANNED = 1 << 13  # at once, where each takes only a nanosecond
 _HUBS_AT_ONCE = 1 << 16
 _FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
-_ARCS_FOR_ONE_INTO_A_HUB = 4
 _SWEEP_SLACK = 64
 _SWEPT_AT_ONCE = 1 << 15  # numbers, and at least so many after each window
 _SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
@@ -151,6 +150,7 @@ class Partition:
         # number is released.
         self.watchers: list[Callable[[Int64s], None]] = []
         self.recorders: list[Recorder] = []
+        self.cached: set[NumberSet] = set()  # of each layer that has cached any vertex
         self.on_new_owned: Callable[[Int64s], object] = len  # is told their numbers
         self._sought = np.empty((self.pool.cores, 2 * RECORDS_AT_ONCE), np.int64)
         self.between_slices: Callable[[], object] = bool  # of many removals. It may `withdraw`
@@ -432,8 +432,8 @@ class Partition:
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
         self.sweep_for(self.lists.emptied - emptied)
-        if not self.latest:
-            changes.keep_arcs(arcs, _ARCS_FOR_ONE_INTO_A_HUB * self.most_arcs_kept)
+        if self.cached:
+            self._keep_for_caches(arcs, changes)
         self._note_counted(self.latest.follow(arcs) if self.latest else arcs, changes)
 
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
@@ -599,6 +599,14 @@ class Partition:
         featured = ends.take(2 * np.flatnonzero(sets_features))
         self.set_features(featured, features)
         self._change_edges(records, ends, changes, is_symmetric)
+
+    def _keep_for_caches(self, arcs: Arcs, changes: Changes) -> None:
+        """An ordinary window's arcs are few enough to keep without sifting them."""
+        unsifted = 2 * ARCS_IN_A_SLICE * self.pool.cores // self.lists.arc_size
+        if changes.arcs is not None and changes.arc_count + len(arcs.copies) > unsifted:
+            sets = (self.hubs.owned_set, *self.cached)
+            arcs = arcs.select(np.any([each.has(arcs.vertices) for each in sets], axis=0))
+        changes.keep_arcs(arcs, unsifted + self.most_arcs_kept)
 
     def _tell_watchers(self, numbers: Int64s) -> None:
         for watcher in self.watchers:
