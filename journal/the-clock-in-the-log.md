@@ -53,3 +53,19 @@ Between answers the sequencer counts on by itself for at most 0.5 s, so that con
 
 With `keep`, every update has 8 bytes of time, even if all are the default: 26 bytes, against 18. Leaving out a column of defaults would save 31% of such batches' bytes. But the feed and the windows budget
 their memory by a batch's stored size, and a batch that fitted without times could be too large with them. Without `keep`, batches and model files have the same bytes as before.
+
+## Measured
+
+Two runs on a busy machine, with two whole copies and `within` of 3 s. One log node's Python processes had their wall clock moved by 400 days. Three writers and two readers ran while
+the active sequencer's node was killed three times and paused twice, for 4 s each. Every sixth read was checked against the oracle.
+
+| the wrong clock | writes, none refused | rows checked, none wrong | reads' clocks behind real time: median, p99, most |
+|---|---|---|---|
+| ahead; its node led in two of the five faults | 3,327 | 35,100 | 28, 768, 1,083 ms |
+| behind; its node led in one | 3,544 | 37,800 | 27, 678, 807 ms |
+
+No position had two times, and no clock was ahead. No cut is made during a failover, so the clock stands still for as long as that takes.
+Debian's libfaketime was no use for this: under it, Python 3.11's `time.sleep` fails with EINVAL.
+
+Without `keep`, checking and encoding a batch took 14.1 µs against 12.5 before for one edge, and 18.1 against 16.6 for 1,000. Those are the best of three alternating runs, whose worst were
+23.0 and 20.6 µs for one edge. The likely cause is telling op 4 apart.
