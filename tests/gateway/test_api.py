@@ -133,9 +133,10 @@ def test_a_write_of_unknown_outcome_is_applied_once_by_another_gateway(
 
 
 def test_every_path_but_the_probes_needs_a_token_that_is_strong_enough(curl: Curl) -> None:
-    paths = [*curl.get("/openapi.json").json["paths"], "/", "/page.js", "/openapi.json"]
+    described = curl.get("/openapi.json").json["paths"]
+    paths = [*described, "/", "/page.js", "/openapi.json"]
     for path in {path.replace("{id}", "1") for path in paths} - {"/healthz", "/readyz"}:
-        method = ["-X", "POST"] if path in ("/v1/read", "/v1/write") else []
+        method = ["-X", "POST"] if "post" in described.get(path, ()) else []
         for shown in [], ["--oauth2-bearer", "admin-0"], ["-u", ":read-0"], ["-u", "é:é"]:
             assert curl.get(path, *method, *shown, role=None).status == 401
     assert curl.get("/healthz", role=None) == (200, b"up\n")
