@@ -16,6 +16,8 @@ from graphtide.gateway.messages import ARROW
 from graphtide.model.files import stand_in
 from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
+from tests.connectors import test_kafka
+from tests.connectors.brokers import open_broker
 from tests.connectors.databases import open_server
 from tests.connectors.following import dead_letters, open_connectors
 from tests.connectors.test_postgres import await_end, mapping, new_pairs
@@ -105,6 +107,19 @@ def test_a_file_with_a_time_too_far_ahead_can_be_corrected(rig, tmp_path):
     assert "row 1: the time" in str(ingest(time + 2 * DAY).exception)
     assert ingest(time - HOUR).exit_code == 0
     assert times_at(rig, 20) == [time, time - HOUR]
+
+
+def test_a_topic_goes_past_a_record_that_is_too_far_ahead(rig, tmp_path):
+    times = [now() + hours * HOUR for hours in (-1, 50, -2)]
+    with open_broker(tmp_path) as broker, open_connectors(rig, tmp_path) as connectors:
+        topic, bad = broker.new_topic(), tmp_path / "bad"
+        test_kafka.produce(broker, topic, *({"src": 40, "dst": 41, "time": str(t)} for t in times))
+        connector = connectors.start(
+            test_kafka.mapping(broker.address, topic), "--dead-letter", bad
+        )
+        eventually(lambda: connector.updates() == 2)
+    assert times_at(rig, 40) == times[::2]
+    assert len(dead_letters(bad)) == 1
 
 
 def test_deleting_a_tables_row_removes_its_own_copy(rig, tmp_path):

@@ -207,10 +207,12 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
         yield _gauge("crash_looping_workers", about, len(sequencer.crash_looping))
         yield _gauge("position", "The newest position.", sequencer.position)
         yield _gauge("trimmed_position", "Up to which the log is gone.", sequencer.trimmed_position)
+        about = (
+            "Log nodes whose clocks are a second or more from a real clock by which edges expire."
+        )
+        yield _gauge("wrong_clocks", about, len(sequencer.clock_errors_ms))
     if sequencer and sequencer.time_ms is not None:
         yield _gauge("clock_seconds", "By which edges expire, since 1970.", sequencer.time_ms / 1e3)
-        about = "Log nodes whose clocks are a second or more from that."
-        yield _gauge("wrong_clocks", about, len(sequencer.clock_errors_ms))
     if sequencer and sequencer.usage:
         for name, path, about in _OF_SEQUENCER:
             yield _gauge(name, about, getattr(sequencer.usage, path))
