@@ -44,10 +44,9 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.restoring import restore
-from graphtide.graph.rows import Rows, Versions
+from graphtide.graph.rows import Rows
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import giant_length
-from graphtide.graph.views import PublishedGraph
 from graphtide.graph.widths import Widths
 from graphtide.kernels.threads import Pool
 from graphtide.model.latest import limits_of
@@ -464,12 +463,8 @@ class Worker:
         if self.dump and self._view:
             self.dump.outlast(self._view, self._changes.touched)
             self.dump = None if self.dump.has_ended else self.dump
-        with self.publication.switching():
-            self.publication.publish(self.position, self.clock, *self._switch_readers())
-
-    def _switch_readers(self) -> tuple[PublishedGraph, list[Versions]]:
         weights, hub_outputs = self.layers[-1].inputs.weights, self.layers[-1].hub_outputs
-        with self.reader.exclusive():
+        with self.publication.switching(), self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
             table, lists, slots, *_ = shown = self.graph.publish()
             hubs = hub_outputs.publish(self.graph.slots_given_up)
@@ -477,6 +472,8 @@ class Worker:
             cached = self.layers[-1].cache.publish()
             view = View(0, table, inputs, slots, hubs, cached, self._blank_embeddings)
             self.reader.publish(self.position, view, self.clock)
+            self.publication.publish(self.position, self.clock, shown, versions)
+        self.publication.copy_totals()
         self._audit_reader.publish(self.position, view._replace(cached=cached.unnoticed()))
         self._view = view
         self._count_window()
@@ -485,7 +482,6 @@ class Worker:
         for layer in self.layers:
             layer.rows.settle()
             layer.cache.settle()
-        return shown, versions
 
     def _sweep(self) -> None:
         self._release(self.graph.idle_vertices())

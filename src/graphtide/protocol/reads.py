@@ -32,7 +32,6 @@ import numpy as np
 
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.times import NO_TIME as NO_TIME
 from graphtide.protocol.tokens import Role, narrow, password
 
 PROMISE_S = 2.0  # a row that may be further behind is marked

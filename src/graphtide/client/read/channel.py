@@ -22,12 +22,12 @@ from graphtide.protocol.reads import (
     ANSWER,
     BUSY,
     MAX_SILENCE_S,
-    NO_TIME,
     REFUSAL,
     STALE,
     Answer,
     encode_greeting,
 )
+from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.tls import client_context
 
 CHECK_INTERVAL_S = 0.01

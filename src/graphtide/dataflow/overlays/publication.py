@@ -33,7 +33,7 @@ from graphtide.protocol.arrays import Int32s, Int64s
 MOST_COPIED_BYTES = 256 << 20  # of totals. Hubs beyond that are read only while the worker is quiet
 UNUSED_WINDOWS = 4096  # after which the copies are dropped
 
-_SLOTS_AT_ONCE = 1 << 11
+_SLOTS_AT_ONCE = 1 << 13
 
 
 class BaseGraph(NamedTuple):
@@ -111,7 +111,7 @@ class Publication:
 
     @contextmanager
     def switching(self) -> Iterator[None]:
-        """Nobody visits meanwhile. The methods below are called inside it."""
+        """Nobody visits meanwhile. `publish`, `replace_table` and `withdraw` go inside it."""
         with self._turn:
             self._is_switching = True
             self._turn.wait_for(lambda: not any(self._visitors.values()))
@@ -130,6 +130,9 @@ class Publication:
         with self._turn:
             self._published, self._is_quiet = (position, clock, graph, versions), True
             self._invited = self._waiting.copy()
+
+    def copy_totals(self) -> None:
+        """After each `publish`. Visitors are not held up, since the quiet base has no copies."""
         self._unused_windows += 1
         if self._unused_windows > UNUSED_WINDOWS:
             self._copies = None
