@@ -39,6 +39,7 @@ from graphtide.node.exchange.pump import compile_pump
 from graphtide.node.memory import Memory, resident_bytes, resident_heap_bytes
 from graphtide.node.worker.capacity import Capacity
 from graphtide.node.worker.status import MEMORY
+from graphtide.node.worker.warm_pages import MOST_BYTES, WarmPages
 from graphtide.snapshots.migration import upgrade
 from graphtide_lab.micro import made_up_partition as made_up
 from graphtide_lab.micro.made_up_partition import EDGE_CHANGES, FEATURE_CHANGES, RANDOM, Array
@@ -177,6 +178,9 @@ def say_reserve(options: argparse.Namespace, worker: Worker) -> None:
 
 
 def measure(options: argparse.Namespace, sockets: Sockets, pipe: Connection) -> None:
+    warm = WarmPages()
+    while options.spare and warm.size_bytes < MOST_BYTES:
+        warm.add_some()
     content, listed = pipe.recv()
     compile_kernels()
     compile_pump()
@@ -209,6 +213,7 @@ def measure(options: argparse.Namespace, sockets: Sockets, pipe: Connection) -> 
         worker.graph.apply(*records, worker._changes)
         run_layers()
 
+    warm.release()
     say("with its snapshot")
     timed("restoring", load, Image.of([content])._replace(listed=listed))
     del content
@@ -241,6 +246,7 @@ def main() -> None:
     parser.add_argument("--celebrities", type=int, default=0, help="that change in each window")
     parser.add_argument("--link", type=float, default=250, help="MB/s into the worker")
     parser.add_argument("--jitter", type=float, default=40, help="ms over which a hop arrives")
+    parser.add_argument("--spare", action="store_true", help="touch memory first, as a spare does")
     parser.add_argument("--profile", choices=["restoring", "rebuilding", "windows"])
     options = parser.parse_args()
     tuning.keep_freed_memory()

@@ -236,6 +236,7 @@ class LogFeed:
         stretch = self._stretch
         with self._changed:
             if stretch.covers(position) and not stretch.trimmed:
+                logger.info("going on from position %d, among recent batches", position)
                 freed_bytes = -stretch.hold_again(position)
                 freed_bytes += stretch.drop_up_to(position, self.most_recent_bytes)
                 self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)

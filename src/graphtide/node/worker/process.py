@@ -74,6 +74,7 @@ from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.view import ServedView
+from graphtide.node.worker.warm_pages import WarmPages
 from graphtide.node.worker.warmup import KernelLoader
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.snapshots.holds import Hold, holding_log
@@ -103,6 +104,7 @@ class WorkerProcess:
         self._assignment: Assignment | None = None
         self._disk = own_disk(config)
         self._loading = Loading()
+        self._warm_pages = WarmPages()
         self._loading_verdict: FaultTracker | None = None
         self._running: _Running | None = None
         self._topology: Topology | None = None
@@ -118,11 +120,14 @@ class WorkerProcess:
                 tasks.create_task(self._load_common_kernels())
                 tasks.create_task(self._rendezvous.listen())
                 emptying = tasks.create_task(empty_cache_of_spare(self._disk))
+                gauge = MemoryGauge(self._config.memory_limit_bytes)
+                warming = tasks.create_task(self._warm_pages.gather(self._registry, gauge))
                 with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
                     assignment, seen = await find_assignment(
                         self._registry, self._config, self._requests
                     )
                 emptying.cancel()
+                warming.cancel()
                 await self._serve(assignment, seen, tasks)
 
     async def _serve(
@@ -171,6 +176,7 @@ class WorkerProcess:
         watching = tasks.create_task(watch_loading(*watched, *others))
         worker = await self._load(model, model_file, replica, assignment.partition)
         watching.cancel()
+        self._warm_pages.release()
         self._view.show(worker)
         worker.is_compared = self._is_compared
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
