@@ -11,6 +11,7 @@ from tests.programs import FAMILIES
 PROGRAM = """
 from dataclasses import replace
 from numba.core import event
+from graphtide import Keep
 from graphtide.dataflow.warmup import compile_for, compile_kernels
 from graphtide_lab.runners.simulator.trial import Setup, Trial
 from tests.programs import FAMILIES
@@ -22,7 +23,8 @@ trials = [(seed, programs.get(seed)) for seed in range(28)]
 trials[:0] = enumerate([FAMILIES["gcn"]()] * 5)  # the first to warm up float64 rows
 for seed, program in trials:
     setup = replace(Setup.draw(seed), any_model=seed >= 20, unsplits=seed % 2 == 1)
-    trial = Trial(seed, replace(setup, program=program))
+    keep = Keep(latest=3) if seed in (18, 19) else None
+    trial = Trial(seed, replace(setup, program=program, keep=keep))
     compile_for(trial.replica._model)
     with event.install_recorder("numba:compiler_lock") as recorder:  # taken to load, too
         trial.run()

@@ -316,7 +316,10 @@ def _prefetch_ahead(some: _SomeLists, i: int, last: int) -> None:
 
 @kernel
 def _find_changes(work: Work, first: int, task: _Task, every: _Space) -> None:
-    """A list's removals come first, so that it never grows beyond what it ends as."""
+    """A list's removals come first, so that it never grows beyond what it ends as.
+
+    Additions go from the oldest, which leaves its cells nearly in order for the next time.
+    """
     thread = work.thread
     space = _Space(every.old[thread], every.new[thread], every.bars[thread], every.kept[thread])
     for some in claims(work):
@@ -333,7 +336,7 @@ def _find_changes(work: Work, first: int, task: _Task, every: _Space) -> None:
             count = _cancel(task.ranking, old, new)
             at = fetch_add(task.filled, 0, count) if count else 0
             for rows, sign in ((old, -1), (new, 1)):
-                for row in range(len(rows) if count else 0):
+                for row in range(len(rows) - 1 if count else -1, -1, -1):
                     if rows[row, _COPIES]:
                         changed = _candidate(rows, row)
                         _write(task.changes, at, number, changed, sign * changed[_COPIES])

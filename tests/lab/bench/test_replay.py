@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
-from graphtide import Op
+from graphtide import Keep, Op
 from graphtide.model.files import stand_in
 from graphtide_lab.checkers.large_oracle import LargeOracle
+from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.oracle import Oracle
 from graphtide_lab.checkers.replay import check_samples, replaying
 from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Rows
@@ -16,19 +17,21 @@ from graphtide_lab.workloads.scenario import Scenario
 from graphtide_lab.workloads.writers import open_stream
 
 
-@pytest.mark.parametrize(("width", "depth"), [(16, 2), (3, 3)])
-def test_the_large_oracle_agrees_with_the_plain_one(width, depth):
+@pytest.mark.parametrize(("width", "depth", "latest"), [(16, 2, 0), (3, 3, 0), (3, 2, 100)])
+def test_the_large_oracle_agrees_with_the_plain_one(width, depth, latest):
     """Loops, doubled edges, removals of nothing, and lists that outgrow their rows."""
-    market, model = Marketplace(1, 0, width), stand_in(width, depth=depth)
-    plain, large = Oracle(model), LargeOracle(model, 400)
+    market = Marketplace(1, 0, width, has_times=latest > 0)
+    model = stand_in(width, depth=depth, keep=Keep(latest=latest) if latest else None)
     random, numbers = np.random.default_rng(0), np.arange(400, dtype=np.int32)
-    for _ in range(5):
+    large = LatestOracle(model, market.ids(numbers), latest) if latest else LargeOracle(model, 400)
+    plain = Oracle(model)
+    for time in (3, -1, 3, 7, 0):
         op = random.choice(4, 3_000, p=[0.6, 0.3, 0.098, 0.002]).astype(np.uint8)
         src, dst = (random.integers(20, size=(2, 3_000)) ** 2).astype(np.int32)
         features = random.standard_normal(((op == 2).sum(), width), np.float32)
         changes = Changes(op, src, dst, random.integers(3, size=3_000, dtype=np.uint8), features)
-        plain.apply(changes.as_updates(market))
-        large.apply(changes)
+        plain.apply(changes.as_updates(market, time))
+        large.apply(changes, np.full(3_000, time, np.int32))
         expected = plain.embeddings(market.ids(numbers))
         np.testing.assert_allclose(large.embeddings(numbers), expected, rtol=0, atol=1e-12)
 
