@@ -26,6 +26,7 @@ class Cost(NamedTuple):
 
     layers: tuple[LayerCost, ...]
     feature_bytes: int  # that the owner holds beside its rows, if there is an encoder
+    is_capped: bool = False  # `latest` limits every type of edge, so no vertex gathers many rows
 
     @property
     def mirror_bytes(self) -> int:
@@ -42,12 +43,12 @@ class Cost(NamedTuple):
             f"{self.vertex_bytes / STAND_IN_BYTES:.1f} times as many as in GraphSAGE of width 16.",
             f"When it changes, its layers send {sent} bytes to each worker that has a neighbour.",
         ]
-        if len(self.layers) > 2:
+        if len(self.layers) > 2 and not self.is_capped:
             lines.append(
                 f"It takes {len(self.layers)} rounds of messages, so where the graph has hubs, "
                 "nearly every window is a pass over all of it."
             )
-        elif self.layers[-1].attends:
+        elif self.layers[-1].attends and not self.is_capped:
             lines.append("With attention, nearly every window scans all the arcs of every hub.")
         return "\n".join([*lines, "`graphtide plan --model FILE` projects the machines it needs."])
 
@@ -55,7 +56,8 @@ class Cost(NamedTuple):
 def cost_of(model: Model) -> Cost:
     """It is counted from the model's layers, and nothing is run."""
     feature_bytes = 4 * model.schema.width if model.encoder else 0
-    return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes)
+    is_capped = model.schema.has_times and all(rule.latest for rule in model.schema.keep)
+    return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped)
 
 
 def _layer_cost(weights: Weights) -> LayerCost:

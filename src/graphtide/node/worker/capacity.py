@@ -22,8 +22,10 @@ from graphtide.dataflow.exchange.intake import ANY_AMOUNT
 from graphtide.dataflow.reserve import Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
 from graphtide.graph.footprint import Doublings
+from graphtide.graph.widths import Widths
 from graphtide.log.feed import LogFeed, most_held_bytes
 from graphtide.log.messages import Room
+from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.memory import Memory, MemoryGauge, resident_heap_bytes
@@ -61,7 +63,8 @@ def bytes_per_end(model: Model, workers: int) -> int:
     rows = [layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers]
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
     sides = min(2, workers)  # with mirrors, an end may bring two vertices
-    of_edge = _BOOKKEEPING_BYTES * sides + _COPIES_OF_ATTRIBUTES * 4 * model.schema.attribute_width
+    copies = _COPIES_OF_ATTRIBUTES * (2 if limits_of(model) else 1)  # more lists have what counts
+    of_edge = _BOOKKEEPING_BYTES * sides + copies * 4 * Widths.of(model.schema).payload
     of_end = of_edge + raw_bytes + _COPIES_OF_A_ROW * sides * sum(rows)
     # However many workers share the ends, new features can reach a mirror on every one.
     return max(of_end, int((rows[0] + _UNDO_BYTES) / ends_per_addition(workers)))
