@@ -101,15 +101,15 @@ def test_an_arc_that_does_not_count_touches_nothing():
 
 
 def test_a_giant_that_keeps_losing_its_latest_arc_is_seldom_scanned(monkeypatch):
-    def noting(self, ranking, sources, *others, fill=Shortlists._fill):
+    def noting(self, ranking, vertices, sources, sizes, replace=Shortlists._replace):
         scans.append(sources[0] is graph.graph.lists)
-        fill(self, ranking, sources, *others)
+        replace(self, ranking, vertices, sources, sizes)
 
     graph, scans = Graph([0], [20], 2), []
     arcs = [(1, 2, 0, time, 0) for time in range(40_000)]
     graph.change(arcs, 1)
     graph.publish()
-    monkeypatch.setattr(Shortlists, "_fill", noting)
+    monkeypatch.setattr(Shortlists, "_replace", noting)
     for _ in range(100):
         graph.change([arcs.pop() for _ in range(10)], -1)
         graph.publish()

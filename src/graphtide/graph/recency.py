@@ -3,6 +3,9 @@
 Of two arcs into one vertex, the later has the later time. Ties go to the higher id of the sender,
 then the higher kind, then the higher attributes, the first of them first. The two arcs of a pair of
 opposite edges, or of a self loop, may be equal in all that. Then the forward one is the later.
+
+Nothing is sorted. The latest are found with a heap, and compared with the old ones by hashing, so
+choosing again takes time in proportion to the lists, plus log k for each arc that is new.
 """
 
 from collections.abc import Iterator
@@ -17,10 +20,11 @@ from graphtide.graph.cells import (
     block_at,
     count_blocks,
     entry_at,
+    hash_of,
     length_of,
     prefetch_list,
 )
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS, copy_attributes
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS, Arc, copy_attributes
 from graphtide.graph.lists import Lists
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.times import time_at, time_of
@@ -37,11 +41,12 @@ CHANGES_IN_A_SLICE = 1 << 19  # at most, for each core, unless one list has more
 _LISTS_AT_ONCE = 64
 _CELLS_FOR_A_THREAD = 1 << 12
 _AHEAD = 4
+_CELLS_PREFETCHED = 64
 _SPARE = 16  # rows, so that no two threads write to one cache line
-_NO_BAR = -(1 << 63)
-_GROUP, _TIME, _KEY, _ATTRIBUTES, _COPIES = range(5)  # the columns of a candidate
+_EARLIEST = -(1 << 63)
+_TIME, _KEY, _ATTRIBUTES, _COPIES = range(4)  # the columns of a candidate
 
-_Candidate = tuple[int, int, int, int, int]
+_Candidate = tuple[int, int, int, int]
 
 
 class Rank(NamedTuple):
@@ -66,13 +71,31 @@ class _SomeLists(NamedTuple):
     numbers: Int64s
 
 
-class _Space(NamedTuple):
-    """One thread's, or with one more axis all threads'."""
+class _Task(NamedTuple):
+    ranking: Ranking
+    sources: _SomeLists
+    targets: _SomeLists
+    most: Int64s
+    cutoffs: Arcs
+    changes: Arcs
+    filled: Int64s  # [1]: how many of the changes
 
-    old: Int64s  # candidates
-    new: Int64s
-    bars: Int64s  # a candidate for each group. None that is below it can be among the latest
-    kept: Int64s  # copies, by group
+
+class _Space(NamedTuple):
+    """Each is by thread."""
+
+    candidates: Int64s
+    table: Int64s  # of candidates, by hash
+    held: Int64s  # copies by group, in a source and in its target
+
+
+class _Group(NamedTuple):
+    """The arcs of one list that compete."""
+
+    ranking: Ranking
+    lists: Adjacency
+    head: int
+    number: int
 
 
 @inline
@@ -107,9 +130,10 @@ def count_latest(
     """
     places, counted = np.arange(len(groups)), np.zeros(len(groups), np.int64)
     groups, senders, copies, most = (np.array(x, np.int64) for x in (groups, senders, copies, most))
-    arcs = Arcs(groups, places << TAG_BITS | tags, copies, np.ascontiguousarray(payloads))
+    arcs = Arcs(groups, places << TAG_BITS | tags, copies, np.array(payloads, order="C"))
     ranking = Ranking(np.zeros(0, np.int32), senders, payloads.shape[1] - TIME_WORDS)
-    _count_latest(ranking, arcs, most, np.empty((len(groups), _COPIES + 1), np.int64), counted)
+    heap = np.empty((len(groups), _COPIES + 1), np.int64)
+    _count_latest(ranking, arcs, np.argsort(groups), most, heap, counted)
     return counted
 
 
@@ -124,19 +148,20 @@ def changes_to_latest(
     """Those that leave in each target just the latest of its source. Apply each before the next.
 
     `most` is [lists, groups], or one row for all. `cutoffs` gets an arc for each list and group:
-    the oldest of those latest, with no copies if the group has fewer than its most.
+    the oldest of those latest, with no copies unless the group has more than its most.
     """
-    count, groups, payload = len(sources[1]), most.shape[1], ranking.width + TIME_WORDS
+    count, payload = len(sources[1]), ranking.width + TIME_WORDS
     if count == 0:
         return
     lengths, old = (family.lengths(numbers) for family, numbers in (sources, targets))
-    room = old + np.minimum(lengths, totals := most.sum(axis=1))
-    sizes = old.max(), np.minimum(lengths, 2 * totals).max(), groups
-    candidates = (np.empty((pool.cores, size + _SPARE, _COPIES + 1), np.int64) for size in sizes)
-    space = _Space(*candidates, np.empty((pool.cores, groups + _SPARE), np.int64))  # type: ignore[call-arg]
+    room = old + np.minimum(lengths, most.sum(axis=1))
+    rows, groups = room.max() + _SPARE, most.shape[1] + _SPARE
+    shapes = (rows, _COPIES + 1), (4 * rows,), (2, groups)
+    space = _Space._make(np.empty((pool.cores, *shape), np.int64) for shape in shapes)
     cutoffs = cutoffs or Arcs.empty(0, payload)
+    cutoffs.copies[:] = 0
     grain = int(np.clip(_CELLS_FOR_A_THREAD * count // (lengths.sum() + 1), 1, _LISTS_AT_ONCE))
-    slices = room.cumsum() // (CHANGES_IN_A_SLICE * pool.cores // (1 + payload // 6))
+    slices = room.cumsum() // (CHANGES_IN_A_SLICE * pool.cores // sources[0].arc_size)
     firsts = np.flatnonzero(np.diff(slices, prepend=-1)).tolist()
     for first, stop in zip(firsts, [*firsts[1:], count], strict=True):
         changes, filled = Arcs.empty(int(room[first:stop].sum()), payload), np.zeros(1, np.int64)
@@ -146,198 +171,233 @@ def changes_to_latest(
         yield changes.first(int(filled[0]))
 
 
-class _Task(NamedTuple):
-    ranking: Ranking
-    sources: _SomeLists
-    targets: _SomeLists
-    most: Int64s
-    cutoffs: Arcs
-    changes: Arcs
-    filled: Int64s  # [1]: how many of the changes
+@inline
+def _group_of(ranking: Ranking, entry: int) -> int:
+    return ranking.group_of[np.uint64(entry >> COPY_BITS & TAG_MASK)]  # type: ignore[no-any-return]
+
+
+@kernel
+def count_by_group(ranking: Ranking, lists: Adjacency, head: int, copies: Int64s) -> None:
+    """Set how many a list has in each group."""
+    for group in range(len(copies)):
+        copies[group] = 0
+    for index in range(count_blocks(lists, head)):
+        block = block_at(lists, head, index)
+        for cell in range(length_of(block)):
+            entry = entry_at(lists, block, cell)
+            if _group_of(ranking, entry) >= 0:
+                copies[np.uint64(_group_of(ranking, entry))] += entry & MAX_COPIES
 
 
 @inline
 def _candidate(rows: Int64s, i: int) -> _Candidate:
     at = np.uint64(i)
-    return rows[at, 0], rows[at, 1], rows[at, 2], rows[at, 3], rows[at, 4]
+    return rows[at, _TIME], rows[at, _KEY], rows[at, _ATTRIBUTES], rows[at, _COPIES]
 
 
 @inline
 def _put(rows: Int64s, i: int, candidate: _Candidate) -> None:
     at = np.uint64(i)
-    rows[at, 0], rows[at, 1], rows[at, 2], rows[at, 3], rows[at, 4] = candidate
+    rows[at, _TIME], rows[at, _KEY], rows[at, _ATTRIBUTES], rows[at, _COPIES] = candidate
 
 
 @inline
-def _order(ranking: Ranking, one: _Candidate, other: _Candidate) -> int:
-    """As `compare`, by group first. Only a tie in time costs the cache misses of the ids."""
-    for column in (_GROUP, _TIME):
-        if one[column] != other[column]:
-            return 1 if one[column] > other[column] else -1
-    return _break_tie(ranking, one[_KEY], one[_ATTRIBUTES], other[_KEY], other[_ATTRIBUTES])
+def _candidate_at(lists: Adjacency, block: int, cell: int) -> _Candidate:
+    entry, attributes = entry_at(lists, block, cell), attributes_at(lists, block, cell)
+    return time_at(lists, block, cell), entry >> COPY_BITS, attributes, entry & MAX_COPIES
 
 
-@kernel
-def _break_tie(ranking: Ranking, key: int, attributes: int, other_key: int, others: int) -> int:
-    """A target may still list two numbers that were released, and so have one id."""
+@inline
+def _is_older(ranking: Ranking, one: _Candidate, other: _Candidate) -> bool:
+    """Only a tie in time costs the cache misses of the ids."""
+    if one[_TIME] != other[_TIME]:
+        return one[_TIME] < other[_TIME]
+    return _break_tie(ranking, one, other) < 0
+
+
+@inline
+def _break_tie(ranking: Ranking, one: _Candidate, other: _Candidate) -> int:
+    (_, key, attributes, _), (_, other_key, others, _) = one, other
     ids, differ = ranking.ids, key != other_key
-    one = Rank(0, ids[(key >> TAG_BITS) * differ], key & TAG_MASK, attributes)
-    other = Rank(0, ids[(other_key >> TAG_BITS) * differ], other_key & TAG_MASK, others)
-    return compare(ranking.width, one, other) or _sign(key - other_key)
+    first = Rank(0, ids[(key >> TAG_BITS) * differ], key & TAG_MASK, attributes)
+    second = Rank(0, ids[(other_key >> TAG_BITS) * differ], other_key & TAG_MASK, others)
+    return compare(ranking.width, first, second)
 
 
 @kernel
-def _sort(ranking: Ranking, rows: Int64s, count: int) -> None:
-    """The latest first. It is Shell's sort, which for a usual k is an insertion sort."""
-    gap = 1
-    while gap < count >> 5:
-        gap = 3 * gap + 1
-    while gap:
-        for i in range(gap, count):
-            moving, place = _candidate(rows, i), i
-            while place >= gap and _order(ranking, moving, _candidate(rows, place - gap)) > 0:
-                _put(rows, place, _candidate(rows, place - gap))
-                place -= gap
-            _put(rows, place, moving)
-        gap //= 3
+def _sift_down(ranking: Ranking, heap: Int64s, size: int, at: int) -> None:
+    moving, child = _candidate(heap, at), 2 * at + 1
+    while child < size:
+        if child + 1 < size:
+            child += _is_older(ranking, _candidate(heap, child + 1), _candidate(heap, child))
+        if not _is_older(ranking, _candidate(heap, child), moving):
+            break
+        _put(heap, at, _candidate(heap, child))
+        at, child = child, 2 * child + 1
+    _put(heap, at, moving)
+
+
+@kernel
+def _drop_oldest(ranking: Ranking, heap: Int64s, size: int, excess: int) -> int:
+    """After the last candidate has filled the heap, with so many copies over. Returns its size."""
+    at, last = size - 1, _candidate(heap, size - 1)
+    if excess < last[_COPIES]:  # it was not full before, and so in no order
+        for parent in range(size // 2 - 1, -1, -1):
+            _sift_down(ranking, heap, size, parent)
+    else:
+        while at and _is_older(ranking, last, _candidate(heap, at - 1 >> 1)):
+            _put(heap, at, _candidate(heap, at - 1 >> 1))
+            at = at - 1 >> 1
+        _put(heap, at, last)
+    while excess >= heap[0, _COPIES]:
+        excess, size = excess - heap[0, _COPIES], size - 1
+        _put(heap, 0, _candidate(heap, size))
+        _sift_down(ranking, heap, size, 0)
+    heap[0, _COPIES] -= excess
+    return size
+
+
+@inline
+def _offer(
+    ranking: Ranking, heap: Int64s, size: int, room: int, new: _Candidate
+) -> tuple[int, int]:
+    """The heap's size and its room for copies after that. Once full, it has its oldest on top."""
+    if room == 0 and not _is_older(ranking, _candidate(heap, 0), new):
+        return size, room
+    _put(heap, size, new)
+    if new[_COPIES] < room:
+        return size + 1, room - new[_COPIES]
+    return _drop_oldest(ranking, heap, size + 1, new[_COPIES] - room), 0
 
 
 @kernel
 def _count_latest(
-    ranking: Ranking, arcs: Arcs, left: Int64s, rows: Int64s, counted: Int64s
+    ranking: Ranking, arcs: Arcs, by_group: Int64s, most: Int64s, heap: Int64s, counted: Int64s
 ) -> None:
-    for i in range(len(rows)):
-        time, attributes = time_of(arcs.attributes, i), address_of(arcs.attributes, i)
-        _put(rows, i, (arcs.vertices[i], time, arcs.keys[i], attributes, arcs.copies[i]))
-    _sort(ranking, rows, len(rows))
-    for row in rows:
-        counted[row[_KEY] >> TAG_BITS] = copies = min(row[_COPIES], left[row[_GROUP]])
-        left[row[_GROUP]] -= copies
+    at = 0
+    while at < len(by_group):
+        group = arcs.vertices[by_group[at]]
+        size, room = 0, most[group]
+        while at < len(by_group) and arcs.vertices[by_group[at]] == group:
+            i, at = by_group[at], at + 1
+            time, attributes = time_of(arcs.attributes, i), address_of(arcs.attributes, i)
+            if most[group] and arcs.copies[i]:
+                arc = time, arcs.keys[i], attributes, arcs.copies[i]
+                size, room = _offer(ranking, heap, size, room, arc)
+        for row in heap[:size]:
+            counted[row[_KEY] >> TAG_BITS] = row[_COPIES]
 
 
 @kernel
-def _cut(ranking: Ranking, space: _Space, count: int, most: Int64s) -> int:
-    """Keep only the latest of the new candidates, in order, and raise the bars to them."""
-    rows, kept, length = space.new, space.kept, 0
-    _sort(ranking, rows, count)
-    for group in range(len(most)):
-        kept[group] = 0
-    for i in range(count):
-        group, time, key, attributes, copies = _candidate(rows, i)
-        copies = min(copies, most[group] - kept[group])
-        if copies:
-            _put(rows, length, (group, time, key, attributes, copies))
-            kept[group], length = kept[group] + copies, length + 1
-            if kept[group] == most[group]:
-                _put(space.bars, group, _candidate(rows, length - 1))
-    return length
-
-
-@kernel
-def _collect(
-    ranking: Ranking, lists: Adjacency, head: int, space: _Space, rows: Int64s, most: Int64s
-) -> int:
-    """The cells that are not below their bars. A block's last cells are usually its latest."""
-    count = 0
-    for index in range(count_blocks(lists, head)):
+def _select(
+    group: _Group, bar: _Candidate, below: bool, heap: Int64s, room: int
+) -> tuple[int, int]:
+    """Offer an empty heap the arcs that are older than the bar, or else all the others."""
+    (ranking, lists, head, number), size = group, 0
+    for index in range(count_blocks(lists, head) if room else 0):
         block = block_at(lists, head, index)
-        for cell in range(length_of(block) - 1, -1, -1):
-            entry = entry_at(lists, block, cell)
-            group = np.int64(ranking.group_of[np.uint64(entry >> COPY_BITS & TAG_MASK)])
-            of_arc = (time_at(lists, block, cell), entry >> COPY_BITS)
-            found = (group, *of_arc, attributes_at(lists, block, cell), entry & MAX_COPIES)
-            if group >= 0 and _order(ranking, found, _candidate(space.bars, group)) >= 0:  # type: ignore[arg-type]
-                _put(rows, count, found)  # type: ignore[arg-type]
-                count += 1
-                if count == len(rows):
-                    count = _cut(ranking, space, count, most)
-    return count
+        for cell in range(length_of(block)):
+            if _group_of(ranking, entry_at(lists, block, cell)) == number:
+                arc = _candidate_at(lists, block, cell)
+                if _is_older(ranking, arc, bar) == below:
+                    size, room = _offer(ranking, heap, size, room, arc)
+    return size, room
+
+
+@kernel
+def _oldest(ranking: Ranking, rows: Int64s) -> _Candidate:
+    """Of no candidates, it is one that is older than any arc."""
+    oldest = _candidate(rows, 0) if len(rows) else (_EARLIEST, 0, 0, 0)
+    for i in range(1, len(rows)):
+        if _is_older(ranking, _candidate(rows, i), oldest):
+            oldest = _candidate(rows, i)
+    return oldest
 
 
 @inline
-def _read_target(task: _Task, i: int, space: _Space, most: Int64s) -> int:
-    """Into `old`. A full group's oldest arc is a guess at its bar, which holds unless arcs went."""
-    lists, rows = task.targets.family, space.old
-    for group in range(len(most)):
-        _put(space.bars, group, (group, _NO_BAR, 0, 0, 0))
-        space.kept[group] = 0
-    count = _collect(task.ranking, lists, lists.heads[task.targets.numbers[i]], space, rows, most)
-    _sort(task.ranking, rows, count)
-    for at in range(count):
-        group = rows[at, _GROUP]
-        space.kept[group] += rows[at, _COPIES]
-        if space.kept[group] >= most[group]:
-            _put(space.bars, group, _candidate(rows, at))
-    return count
+def _are_same(ranking: Ranking, one: _Candidate, other: _Candidate) -> bool:
+    are_alike = one[_TIME] == other[_TIME] and one[_KEY] == other[_KEY]
+    return are_alike and (ranking.width == 0 or _break_tie(ranking, one, other) == 0)
 
 
-@inline
-def _read_source(task: _Task, i: int, space: _Space, most: Int64s) -> int:
-    """Its latest, into `new`."""
-    lists, is_complete, count = task.sources.family, False, 0
-    while not is_complete:
-        head, is_complete = lists.heads[task.sources.numbers[i]], True
-        count = _collect(task.ranking, lists, head, space, space.new, most)
-        count = _cut(task.ranking, space, count, most)
-        for group in range(len(most)):
-            if space.kept[group] < most[group] and space.bars[group, _TIME] != _NO_BAR:
-                space.bars[group, _TIME], is_complete = _NO_BAR, False
-    return count
-
-
-@inline
-def _cancel(ranking: Ranking, old: Int64s, new: Int64s) -> int:
-    """Take from both the copies that they share. Returns how many candidates have any left."""
-    left, before, after = len(old) + len(new), 0, 0
-    while before < len(old) and after < len(new):
-        order = _order(ranking, _candidate(old, before), _candidate(new, after))
-        shared = min(old[before, _COPIES], new[after, _COPIES]) * (order == 0)
-        old[before, _COPIES] -= shared
-        new[after, _COPIES] -= shared
-        old_ends, new_ends = old[before, _COPIES] == 0, new[after, _COPIES] == 0
-        left -= np.int64(old_ends) + np.int64(new_ends)  # type: ignore[assignment]
-        before, after = before + (old_ends or order > 0), after + (new_ends or order < 0)
-    return left
+@kernel
+def _subtract(group: _Group, rows: Int64s, old: int, table: Int64s) -> None:
+    """The first so many rows are old. Leave each arc's gain in one of its rows, and 0 in others."""
+    mask = 1
+    while mask < 2 * len(rows):
+        mask = 2 * mask + 1
+    for place in range(mask + 1):
+        table[place] = -1
+    for i in range(len(rows)):
+        arc = _candidate(rows, i)
+        place = hash_of(group.lists, Arc(arc[_KEY], arc[_ATTRIBUTES])) & mask
+        first = table[np.uint64(place)]
+        while first >= 0 and not _are_same(group.ranking, _candidate(rows, first), arc):
+            place = place + 1 & mask
+            first = table[np.uint64(place)]
+        first = table[np.uint64(place)] = i if first < 0 else first
+        rows[i, _COPIES] = 0
+        rows[np.uint64(first), _COPIES] += -arc[_COPIES] if i < old else arc[_COPIES]
 
 
 @inline
 def _write(arcs: Arcs, at: int, number: int, candidate: _Candidate, copies: int) -> None:
     arcs.vertices[at], arcs.keys[at], arcs.copies[at] = number, candidate[_KEY], copies
-    if copies:
-        copy_attributes(candidate[_ATTRIBUTES], arcs.attributes, at)
+    copy_attributes(candidate[_ATTRIBUTES], arcs.attributes, at)
 
 
 @inline
-def _prefetch_ahead(some: _SomeLists, i: int, last: int) -> None:
+def _write_gains(task: _Task, number: int, rows: Int64s) -> None:
+    """Removals come first, so that the list never grows beyond what it ends as."""
+    count = changed = 0
+    for i in range(len(rows)):
+        if rows[i, _COPIES]:
+            count += 1 + (abs(rows[i, _COPIES]) - 1) // MAX_COPIES
+            _put(rows, changed, _candidate(rows, i))
+            changed += 1
+    at = fetch_add(task.filled, 0, count) if count else 0
+    for sign in range(-1, 2, 2):
+        for i in range(changed):
+            for left in range(sign * rows[i, _COPIES], 0, -MAX_COPIES):
+                _write(task.changes, at, number, _candidate(rows, i), sign * min(left, MAX_COPIES))
+                at += 1
+
+
+@inline
+def _change_group(task: _Task, i: int, number: int, space: _Space, thread: int) -> None:
+    """The target's oldest arc is a good guess at which of the source's are too old to look at."""
+    ranking, (sources, of_source), (targets, of_target) = task.ranking, task.sources, task.targets
+    source = _Group(ranking, sources, sources.heads[of_source[i]], number)
+    target = _Group(ranking, targets, targets.heads[of_target[i]], number)
+    rows, most = space.candidates[thread], task.most[min(i, len(task.most) - 1), number]
+    is_cut, bar = space.held[thread, 0, number] > most, _oldest(ranking, rows[:0])
+    old, _ = _select(target, bar, False, rows, space.held[thread, 1, number] + 1)
+    bar = _oldest(ranking, rows[: old * is_cut])
+    later, room = _select(source, bar, False, rows[old:], most if is_cut else most + 1)
+    count = old + later + _select(source, bar, True, rows[old + later :], room * is_cut)[0]
+    if is_cut and count > old and len(task.cutoffs.copies):
+        at = i * task.most.shape[1] + number
+        _write(task.cutoffs, at, of_target[i], _oldest(ranking, rows[old:count]), 1)
+    if old:
+        _subtract(source, rows[:count], old, space.table[thread])
+    _write_gains(task, of_target[i], rows[:count])
+
+
+@inline
+def _survey(ranking: Ranking, some: _SomeLists, i: int, last: int, held: Int64s) -> None:
     lists, numbers = some
     prefetch(lists.heads, numbers[min(i + 2 * _AHEAD, last)])
-    prefetch_list(lists, lists.heads[numbers[min(i + _AHEAD, last)]], 64)
+    prefetch_list(lists, lists.heads[numbers[min(i + _AHEAD, last)]], _CELLS_PREFETCHED)
+    count_by_group(ranking, lists, lists.heads[numbers[i]], held)
 
 
 @kernel
-def _find_changes(work: Work, first: int, task: _Task, every: _Space) -> None:
-    """A list's removals come first, so that it never grows beyond what it ends as.
-
-    Additions go from the oldest, which leaves its cells nearly in order for the next time.
-    """
-    thread = work.thread
-    space = _Space(every.old[thread], every.new[thread], every.bars[thread], every.kept[thread])
+def _find_changes(work: Work, first: int, task: _Task, space: _Space) -> None:
+    held, groups = space.held[work.thread], task.most.shape[1]
     for some in claims(work):
         for i in range(first + some.start, first + some.stop):
-            _prefetch_ahead(task.sources, i, first + some.stop - 1)
-            _prefetch_ahead(task.targets, i, first + some.stop - 1)
-            most, number = task.most[min(i, len(task.most) - 1)], task.targets.numbers[i]
-            old = space.old[: _read_target(task, i, space, most)]
-            new = space.new[: _read_source(task, i, space, most)]
-            for group in range(len(most) if len(task.cutoffs.copies) else 0):
-                bar = _candidate(space.bars, group)
-                is_full = np.int64(bar[_TIME] != _NO_BAR)
-                _write(task.cutoffs, i * len(most) + group, number, bar, is_full)  # type: ignore[arg-type]
-            count = _cancel(task.ranking, old, new)
-            at = fetch_add(task.filled, 0, count) if count else 0
-            for rows, sign in ((old, -1), (new, 1)):
-                for row in range(len(rows) - 1 if count else -1, -1, -1):
-                    if rows[row, _COPIES]:
-                        changed = _candidate(rows, row)
-                        _write(task.changes, at, number, changed, sign * changed[_COPIES])
-                        at += 1
+            _survey(task.ranking, task.sources, i, first + some.stop - 1, held[0][:groups])
+            _survey(task.ranking, task.targets, i, first + some.stop - 1, held[1][:groups])
+            for number in range(groups):
+                if held[0, number] or held[1, number]:
+                    _change_group(task, i, number, space, work.thread)

@@ -12,11 +12,11 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.graph.arcs import Arcs
-from graphtide.graph.cells import Adjacency, block_at, count_blocks, entry_at, length_of
+from graphtide.graph.cells import Adjacency
 from graphtide.graph.columns import Column
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS
+from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.lists import Lists
-from graphtide.graph.recency import Rank, Ranking, changes_to_latest, compare
+from graphtide.graph.recency import Rank, Ranking, changes_to_latest, compare, count_by_group
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.times import time_of
 from graphtide.kernels.compiling import inline, kernel
@@ -60,33 +60,26 @@ class Shortlists:
 
     def prepare(self, ranking: Ranking, vertices: Int64s) -> Int64s:
         """Give these vertices shortlists that have all that counts. Returns the places."""
-        is_new = self.places.array[vertices] == 0
-        self._open(vertices[is_new])
-        places = self.places.array[vertices].astype(np.int64)
-        held = np.zeros((len(places), len(self._most)), np.int64)
-        counting = (_count_by_group, self.lists.adjacency, ranking.group_of, places, held)
+        places = self._places_of(vertices)
+        held = np.empty((len(places), len(self._most)), np.int64)
+        counting = (_count_held, ranking, self.lists.adjacency, places, held)
         self._pool.share(len(places), _LISTS_AT_ONCE, *counting)
         spare = 2 * np.sqrt(self._stored.lengths(vertices)).astype(np.int64)
         sizes = 2 * self._most + spare[:, np.newaxis]
         has_floors = self._floors.are_set[self._rows_of(places)]
-        is_drained = is_new | (has_floors & (held < self._most)).any(axis=1)
+        is_drained = (places == 0) | (has_floors & (held < self._most)).any(axis=1)
         is_crowded = (held > 2 * sizes).any(axis=1) & ~is_drained
-        for lists, numbers, due in (
-            (self._stored, vertices, is_drained),
-            (self.lists, places, is_crowded),
-        ):
+        sources = (self._stored, vertices, is_drained), (self.lists, places, is_crowded)
+        for lists, numbers, due in sources:
             if due.any():
-                self._fill(ranking, (lists, numbers[due]), places[due], sizes[due])
-        return places
+                self._replace(ranking, vertices[due], (lists, numbers[due]), sizes[due])
+        return self._places_of(vertices)
 
     def close(self, vertices: Int64s) -> None:
         """Drop any that these distinct vertices have."""
-        vertices = vertices[self.places.array[vertices] != 0]
-        if len(vertices):
-            places = self.places.array[vertices].astype(np.int64)
-            for arcs in self.lists.arcs_in_slices(places):
-                self.lists.change(arcs.negated())
-            self.places.array[vertices], self._free = 0, np.append(self._free, places)
+        if len(vertices := vertices[self.places.array[vertices] != 0]):
+            self._give_up(self._places_of(vertices))
+            self.places.array[vertices] = 0
 
     @property
     def _floors(self) -> _Floors:
@@ -95,30 +88,39 @@ class Shortlists:
     def _rows_of(self, places: Int64s) -> Int64s:
         return places[:, np.newaxis] * len(self._most) + np.arange(len(self._most))
 
-    def _open(self, vertices: Int64s) -> None:
-        reused, self._free = np.split(self._free, [len(vertices)])
-        unused = len(self.lists.heads) + np.arange(len(vertices) - len(reused))
+    def _places_of(self, vertices: Int64s) -> Int64s:
+        return self.places.array.take(vertices).astype(np.int64)
+
+    def _take_places(self, count: int) -> Int64s:
+        reused, self._free = np.split(self._free, [count])
+        unused = len(self.lists.heads) + np.arange(count - len(reused))
         self._extend_to(len(self.lists.heads) + len(unused))
-        self.places.array[vertices] = np.append(reused, unused)
+        return np.append(reused, unused)
+
+    def _give_up(self, places: Int64s) -> None:
+        for arcs in self.lists.arcs_in_slices(places):
+            self.lists.change(arcs.negated())
+        self._free = np.append(self._free, places[places != 0])
 
     def _extend_to(self, places: int) -> None:
         self.lists.extend_to(places)
         for column in self._columns:
             column.extend_to(places * len(self._most))
 
-    def _fill(
-        self, ranking: Ranking, sources: tuple[Lists, Int64s], places: Int64s, sizes: Int64s
+    def _replace(
+        self, ranking: Ranking, vertices: Int64s, sources: tuple[Lists, Int64s], sizes: Int64s
     ) -> None:
-        """From the stored lists or from themselves. Only the former can lower a floor."""
-        cutoffs, targets = (
-            Arcs.empty(sizes.size, self.lists.adjacency.payload),
-            (self.lists, places),
-        )
+        """Make new shortlists of the stored lists, or of the old ones, whose floors then stay."""
+        old, new = self._places_of(vertices), self._take_places(len(vertices))
+        cutoffs, targets = Arcs.empty(sizes.size, self.lists.adjacency.payload), (self.lists, new)
         for changes in changes_to_latest(self._pool, ranking, sources, targets, sizes, cutoffs):
             self.lists.change(changes)
-        floors, rows = self._floors, self._rows_of(places).ravel()
-        if sources[0] is self._stored:
-            floors.are_set[rows] = False
+        self.places.array[vertices] = new
+        self._give_up(old)
+        floors, rows = self._floors, self._rows_of(new).ravel()
+        inherited = self._rows_of(old * (sources[0] is self.lists)).ravel()  # place 0 has no floor
+        for column in self._columns:
+            column.array[rows] = column.array[inherited]
         rows, cutoffs = rows[cutoffs.copies != 0], cutoffs.select(cutoffs.copies != 0)
         floors.are_set[rows], floors.senders[rows] = True, ranking.ids[cutoffs.neighbours]
         floors.tags[rows], floors.payloads[rows] = cutoffs.keys & TAG_MASK, cutoffs.attributes
@@ -159,14 +161,9 @@ def _admit(
 
 
 @kernel
-def _count_by_group(
-    work: Work, lists: Adjacency, group_of: Int32s, numbers: Int64s, copies: Int64s
+def _count_held(
+    work: Work, ranking: Ranking, lists: Adjacency, places: Int64s, held: Int64s
 ) -> None:
     for some in claims(work):
         for i in some:
-            head = lists.heads[numbers[i]]
-            for index in range(count_blocks(lists, head)):
-                block = block_at(lists, head, index)
-                for cell in range(length_of(block)):
-                    entry = entry_at(lists, block, cell)
-                    copies[i, group_of[entry >> COPY_BITS & TAG_MASK]] += entry & MAX_COPIES
+            count_by_group(ranking, lists, lists.heads[places[i]], held[i])
