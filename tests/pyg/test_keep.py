@@ -55,8 +55,8 @@ class Timed(Form):
 
     def advance(self, client, seconds):
         self.clock += seconds
-        client.advance_clock(at(self.clock))
         self.expire()
+        return client.advance_clock(at(self.clock))
 
     def expire(self):
         for name, edges in self.edges.items():
