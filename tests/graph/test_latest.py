@@ -115,3 +115,13 @@ def test_a_giant_that_keeps_losing_its_latest_arc_is_seldom_scanned(monkeypatch)
         graph.publish()
     graph.check()
     assert sum(scans) == 2
+
+
+def test_a_part_that_was_offered_before_its_first_choice_follows_later_changes():
+    """As when a new worker is interrupted between the two rounds."""
+    graph = Graph([0], [2], 2)
+    graph.change([(1, 2, 0, time, 0) for time in range(50)], 1)
+    assert sorted(times_in(graph.graph.latest.offers(np.array([1])).attributes)) == [48, 49]
+    graph.change([(1, 2, 0, 50, 0)], 1)
+    graph.publish()
+    graph.check()

@@ -46,7 +46,7 @@ class Latest:
         self._width, self._pool = stored.adjacency.payload - TIME_WORDS, pool
         self._empty = stored.empty_like()
         self._allotted: tuple[Int64s, Int64s] | None = None
-        self._has_begun = False  # before that, a loader may fill the stored lists in any way
+        self._has_begun = False  # by choosing. Until then the counted lists are empty
 
     def extend_to(self, count: int) -> None:
         """Make room for so many vertices."""
@@ -56,10 +56,8 @@ class Latest:
 
     def follow(self, arcs: Arcs) -> Arcs:
         """The stored lists have had these changes. Returns those that the counted have had too."""
-        if not self._has_begun:
-            return arcs.first(0)
         self.shortlists.follow(self._ranking, arcs)
-        return self._count_unlimited(arcs)
+        return self._count_unlimited(arcs) if self._has_begun else arcs.first(0)
 
     def whole_lengths(self, vertices: Int64s) -> Int64s:
         """Of their stored lists, with other workers' parts."""

@@ -52,6 +52,8 @@ class Shortlists:
 
     def follow(self, ranking: Ranking, arcs: Arcs) -> None:
         """The stored lists have had these changes."""
+        if len(self.lists.heads) == 1:  # there has been no shortlist yet, as during a restore
+            return
         places = np.empty(len(arcs.copies), np.int64)
         arguments = (ranking, self.places.array, self._floors, len(self._most), arcs, places)
         self._pool.share(len(places), _ARCS_AT_ONCE, _admit, *arguments)
