@@ -15,6 +15,8 @@ def print_loaded(loaded: Loaded | None) -> None:
     )
     for name in loaded.mirrored:
         typer.echo(f"All {name} are listed both ways, so each pair is one undirected edge.")
+    if loaded.too_old is not None:
+        typer.echo(f"{loaded.too_old:,} edges were already too old, and were dropped.")
     if loaded.other_data:
         names = ", ".join(loaded.other_data)
         typer.echo(f"Not loaded, since only vertices/ and edges/ are: {names}", err=True)

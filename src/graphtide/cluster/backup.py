@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -22,6 +23,7 @@ from graphtide.cluster.graph_files import TABLES, write_batch
 from graphtide.cluster.inventory import BACKUP_LIST, FileList, list_files, new_list_id, read_list
 from graphtide.graph.contents import Edges, Features
 from graphtide.graph.image import in_groups
+from graphtide.graph.times import times_in
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
@@ -40,7 +42,7 @@ from graphtide.protocol.conventions import Conventions, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.in_order import map_in_order
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import MAX_TIME, NO_TIME, ClockMode, Schema
 from graphtide.protocol.tokens import token_fingerprint
 from graphtide.protocol.updates import Batch, Op, concatenated
 
@@ -62,6 +64,8 @@ class BackupManifest(FileList, frozen=True, kw_only=True):
     model: str
     feature_limit: float
     tokens: tuple[str, ...] = ()  # fingerprints: of its cluster's, and those it was restored from
+    clock: ClockMode | None = None  # if edges have times
+    clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
 
 
 async def back_up(
@@ -121,6 +125,17 @@ def used_tokens(folder: Path, token: str) -> tuple[str, ...]:
     return manifest.tokens if manifest else ()
 
 
+def clock_in(folder: Path, *, is_mode_chosen: bool) -> int | None:
+    """If it is a backup with times, its clock. Raises `InvalidInput` if the mode is in doubt."""
+    manifest = _manifest_in(folder)
+    if manifest and manifest.clock == "manual" and not is_mode_chosen:
+        raise InvalidInput(
+            "the backup comes from a cluster with a manual clock: give --clock manual too, or "
+            "--clock real to drop the edges that are too old by today"
+        )
+    return manifest.clock_ms if manifest and manifest.clock else None
+
+
 def files_listed_in(folder: Path) -> FileList | None:
     """As `read_list`, which does not cover the model in a backup of `7adf3aaf`."""
     listed, manifest, model = read_list(folder), _manifest_in(folder), folder / MODEL
@@ -152,14 +167,15 @@ async def _attempt_patiently(
         write = partial(write_batch, draft, schema=schema, list_id=list_id)
         with capturing(log, description, replica.layout, draft, patience_s) as capture:
             try:
-                position, listed = await capture.copy(
+                position, clock, listed = await capture.copy(
                     token,
                     lambda done: progress(_COPYING_FRACTION * done),
                     keep_writers=partial(save_writers, draft),
                 )
                 await _require_same_model(log, replica, patience_s)
                 for partition in range(replica.workers):
-                    await asyncio.to_thread(_convert, capture, partition, listed, write, progress)
+                    converting = capture, partition, clock, listed, write, progress
+                    await asyncio.to_thread(_convert, *converting)
             except OVERTAKEN as error:
                 logger.warning("beginning again: %s", error)
                 continue
@@ -170,6 +186,8 @@ async def _attempt_patiently(
             model=replica.model,
             feature_limit=description.schema.feature_limit,
             tokens=(*earlier, token_fingerprint(token)),
+            clock=description.clock if schema.has_times else None,
+            clock_ms=clock,
             **msgspec.structs.asdict(files),
         )
     raise ClusterError(
@@ -202,6 +220,7 @@ def _schema_of_files(schema: Schema, draft: Path) -> Schema:
 def _convert(
     capture: Capture,
     partition: int,
+    clock: int,
     listed: SplitList,
     write: Callable[[str, Batch], None],
     progress: Callable[[float], None],
@@ -228,7 +247,7 @@ def _convert(
         name = f"{partition:05}" + f"-{number:05}" * (number > 0)
         write(name, concatenated([as_batch(parts.pop(0)) for _ in range(len(parts))]))
 
-    captured = capture.open(partition, listed)
+    captured = capture.open(partition, clock, listed)
     groups = in_groups(
         captured.contents(note), lambda part: sum(each.nbytes for each in part), _BYTES_IN_A_FILE
     )
@@ -249,7 +268,8 @@ def _vertices(part: Features, widths: Widths) -> Batch:
         is_featured[places] = rows[widths.starts(ids)[places]].any(axis=1)
     features, ids = widths.select(ids, part.features, is_featured), ids[is_featured]
     ops, kinds = np.full(len(ids), Op.SET_FEATURES, np.uint8), np.zeros(len(ids), np.uint8)
-    return Batch(ops, ids, np.zeros_like(ids), kinds, features)
+    times = np.full(len(ids) * widths.has_times, NO_TIME)
+    return Batch(ops, ids, np.zeros_like(ids), kinds, features, time=times)
 
 
 def _edges(
@@ -265,7 +285,9 @@ def _edges(
     src, dst = np.where(is_source, vertices, neighbours), np.where(is_source, neighbours, vertices)
     ops, kinds = np.full(len(rows), Op.ADD_EDGE, np.uint8), (tags[rows] >> 1).astype(np.uint8)
     edges = Batch(ops, src, dst, kinds, widths.zeros())
+    if widths.has_times:
+        edges = edges._replace(time=times_in(attributes)[rows])
     if not widths.attributes:
         return edges
-    are_given = np.arange(widths.attributes) < widths.count_attributes(ops, kinds)[:, np.newaxis]
+    are_given = np.arange(widths.payload) < widths.count_attributes(ops, kinds)[:, np.newaxis]
     return edges._replace(attributes=attributes[rows][are_given])

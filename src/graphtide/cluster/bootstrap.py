@@ -124,6 +124,7 @@ def checked_model(
     if graph is not None:
         if model is None and backup.is_backup(graph):
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
+        backup.clock_in(graph, is_mode_chosen=clock is not None)
         _agreed_schema(content, schema, graph)
     return content
 
@@ -204,7 +205,8 @@ def initialise(
         now_ms = patience.wait(_ask_time(access), lambda: "asking the log nodes for the time")
         wanted = msgspec.structs.replace(wanted, start_clock=now_ms)
     progress = partial(patience.report, "loading the graph")
-    load = Load(access, wanted, design, progress, options.model is not None, not options.unchecked)
+    choices = options.model is not None, not options.unchecked, options.clock is not None
+    load = Load(access, wanted, design, progress, *choices)
     if options.loaders is not None:
         load.from_loaders(options.loaders, patience.timeout_s)
     elif options.graph is not None:

@@ -21,8 +21,11 @@ from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.contents import Edges, Features, contents_of
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
+from graphtide.graph.records import kind_in
+from graphtide.graph.times import times_in
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
+from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
@@ -62,10 +65,18 @@ class Captured(NamedTuple):
     image: Image
     later: Routed
     empty: Callable[[], Partition]
+    clock: int  # after those records
 
     def contents(self, progress: Callable[[float], None]) -> Iterator[Features | Edges]:
-        """As `contents_of`."""
-        return contents_of(self.image, self.empty(), self.later, progress)
+        """As `contents_of`, without the edges that have expired."""
+        graph = self.empty()
+        for part in contents_of(self.image, graph, self.later, progress):
+            if isinstance(part, Features) or not graph.expiry:
+                yield part
+                continue
+            lifetimes = graph.lifetimes.take(uncompiled(kind_in)(part.tags))
+            if (lasts := times_in(part.attributes) + lifetimes > self.clock).any():
+                yield part.select(lasts)
 
 
 class Capture(NamedTuple):
@@ -83,8 +94,8 @@ class Capture(NamedTuple):
         token: str,
         progress: Callable[[float], None],
         keep_writers: Callable[[SequencerState], None] = lambda _: None,
-    ) -> tuple[int, SplitList]:
-        """Fetch all that is needed. Returns the position reached, and the split list by then.
+    ) -> tuple[int, int, SplitList]:
+        """Fetch all that is needed. Returns the position reached, and its clock and split list.
 
         `keep_writers` is given the sequencer's state at exactly that position.
         """
@@ -120,15 +131,16 @@ class Capture(NamedTuple):
             for task in watching:
                 task.cancel()
         await asyncio.to_thread(keep_writers, end)
-        return position, copying.result()
+        return position, max(end.time_ms, self.description.start_clock), copying.result()
 
-    def open(self, partition: int, listed: SplitList) -> "Captured":
+    def open(self, partition: int, clock: int, listed: SplitList) -> "Captured":
         """A partition at what `copy` returned. Raises `Outdated`."""
         image = codec.decode(InFile(self._copy_of(partition)), listed)
         self._copy_of(partition).unlink()
         shape = (self.layout.workers, partition, self.description.partitioner)
         empty = partial(Partition, self.description.schema, *shape, pool=Pool(_threads()))
-        return Captured(image, self.spill.read_in_order(partition, after=image.position), empty)
+        later = self.spill.read_in_order(partition, after=image.position)
+        return Captured(image, later, empty, clock)
 
     async def _watch_layout(self) -> None:
         async for topology in watch_topology(Registry(self.log)):

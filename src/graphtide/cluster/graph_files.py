@@ -1,7 +1,7 @@
 """A graph's files, read and written as batches of updates.
 
-A folder holds `vertices/*.parquet` (id, features) and `edges/*.parquet` (src, dst, kind, and
-attributes if the model takes any). Either may be absent, and so may `kind`, which is then 0,
+A folder holds `vertices/*.parquet` (id, features) and `edges/*.parquet` (src, dst, kind, and the
+attributes and time if the model takes them). Either may be absent, and so may `kind`, which is 0
 unless the model tells kinds apart. A graph with types has a folder for each within those two, such
 as `vertices/user/` and `edges/user__rates__movie/`, and no `kind`. A table may be of text files
 instead, and `columns.toml` may say which of its columns mean what.
@@ -43,7 +43,7 @@ from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import Conventions, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.type_names import type_folders
 from graphtide.protocol.updates import (
@@ -92,6 +92,7 @@ def find_pieces(folder: Path, schema: Schema) -> list[FilePiece]:
     for name in names:
         table, choices = name.partition("/")[0], choices_for(name)
         choices = choices._replace(ignored=(*choices.ignored, *_UNUSED[table]))
+        choices = choices.for_schema(schema) if table == "edges" else choices
         pieces += _split(folder / name, table, choices, schema)
     for path in {each.path.resolve().parent: each.path for each in pieces}.values():
         refuse_managed(path)
@@ -205,6 +206,9 @@ def _edge_tables(batch: Batch, schema: Schema) -> Iterator[tuple[int, pa.Table]]
             columns["kind"] = batch.kind[chosen]
         if _width("edges", number, schema):
             columns["attributes"] = _lists(batch.attributes, widths, chosen)
+        if schema.has_times:
+            times = batch.time[chosen]
+            columns["time"] = pa.array(times, pa.timestamp("ms", "UTC"), mask=times == NO_TIME)
         yield number, pa.table(columns)
 
 
@@ -289,7 +293,8 @@ def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> N
     naming = _NAMING[table]
     if schema.is_typed and naming in found.names:
         raise InvalidInput(f"its folder names the type, so the column {naming} would not be used")
-    for name in _columns_to_check(table, width, found):
+    timed = ["time"] * (table == "edges" and schema.has_times)
+    for name in _columns_to_check(table, width, found) + timed:
         if found.names.count(name) != 1:
             raise InvalidInput(
                 f"there must be one column named {name}, but the columns are {file.their_names}. "
@@ -300,7 +305,7 @@ def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> N
 
 
 def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
-    if name in ("op", "type"):  # their rows are judged as those of any table of updates
+    if name in ("op", "type", "time"):  # their rows are judged as those of any table of updates
         return None
     if name not in ("features", "attributes"):
         return not_integers(name, found)

@@ -230,7 +230,7 @@ class NewTables:
         storage = open_storage(registry, description.storage, self._token)
         snapshots = Snapshots(registry, new, storage, description.partitioner)
         tell("copying the graph", 0)
-        position, listed = await capture.copy(
+        position, clock, listed = await capture.copy(
             self._token, lambda done: tell("copying the graph", _COPYING_FRACTION * done)
         )
         self._position, self._following = position, asyncio.create_task(self._follow(position))
@@ -243,10 +243,11 @@ class NewTables:
 
         for partition in range(new.workers):
             note(partition, 0)
-            captured = await asyncio.to_thread(capture.open, partition, listed)
+            captured = await asyncio.to_thread(capture.open, partition, clock, listed)
             is_owned = description.partitioner.owners(listed.ids, new.workers) == partition
             summary = captured.image.summary._replace(
                 position=position,
+                clock=clock,
                 list_version=listed.version,
                 partial=captured.image.listed.partial(is_owned),
             )

@@ -46,6 +46,7 @@ class Loaded(msgspec.Struct, frozen=True):
     edge_rows: int
     mirrored: tuple[str, ...] = ()  # tables that list every edge both ways, and were folded
     other_data: tuple[str, ...] = ()  # a few names from beside the tables, which were not loaded
+    too_old: int | None = None  # edges that had expired, and were dropped. None without times
 
 
 class Founding(msgspec.Struct, frozen=True):

@@ -45,7 +45,7 @@ from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access
 from graphtide.protocol.conventions import DIRECTED, EDGES
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import KeepRule, Schema
 from graphtide.protocol.tokens import Role, narrow, token_fingerprint
 from graphtide.protocol.updates import Batch, Updates, check
 from graphtide.snapshots.migration import FlatImage
@@ -109,7 +109,7 @@ def contents(images: list[FlatImage]) -> tuple[dict[int, list[float]], Counter]:
 
 def all_of(image: Image, like: Partition) -> FlatImage:
     """It must have no edge that the split list assigns elsewhere, which restoring would drop."""
-    graph, width = restored(image, like), like.widths.attributes
+    graph, width = restored(image, like), like.widths.payload
     pieces = (words_of(each) for each in image.pieces() if kind_of(each) is Kind.EDGES)
     copies = sum(arcs.copies.sum() for words in pieces for arcs in edges_in(words, width))
     assert 2 * copies == graph.arc_count
@@ -664,3 +664,19 @@ def test_a_small_file_that_stands_for_much_more_meets_a_cap(cluster, tmp_path):
         pool.submit(load_in_little_memory, load.access, part)
         with pytest.raises(InvalidInput, match=r"0.parquet: .*(memory|alloc)"):
             load.from_loaders(1, timeout_s=300)
+
+
+def test_a_real_clock_drops_old_edges_stamps_those_without_a_time_and_refuses_far_ones(
+    cluster, tmp_path
+):
+    log, _, load = cluster
+    schema, noon_ms = SCHEMA._replace(keep=(KeepRule(3_600_000),)), 43_200_000
+    described = msgspec.structs.replace(load.description, schema=schema, start_clock=noon_ms)
+    load, file = load._replace(description=described), tmp_path / "graph" / "edges" / "a.csv"
+    file.parent.mkdir(parents=True)
+    file.write_text("src,dst,time\n1,2,1970-01-02T12:01\n")
+    with pytest.raises(InvalidInput, match=r"a.csv: the time 1970-01-02T12:01.* over a day ahead"):
+        load_with_threads(load, tmp_path / "graph")
+    file.write_text("src,dst,time\n1,2,1970-01-01T11:00\n1,3,1970-01-01T11:01\n1,4,\n")
+    load_with_threads(load, tmp_path / "graph")
+    assert set(contents(snapshots(log, load))[1]) == {(1, 3, 1), (3, 1, 0), (1, 4, 1), (4, 1, 0)}

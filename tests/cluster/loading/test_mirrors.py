@@ -12,7 +12,7 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.vertex_cut import Ranks
 from graphtide.graph.widths import Widths
 from graphtide.protocol.conventions import EDGES, ONCE, SELF_LOOPS, TWICE, UNDIRECTED
-from graphtide.protocol.schema import KINDS, EdgeType, Schema, VertexType
+from graphtide.protocol.schema import KINDS, EdgeType, KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Updates, check, concatenated
 from tests.keys import PARTITIONER
 
@@ -59,6 +59,13 @@ def records(batch: Batch, schema: Schema, relations: list[int]) -> Counter[tuple
 )
 def test_every_edge_needs_its_exact_reverse(more: list[Edge], is_mirrored: bool) -> None:
     assert mirrored(PAIR + more) == [0] * is_mirrored
+
+
+@pytest.mark.parametrize(("time", "relations"), [("2026-01-01", [0]), ("2026-01-02", [])])
+def test_and_at_the_same_time(time: str, relations: list[int]) -> None:
+    schema = PLAIN._replace(attribute_width=0, keep=(KeepRule(1000),))
+    batch = check(Updates(0, [1, 2], [2, 1], time=["2026-01-01", time]), schema)
+    assert mirrors.mirrored(mirrors.balances_of(batch, schema)) == relations
 
 
 def test_messages_both_ways_do_not_make_a_pair_one_edge() -> None:

@@ -16,7 +16,7 @@ from graphtide.graph.loading import Chunk, Source, load
 from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import LANES
 from graphtide.kernels.threads import Pool
-from graphtide.protocol.updates import Batch
+from graphtide.protocol.updates import Batch, stamped, take
 
 _CHUNK_BYTES = 8 << 20
 _FETCHES_AT_ONCE = 12  # from different loaders, so that a few that are slow hold up no others
@@ -29,6 +29,7 @@ class Builder(NamedTuple):
     stop_if_over: Callable[[], None]
     own_part: int
     own_rows: shuffle.ShuffleSource
+    too_old: dict[object, int]  # how many edges it has dropped, by chunk, since each is read twice
 
     def build(self, partition: int, pool: Pool, progress: Callable[[float], None]) -> Partition:
         """Raises `StorageError`, and as `load` does."""
@@ -38,9 +39,10 @@ class Builder(NamedTuple):
         encoder = NoEncoder(len(schema.vertex_types) or 1) if is_wide else None
         place = workers, partition, self.orders.description.partitioner
         graph = Partition(schema, *place, pool=pool, encoder=encoder)
+        graph.clock = self.sources.clock
         if len(split_ids := np.frombuffer(self.sources.split_ids, np.int64)):
             graph.split(split_ids.copy(), Changes())
-        vertices, edges, loops = (self._chunks(partition, table) for table in Table)
+        vertices, edges, loops = (self._chunks(graph, table) for table in Table)
 
         def halved_loops() -> list[Batch]:
             batches = [batch for chunk in loops for batch in chunk()]
@@ -50,15 +52,17 @@ class Builder(NamedTuple):
         load(graph, Source(vertices, [*edges, halved_loops]), progress, readers)
         return graph
 
-    def _chunks(self, partition: int, table: Table) -> list[Chunk]:
-        layout, chunks = self.orders.layout, list[Chunk]()
+    def _chunks(self, graph: Partition, table: Table) -> list[Chunk]:
+        layout, partition, chunks = self.orders.layout, graph.worker, list[Chunk]()
         for part, size_bytes in enumerate(self.sources.size_bytes):
             count = math.ceil(size_bytes[table] / layout.workers / _CHUNK_BYTES)
             asking = partial(shuffle.ShuffleRequest, self.token, layout.number, partition, table)
-            chunks += (partial(self._fetch, asking((at, count)), part) for at in range(count))
+            chunks += (
+                partial(self._fetch, graph, asking((at, count)), part) for at in range(count)
+            )
         return chunks
 
-    def _fetch(self, request: shuffle.ShuffleRequest, part: int) -> list[Batch]:
+    def _fetch(self, graph: Partition, request: shuffle.ShuffleRequest, part: int) -> list[Batch]:
         schema = self.orders.description.schema
         if part == self.own_part:
             batches = list(self.own_rows.read(request))
@@ -67,4 +71,22 @@ class Builder(NamedTuple):
                 request, self.sources.addresses[part], schema, self.stop_if_over
             )
         relations = self.sources.mirrored if request.table is Table.EDGES else []
-        return [mirrors.folded(batch, relations, schema) for batch in batches]
+        batches = [mirrors.folded(batch, relations, schema) for batch in batches]
+        if request.table is Table.VERTICES or not schema.has_times:
+            return batches
+        sifted = [_without_expired(batch, graph) for batch in batches]
+        chunk = graph.worker, request.table, request.stripe, part
+        self.too_old[chunk] = sum(count for _, count in sifted)
+        return [batch for batch, _ in sifted if len(batch.op)]
+
+
+def _without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:
+    """And how many it dropped. One that two partitions get counts at its source's."""
+    edges = stamped(edges, graph.clock)
+    lasts = edges.time + graph.lifetimes.take(edges.kind) > graph.clock
+    if lasts.all():
+        return edges, 0
+    src, dst = edges.src[~lasts], edges.dst[~lasts]
+    is_counted = graph.partitioner.owners(src, graph.workers) == graph.worker
+    count = np.count_nonzero(is_counted | graph.split_ranks.outranks(src, dst))
+    return take(edges, np.flatnonzero(lasts), graph.schema), int(count)

@@ -104,7 +104,7 @@ class LoaderStates:
         if founding:
             founding = replace(founding, loaded=self._loaded())
         schema = wanted.schema._replace(conventions=conventions)
-        return replace(wanted, schema=schema, founding=founding)
+        return replace(wanted, schema=schema, founding=founding, start_clock=self._clock())
 
     def giants(self) -> Int64s:
         """The vertices that the samples show to be giants, largest first."""
@@ -115,7 +115,17 @@ class LoaderStates:
     def begin_building(self, split_ids: Int64s) -> None:
         addresses = [self._bulletins[part].address for part in range(self._orders.loaders)]
         sizes = [self._bulletins[part].size_bytes for part in range(self._orders.loaders)]
-        self.sources = Sources(addresses, split_ids.tobytes(), sizes, self._mirrored())
+        self.sources = Sources(
+            addresses, split_ids.tobytes(), sizes, self._mirrored(), self._clock()
+        )
+
+    def _clock(self) -> int:
+        """At position 0. A backup has its own, since its edges may be ahead of that."""
+        wanted, bulletins = self._orders.description, self._bulletins.values()
+        if wanted.clock == "real":
+            return wanted.start_clock
+        of_backups = [each.backup_clock for each in bulletins if each.backup_clock is not None]
+        return max(of_backups or [each.latest_time for each in bulletins])
 
     def _balances(self) -> mirrors.Balances:
         """An older backup's files do not say that they are ours."""
@@ -133,6 +143,7 @@ class LoaderStates:
         return Loaded(
             vertex_rows=sum(each.rows for each in bulletins) - edge_rows,
             edge_rows=edge_rows,
+            too_old=sum(each.too_old for each in bulletins) if schema.has_times else None,
             mirrored=tuple(mirrors.relation_name(each, schema) for each in self._mirrored()),
             other_data=tuple(sorted({name for each in bulletins for name in each.other_data})[:10]),
         )

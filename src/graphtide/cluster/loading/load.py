@@ -53,6 +53,7 @@ class Load(NamedTuple):
     progress: Callable[[float], None]  # is told the fraction done
     is_model_chosen: bool = True  # and not the stand-in for lack of one
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
+    is_clock_chosen: bool = True  # and not real by default
 
     def from_folder(self, folder: Path, scratch: Path | None) -> None:
         """With loaders on this machine."""
@@ -89,7 +90,8 @@ class Load(NamedTuple):
 
         async def save(registry: Registry, layout: Layout, description: Description) -> None:
             partitioner, widths = description.partitioner, Widths.of(description.schema)
-            image = Image.of([Summary(0, 0, widths, 0, np.zeros(0, np.int64)).piece()])
+            summary = Summary(0, 0, widths, 0, np.zeros(0, np.int64), description.start_clock)
+            image = Image.of([summary.piece()])
             storage = open_storage(registry, description.storage, self.access.token)
             snapshots = Snapshots(registry, layout, storage, partitioner)
             for partition in range(layout.workers):
@@ -110,6 +112,7 @@ class Load(NamedTuple):
                 description,
                 is_model_chosen=self.is_model_chosen,
                 is_checked=self.is_checked,
+                is_clock_chosen=self.is_clock_chosen,
             )
             standing = await coordinate(registry, orders, watch)
             await describe(registry, standing.description())

@@ -74,6 +74,7 @@ from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import MOST_AHEAD_MS, too_far_ahead
 from graphtide.protocol.updates import Batch, Op, encoded_size
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
@@ -156,7 +157,7 @@ def _can_be_read_again(piece: FilePiece, schema: Schema) -> bool:
     numbers = piece.rows * (schema.attribute_width if is_edges else schema.width)
     return (
         piece.path.suffix == ".parquet"
-        and encoded_size(piece.rows, numbers) <= _LARGEST_READ_AGAIN
+        and encoded_size(piece.rows, numbers, has_times=schema.has_times) <= _LARGEST_READ_AGAIN
         and (piece.is_literal or not (is_edges and mirrors.counts_loops_twice(piece.type, schema)))
     )
 
@@ -316,6 +317,7 @@ class _Loader:
         self._bulletin.conventions = of_backup = backup.conventions_of(folder)
         require_agreement(orders.description.schema.conventions, of_backup, _OWN_MODEL)
         self._bulletin.is_backup = backup.is_backup(folder)
+        self._bulletin.backup_clock = backup.clock_in(folder, is_mode_chosen=orders.is_clock_chosen)
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
         self._bulletin.used_tokens = backup.used_tokens(folder, self._token)
@@ -377,8 +379,9 @@ class _Loader:
         rate = 0 if is_whole else SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
 
         def sampled(some: Iterable[_Input]) -> Iterator[Batch]:
-            for batch in (batch for each in some for batch in each.checked()):
+            for name, batch in ((each.name, batch) for each in some for batch in each.checked()):
                 self._stop_if_over()
+                self._note_times(name, batch, orders)
                 if (is_edge := batch.op == Op.ADD_EDGE).any() and rate:
                     ends = np.concatenate([batch.src[is_edge], batch.dst[is_edge]])
                     sample.append(random.choice(ends, random.binomial(len(ends), rate)))
@@ -400,6 +403,12 @@ class _Loader:
         self._bulletin.size_bytes = rows.size_bytes
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
+
+    def _note_times(self, name: str, batch: Batch, orders: Orders) -> None:
+        latest, described = int(batch.time.max(initial=0)), orders.description
+        if described.clock == "real" and latest > described.start_clock + MOST_AHEAD_MS:
+            raise InvalidInput(f"{name}: {too_far_ahead(batch.time).reason}")
+        self._bulletin.latest_time = max(self._bulletin.latest_time, latest)
 
     def _read_again(self, rows: _Input, checked: bytes) -> Iterator[Batch]:
         """A builder uses none of them before it has all."""
@@ -435,7 +444,9 @@ class _Loader:
         layout, registry, described = orders.layout, Registry(self._log), orders.description
         storage = open_storage(registry, described.storage, self._token)
         snapshots = Snapshots(registry, layout, storage, described.partitioner)
-        builder = Builder(self._token, orders, sources, self._stop_if_over, self._part.number, own)
+        builder = Builder(
+            self._token, orders, sources, self._stop_if_over, self._part.number, own, too_old={}
+        )
         partitions = range(self._part.number, layout.workers, orders.loaders)
         if not partitions:
             return
@@ -445,6 +456,7 @@ class _Loader:
         for partition in partitions:
             building = self._step(weight * _BUILDING_FRACTION)
             graph = await asyncio.to_thread(builder.build, partition, pool, building)
+            self._bulletin.too_old = sum(builder.too_old.values())
             saving = self._step(weight * (1 - _ROUTING_FRACTION - _BUILDING_FRACTION))
             await snapshots.save_first(partition, partial(_Reported, graph, saving))
             saving(1.0)

@@ -40,12 +40,15 @@ class Bulletin(msgspec.Struct, kw_only=True):
     claims: dict[int, str] = {}  # its own files of edges, by fingerprint; until it is answered
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
     is_backup: bool = False  # whether its folder is
+    backup_clock: int | None = None  # if so, and if that has times
     used_tokens: tuple[str, ...] = ()  # if its folder is a backup, as `BackupManifest.tokens`
     conventions: Conventions = ()  # that its files record, or its backup's model
     foreign_rows: str | None = None  # why its files do not show that their tables are the model's
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them
     edge_rows: int = 0  # of those
+    latest_time: int = 0  # of those, unless it is before 1970; right with the sample
+    too_old: int = 0  # edges that it has dropped from the partitions that it built
     size_bytes: list[int] = []  # as in `CheckedRows`; whole with the sample
     balances: Balances = {}  # of the edges in files that are not literal; whole with the sample
     literal_relations: set[int] = set()  # that have edges in its other files
@@ -65,6 +68,7 @@ class Sources(msgspec.Struct, frozen=True):
     split_ids: bytes  # int64
     size_bytes: list[list[int]]  # by part
     mirrored: list[int] = []  # the relations that are to be folded
+    clock: int = 0  # at position 0
 
 
 class Orders(msgspec.Struct, frozen=True):
@@ -75,6 +79,7 @@ class Orders(msgspec.Struct, frozen=True):
     failure: Failure | None = None  # which ends the load
     is_model_chosen: bool = True  # and not the stand-in for lack of one
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
+    is_clock_chosen: bool = True  # and not real by default
 
 
 def bulletin_interval_s(loaders: int) -> float:

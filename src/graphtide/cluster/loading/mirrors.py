@@ -2,7 +2,7 @@
 
 The engine sends each undirected edge both ways itself, so such a list would count double. The rule
 is that of `export`: a relation is *mirrored* only if every edge has its reverse, as often and with
-the same kind and attributes. Where few pairs come in both orders, those are two edges of a
+the same kind, attributes and time. Where few pairs come in both orders, those are two edges of a
 multigraph. Where most do but not all, the list could mean either, and is refused.
 
 Both are told from a summary of fixed size, which can be added up across loaders.
@@ -53,7 +53,7 @@ def balances_of(batch: Batch, schema: Schema) -> Balances:
             src, dst = batch.src[is_counted], batch.dst[is_counted]
             ends = _mixed(_mixed(np.minimum(src, dst)) + np.maximum(src, dst).view(np.uint64))
             pairs, signs = ends + batch.kind[is_counted], np.where(src < dst, 1, -1)
-            hashes = _mixed(pairs + _attribute_hashes(batch, schema)[is_counted])
+            hashes = _mixed(pairs + _copy_hashes(batch, schema)[is_counted])
             signed_sum = int((hashes * signs.view(np.uint64)).sum())
             found[relation] = Balance(signed_sum, _surpluses(pairs, signs))
     return found
@@ -77,7 +77,8 @@ def doubt_about(balances: Balances, schema: Schema) -> str | None:
         if balance.sum and 2 * surpluses.count(0) > len(surpluses):
             return (
                 f"most {relation_name(relation, schema)} are listed both ways, but some lack a "
-                "reverse with the same attributes. The model's are undirected, so those in both "
+                f"reverse with the same attributes{' and time' * schema.has_times}. "
+                "The model's are undirected, so those in both "
                 "orders would count twice. List each pair once, or if each row is an edge of its "
                 "own, add a column op that says add_edge"
             )
@@ -129,7 +130,7 @@ def halved(loops: list[Batch], relations: Collection[int], schema: Schema) -> li
         return loops
     edges = concatenated(loops)
     identities = np.column_stack(
-        [edges.src, edges.kind, _attribute_hashes(edges, schema).view(np.int64)]
+        [edges.src, edges.kind, _copy_hashes(edges, schema).view(np.int64)]
     )
     _, places, copies = np.unique(identities, axis=0, return_index=True, return_counts=True)
     copies -= copies // 2 * _kinds_of(relations, schema).take(edges.kind[places])
@@ -146,6 +147,12 @@ def _surpluses(pairs: NDArray[np.uint64], signs: Int64s) -> dict[int, int]:
     is_sampled = pairs <= sampled[-1]
     surpluses = np.bincount(sampled.searchsorted(pairs[is_sampled]), signs[is_sampled])
     return dict(zip(sampled.tolist(), map(int, surpluses), strict=True))
+
+
+def _copy_hashes(batch: Batch, schema: Schema) -> NDArray[np.uint64]:
+    """Of what tells the copies of one edge apart."""
+    hashes = _attribute_hashes(batch, schema)
+    return _mixed(hashes) + _mixed(batch.time) if len(batch.time) else hashes
 
 
 def _attribute_hashes(batch: Batch, schema: Schema) -> NDArray[np.uint64]:
