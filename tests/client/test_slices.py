@@ -154,6 +154,17 @@ async def test_a_copy_that_comes_back_gets_its_slice_a_little_at_a_time(no_hedge
         assert len(set(sizes)) > 2
 
 
+@on_loop
+async def test_a_copy_on_probation_is_not_spared_while_the_others_are_overloaded(no_hedges):
+    async with fake_cluster(1, 2) as cluster:
+        replicas = cluster.readers[0]._route.direct._partitions[0]
+        replicas._probations[0].share = lambda _: 0.0
+        await cluster.read(IDS)
+        assert not cluster[0, 0].calls
+        replicas.links[1].backlog.busy_until_s = float("inf")
+        assert replicas._best(0, 0) is replicas.links[0]
+
+
 def test_probation_grows_with_repeated_trouble_and_hiccups_earn_none():
     def share_after(stalls_s, rest_s):
         worker, now_s = probation.Probation(), 0.0

@@ -30,7 +30,7 @@ from graphtide_lab.runners.bench.run import run
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.scenario import Scenario
 
-IDS_IN_A_READ, READS_IN_FLIGHT, DIFFERENT_READS = 4096, 4, 256
+IDS_IN_A_READ, READS_IN_FLIGHT, DIFFERENT_READS = 4096, 8, 256
 WARM_UP_S = 5
 
 
@@ -78,7 +78,7 @@ class _Flooder:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in dict(copies=4, cores=4, clients=14, shares=2, seconds=5).items():
+    for name, default in dict(copies=4, cores=4, clients=14, shares=4, seconds=5).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     scenario = scenario_of(

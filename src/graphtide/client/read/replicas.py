@@ -223,9 +223,12 @@ class Replicas:
                 link.watch()
 
     def _note_health(self, link: Link) -> None:
+        """Slowness that comes of too many reads earns no probation."""
+        now_s = time.monotonic()
+        is_in_trouble = link.stale or (link.slow and now_s >= link.backlog.busy_until_s)
         for replica, each in self.links.items():
             if each is link:
-                self._probations[replica].note(link.stale or link.slow, time.monotonic())
+                self._probations[replica].note(is_in_trouble, now_s)
 
     def _best(self, range_: int, min_position: int) -> Link | None:
         now_s = time.monotonic()
@@ -236,6 +239,8 @@ class Replicas:
             if link is None or link.position < min_position:
                 continue
             on_probation = self._probations[replica].share(now_s) < share_needed
+            if best is not None:  # a stand-in with no time to spare is no better than that
+                on_probation |= link.late or now_s < link.backlog.busy_until_s
             if not (on_probation or link.stale or link.slow or link.full):
                 return link
             is_left_behind = link.stale and link.position < self._former_lead(now_s)
