@@ -95,9 +95,9 @@ def main() -> None:
         [outcome] = run([scenario], rig, flooder, keep_in=Path(root))
         fresh, stale, client_cores = np.sum([each.result() for each in flooder.floods], axis=0)
     print(
-        f"{options.copies} x {options.cores} cores: {fresh:,.0f} fresh ids/s and {stale:,.0f} stale; "
+        f"{options.copies} x {options.cores} cores: {fresh:,.0f} fresh ids/s, {stale:,.0f} stale; "
         f"{outcome.measurements.cost.cores_by_role['worker']:.1f} cores in the workers, "
-        f"{client_cores:.1f} in the clients; answers were {'right' if outcome.is_right else 'WRONG'}"
+        f"{client_cores:.1f} in the clients; answers {'right' if outcome.is_right else 'WRONG'}"
     )
 
 
