@@ -1,5 +1,6 @@
 """Three whole copies under a stream: they share the reads, and hide each other's faults."""
 
+import asyncio
 import signal
 import time
 from collections.abc import Iterator
@@ -8,7 +9,10 @@ import numpy as np
 import pytest
 
 from graphtide import ReadResult
+from graphtide.client.read.min_positions import MinPositions
+from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
+from graphtide.gateway.backend import Backend
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, Rig, open_rig, send
 
@@ -27,6 +31,23 @@ def read_for(rig: Rig, seconds: float) -> list[ReadResult]:
         results.append(rig.client.read(IDS, timeout=1.9))  # before silence would end a link
         time.sleep(0.01)
     return results
+
+
+def test_a_gateways_token_holds_no_slice_to_the_position_of_another(rig: Rig) -> None:
+    async def read_one_slice() -> None:
+        backend = Backend(resolve(rig.folder, None))
+        running = asyncio.create_task(backend.run())
+        client = await backend.client(60)
+        is_read = client.slices.of(IDS, client.partitioner) == 1
+        result, token = await backend.read(IDS[is_read], position, None, 60)
+        running.cancel()
+        (seen := MinPositions(client.slices.ranges)).adopt(token)
+        least = seen.of(client.partitioner.owners(IDS, client.slices.ranges))
+        np.testing.assert_array_equal(least[is_read], result.positions)
+        assert not least[~is_read].any()
+
+    position = rig.write()
+    asyncio.run(read_one_slice())
 
 
 def test_every_copy_is_read_and_two_can_be_lost_at_once(rig: Rig) -> None:

@@ -78,7 +78,8 @@ class _Flooder:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in dict(copies=4, cores=4, clients=14, shares=4, seconds=5).items():
+    defaults = {"copies": 4, "cores": 4, "clients": 14, "shares": 4, "seconds": 5}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     scenario = scenario_of(

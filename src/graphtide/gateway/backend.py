@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike
 from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
+from graphtide.client.read.slices import Slices
 from graphtide.gateway.read_room import Rooms
 from graphtide.gateway.sharing import Shared
 from graphtide.protocol.access import Access
@@ -30,6 +31,13 @@ READY_WITHIN_S = 1.0
 _PROBED_IDS = np.arange(64)
 
 logger = logging.getLogger(__name__)
+
+
+def _ranges_in_a_token(slices: Slices) -> int:
+    """One that straddled two slices would hold the home of one to the other's position."""
+    if slices.in_partition == 1:
+        return RANGES
+    return slices.ranges if slices.ranges <= 2 * RANGES else slices.ranges // slices.ranges_in_slice
 
 
 class Backend:
@@ -83,8 +91,7 @@ class Backend:
         """Rows no older than `at_least` or `seen`, and the token that covers them too."""
         deadline_s = time.monotonic() + timeout_s
         client = await self.client(timeout_s)
-        # A range that straddled two slices would hold one's home to the other's position.
-        count = client.slices.ranges if client.slices.in_partition > 1 else RANGES
+        count = _ranges_in_a_token(client.slices)
         min_positions, cluster = MinPositions(count), client.partitioner.fingerprint
         if seen is not None:
             min_positions.adopt(seen, cluster)
