@@ -4,6 +4,7 @@ from collections import Counter
 from datetime import timedelta
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 import torch
 from torch_geometric import nn
@@ -15,7 +16,7 @@ from graphtide.model.files import load_model
 from graphtide.pyg import serving
 from tests.pyg import custom
 from tests.pyg.baselines import BASELINES
-from tests.pyg.graphs import RATES, Form
+from tests.pyg.graphs import FOLLOWS, MAKES, RATES, Form
 from tests.pyg.test_baselines import in_float64, trained
 
 SECOND = timedelta(seconds=1)
@@ -204,3 +205,13 @@ def test_a_model_needs_no_times_and_no_example_to_be_exported(tmp_path):
     graphtide.export(nn.GraphSAGE(3, 4, 2), tmp_path / "model", keep=Keep(30 * SECOND, 20))
     (rule,) = load_model((tmp_path / "model").read_bytes()).schema.keep
     assert (rule.within_ms, rule.latest) == (30_000, 20)
+
+
+def test_save_graph_writes_every_edge_with_its_time_and_a_type_with_no_limit_needs_none(tmp_path):
+    data = (form := Timed(BY_TYPE, typed=True)).data()
+    del data[MAKES].edge_time, data["rev_makes"].edge_time, data["rev_rates"].edge_time
+    graphtide.save_graph(data, tmp_path, keep=BY_TYPE)
+    for name in (RATES, FOLLOWS, MAKES):
+        (path,) = tmp_path.glob(f"edges/*{name[1]}*/*.parquet")
+        times = pq.read_table(path)["time"].to_numpy()
+        assert np.array_equal(times, at([edge[4] * (name != MAKES) for edge in form.edges[name]]))
