@@ -54,7 +54,7 @@ class Giants:
 
     def replica(self, workers, split=(), cores=1):
         """A new one, of the graph as it is now."""
-        replica = Replica(self.model, workers, 0, Tuning(dense_fraction=1e9), cores=cores)
+        replica = Replica(self.model, workers, 0, Tuning(8, dense_fraction=1e9), cores=cores)
         replica.workers[0].vertex_cuts.learn(np.array(split, np.int64))
         replica.log.batches.append(self._features_of(np.arange(len(self.features))))
         replica.log.batches.append(self._edges(Op.ADD_EDGE, slice(None)))

@@ -7,6 +7,7 @@ chunks for each thread are in memory at a time.
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -29,7 +30,7 @@ Chunk = Callable[[], Iterable[Batch]]
 _ARCS_AT_ONCE = 1 << 16  # without attributes
 _MOST_WAITING = 1 << 21  # edges, for their ends to be numbered
 _SAMPLED = 64  # one chunk of edges in so many is searched for hubs
-_LEAST_SEEN = 4  # there, of a vertex that is taken for one
+_TIERS = (64, 16, 4, 2)  # how often a vertex is seen there. Each tier is numbered before the next
 _FINISHING = 0.1  # of the work
 
 T = TypeVar("T")
@@ -103,10 +104,14 @@ class _Loading:
             seen.extend_to((first := len(seen.array)) + len(ids))
             seen.array[first:] = ids
         seen.array.sort()
-        hubs = seen.array[: _keep_frequent(seen.array)]
-        # Threads own runs of numbers, so the largest must not be neighbours, as their ids may be.
-        order = np.argsort(self._graph.partitioner.scramble(hubs))
-        self._graph.add_vertices(hubs[order], are_distinct=True)
+        counts = np.empty(len(seen.array) // _TIERS[-1] + 1, np.uint8)
+        frequent = seen.array[: _keep_frequent(seen.array, counts)]
+        counts = counts[: len(frequent)]
+        for beyond, least in pairwise((_TIERS[0] + 1, *_TIERS)):
+            tier = frequent[(least <= counts) & (counts < beyond)]
+            # Threads own runs of numbers, so the largest must not be adjacent, as their ids may be.
+            order = np.argsort(self._graph.partitioner.scramble(tier))
+            self._graph.add_vertices(tier[order], are_distinct=True)
 
     def _set_features(self, batch: Batch) -> None:
         graph, ids = self._graph, batch.src.copy()
@@ -183,11 +188,15 @@ def _add_tags(arcs: Arcs, kinds: Bytes) -> bool:
 
 
 @kernel
-def _keep_frequent(ordered: Int64s) -> int:
-    """Move to the front the values that occur `_LEAST_SEEN` times, and return how many they are."""
+def _keep_frequent(ordered: Int64s, counts: Bytes) -> int:
+    """Move to the front the values that are in any tier, and return how many they are.
+
+    `counts` gets how often each occurs, up to the first tier's number.
+    """
     kept, seen, last = 0, 0, -1
     for value in ordered:
         seen, last = seen * (value == last) + 1, value
         ordered[kept] = value
-        kept += seen == _LEAST_SEEN
+        kept += seen == _TIERS[-1]
+        counts[kept - (seen >= _TIERS[-1])] = min(seen, _TIERS[0])
     return kept
