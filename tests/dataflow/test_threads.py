@@ -19,7 +19,7 @@ from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Replica
-from graphtide_lab.runners.simulator.trial import churn
+from graphtide_lab.runners.simulator.trial import CACHES, churn
 from tests.dataflow.test_simulated import shrink_pieces
 from tests.programs import FAMILIES, WIDTH
 
@@ -92,6 +92,8 @@ def churned(model_seed):
         (3, 2, None, Tuning(hub_order=3, dense_fraction=1e9, most_direct=1)),
         (1, 5, 1, Tuning(hub_order=2, dense_fraction=1e9, memo_bytes=0)),
         (2, 4, 2, Tuning(hub_order=4, dense_fraction=1e9, memo_bytes=0)),
+        (1, 3, None, Tuning(hub_order=4, dense_fraction=1e9, memo_bytes=0, cache=CACHES[1])),
+        (2, 2, 1, Tuning(hub_order=4, dense_fraction=1e9, memo_bytes=0, cache=CACHES[2])),
     ],
 )
 def test_any_cores_and_workers_give_the_same_bits_while_they_are_read(

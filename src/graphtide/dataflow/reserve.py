@@ -97,7 +97,8 @@ def _undo_bytes(worker: Worker, mirrors: int = 0) -> int:
 def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: int) -> int:
     graph = worker.graph
     deltas = graph.arc_count if graph.cached else int(hub_lengths.sum())
-    queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(deltas)
+    row_bytes = max(layer.rows.array.strides[0] for layer in worker.layers)
+    queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(deltas, row_bytes)
     attribute_bytes = 4 * graph.widths.payload
     of_hubs = int(share * len(hub_lengths)) * _hub_bytes(worker)[0] + queues_bytes * min(
         2, graph.workers

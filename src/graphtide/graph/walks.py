@@ -25,7 +25,7 @@ from graphtide.protocol.arrays import Int64s
 
 EVERY_LIST = Members(np.zeros(0, np.int64), np.zeros(0, np.bool_))
 
-_LISTS_AT_ONCE = 128
+LISTS_AT_ONCE = 128
 _BLOCKS_AT_ONCE = 32
 _CELLS_PREFETCHED = 96
 
@@ -49,14 +49,14 @@ class Walk(NamedTuple):
 
 def most_cells_at_once(lists: Adjacency) -> int:
     """In the blocks of one claim."""
-    return max(_LISTS_AT_ONCE << lists.short_order, _BLOCKS_AT_ONCE * MOST_CELLS_IN_A_BLOCK)
+    return max(LISTS_AT_ONCE << lists.short_order, _BLOCKS_AT_ONCE * MOST_CELLS_IN_A_BLOCK)
 
 
 def walk_short_lists(pool: Pool, lists: Adjacency, numbers: Int64s, most_hashed: int) -> Walk:
     """The first pass."""
     skipped = np.empty(1 + min(len(numbers), most_hashed), np.int64)
-    skipped[0], found = 0, np.empty((pool.cores, 3, _LISTS_AT_ONCE), np.int64)
-    return Walk(lists, numbers, skipped[:0], skipped, found, len(numbers), _LISTS_AT_ONCE)
+    skipped[0], found = 0, np.empty((pool.cores, 3, LISTS_AT_ONCE), np.int64)
+    return Walk(lists, numbers, skipped[:0], skipped, found, len(numbers), LISTS_AT_ONCE)
 
 
 def walk_blocks(pool: Pool, lists: Adjacency, numbers: Int64s) -> Walk:

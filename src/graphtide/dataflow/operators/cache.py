@@ -44,8 +44,12 @@ _NOMINEES = 1 << 14  # for each core
 _MOST_DISPLACING = 1 << 8  # for each core, in one window
 _SLOTS_FOR_A_NOMINEE = 8  # that the hand passes
 _LEAST_SLOTS = 16
+# Admitting takes a dozen calls. So nominees wait until they are this share of the members, or for
+# so many windows.
+_BATCH, _MOST_WAITED = 1 / 24, 8
+_UNREAD_DEBT = 1.5  # folds, of a vertex with which the last layer begins
 _SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and the marks
-_LAST_LAYERS_PART = 0.55  # of the memory, if there are other layers
+_LAST_LAYERS_PART = 0.5  # of the memory, if there are other layers
 # In a hidden layer every use brings a delta, so it saves less than a read does.
 _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
 _NEIGHBOURS_SAMPLED = 32
@@ -107,7 +111,7 @@ class Cache:
         nominees = Nominees(listed, max(1, least * unit), price * unit)
         self.nominees = nominees if tuning.share else NOBODY
         self._leaving = [_NONE]  # slots, which are evicted once the window is published
-        self._hand = 0
+        self._hand = self._waited = 0
 
     @property
     def debts(self) -> Int32s:
@@ -131,10 +135,12 @@ class Cache:
 
     def admit(self, inputs: Inputs) -> Int64s:
         """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""
-        if not inputs.versions.is_published and len(self.members) == 0:
+        is_first = not inputs.versions.is_published and len(self.members) == 0
+        self._waited += 1
+        if is_first:
             nominees, most_arcs = self._longest_lists(), self._graph.arc_count
-        elif self.nominees.listed[0]:
-            nominees = distinct(self.nominees.take())
+        elif self.nominees.listed[0] > len(self.members) * _BATCH * (self._waited < _MOST_WAITED):
+            nominees, self._waited = distinct(self.nominees.take()), 0
             most_arcs = _ARCS_ADMITTED * self._graph.pool.cores
         else:
             return _NONE
@@ -145,6 +151,7 @@ class Cache:
         self._debts.extend_to(int(slots.max()) + 1)
         self.debts[slots] = 0
         if self.outputs:
+            self.debts[slots] = _UNREAD_DEBT * self._graph.lengths(vertices) if is_first else 0
             self.outputs.extend_to(len(self.debts))
             self.outputs.hand_over(slots)
         return self.aggregates.rescan(inputs, self.members.add(vertices))

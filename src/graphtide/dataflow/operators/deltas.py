@@ -9,6 +9,9 @@ are full, the owners apply what they have, and the search goes on. So a window o
 the same memory. A queued delta is two words, and then the address of the arc's attributes, if any.
 
     | the sender's `Versions.slots`: 31 | the hub's slot: 31 | kind: 2 |   | the hub's entry: 64 |
+
+A pushed delta has a *pair* in place of `Versions.slots`: a copy of the sender's old and new rows,
+side by side in a small array. Among all rows, the new one would cost each delta a page walk.
 """
 
 from functools import cached_property
@@ -28,12 +31,14 @@ from graphtide.dataflow.operators.hub_state import HubState
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.buckets import IdTable, look_up
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
+from graphtide.graph.columns import Column, Reservation
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, address_in
 from graphtide.graph.views import HubSet
 from graphtide.graph.walks import (
+    LISTS_AT_ONCE,
     Walk,
     find_blocks,
     most_cells_at_once,
@@ -42,11 +47,18 @@ from graphtide.graph.walks import (
 )
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import CACHE_LINE_BYTES, address_of, prefetch, prefetch_at
+from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
+    address_of,
+    copy_row,
+    prefetch,
+    prefetch_at,
+    prefetch_row,
+)
 from graphtide.kernels.queues import RUN, Queues, empty_queues, receive, send
 from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
-from graphtide.protocol.arrays import Int32s, Int64s
+from graphtide.protocol.arrays import Floats, Int32s, Int64s
 
 QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
 
@@ -55,10 +67,12 @@ SLOT_SHIFT, UNDO_SHIFT = 2, 33
 FIELD_MASK = (1 << 31) - 1
 
 _AHEAD = 32
+_BLOCKS_AHEAD = 8
 _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
 _RUN_SHIFT = 40  # one counter has the runs above this bit, and their items below it
 _ARCS_AT_ONCE = 1 << 11
-_ARCS_SIFTED_AT_ONCE = 512
+_PAIRS_BYTES = 2 << 20  # for each core
+_PAIRS_TAKEN = 8  # the counter of those, in a cache line of its own
 _DELTAS_AT_ONCE = 256  # first halves, before their second halves
 _DELTAS_FOR_A_THREAD = 1 << 10
 _STEPS_FOR_AN_OWNER = 128
@@ -99,8 +113,9 @@ class _Outbox(NamedTuple):
     sought: Int64s  # [threads, 3, `_LOOKED_UP_AT_ONCE`]: working space
     owners: int  # of each kind
     shifts: tuple[int, int]  # for each kind, 2^this slots in a row have one owner
-    sent: Int64s  # [1]: see `_RUN_SHIFT`
+    sent: Int64s  # counters: see `_RUN_SHIFT` and `_PAIRS_TAKEN`
     limit: int  # of items, beyond which no thread claims more work
+    most_pairs: int  # likewise
 
 
 class Deltas:
@@ -111,11 +126,13 @@ class Deltas:
         self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.payload)
         self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
         self._sought = np.empty((cores, 3, _LOOKED_UP_AT_ONCE), np.int64)
+        self._pairs = Column(np.uint8, reserved=Reservation(0, is_dense=cores > 1))
 
-    def size_bytes(self, deltas: int) -> int:
+    def size_bytes(self, deltas: int, row_bytes: int) -> int:
         """What the queues take in a window with so many."""
         boxed = min(deltas, RUN) * self._graph.pool.cores
-        return 8 * self._width * (min(deltas, self._room) + 2 * boxed)
+        of_pairs = min(_PAIRS_BYTES * self._graph.pool.cores, 2 * deltas * row_bytes)
+        return 8 * self._width * (min(deltas, self._room) + 2 * boxed) + of_pairs
 
     def apply_arcs(self, targets: Targets, arcs: Arcs, *, are_by_slot: bool) -> None:
         """Those that came or went, by vertex or by the hub's slot. Each gets its own in order."""
@@ -162,15 +179,31 @@ class Deltas:
             self._sought,
             owners,
             (shift_for(targets.hubs), shift_for(targets.cached or targets.hubs)),
-            np.zeros(1, np.int64),
+            np.zeros(_PAIRS_TAKEN + 1, np.int64),
             self._limit,
+            self._most_pairs(targets.hubs.versions.rows),
         )
 
+    def _most_pairs(self, rows: Floats) -> int:
+        return 1 + _PAIRS_BYTES * self._graph.pool.cores // (2 * rows.strides[0])
+
+    def _pairs_like(self, rows: Floats) -> Floats:
+        count = 2 * (self._most_pairs(rows) + self._graph.pool.cores * LISTS_AT_ONCE)
+        return self._pairs.with_room(count * rows.strides[0]).view(rows.dtype).reshape(count, -1)
+
     def _push_along(self, targets: Targets, walk: Walk, senders: Int64s, sources: Members) -> None:
-        first = 0
+        first, versions = 0, targets.hubs.versions
         while first < walk.steps:
             outbox = self._outbox(targets, walk.steps)
-            arguments = (walk, first, senders, sources, targets.hubs.versions.slots, outbox)
+            arguments = (
+                walk,
+                first,
+                senders,
+                sources,
+                versions,
+                self._pairs_like(versions.rows),
+                outbox,
+            )
             share = self._graph.pool.share
             first += max(share(walk.steps - first, walk.grain, _queue_pushes, *arguments))
             self._deliver(targets, outbox, *divmod(int(outbox.sent[0]), 1 << _RUN_SHIFT))
@@ -188,7 +221,8 @@ class Deltas:
             pool, owners = self._graph.pool, queues.owners
             each = max(1, owners * _DELTAS_FOR_A_THREAD // count)
             queues = queues._replace(starts=queues.starts[:runs])
-            applied = pool.share(owners, 1, _apply_queued, receivers, queues, per_thread=each)
+            arguments = receivers, self._pairs_like(receivers.versions.rows), queues
+            applied = pool.share(owners, 1, _apply_queued, *arguments, per_thread=each)
             self._counters.deltas += sum(applied)
 
 
@@ -264,21 +298,33 @@ def _send_pushes(outbox: _Outbox, thread: int, count: int) -> None:
 
 @inline
 def _is_full(outbox: _Outbox) -> bool:
-    return outbox.sent[0] & (1 << _RUN_SHIFT) - 1 >= outbox.limit  # type: ignore[no-any-return]
+    items, pairs = outbox.sent[0] & (1 << _RUN_SHIFT) - 1, outbox.sent[_PAIRS_TAKEN]
+    return items >= outbox.limit or pairs >= outbox.most_pairs  # type: ignore[no-any-return]
 
 
-@kernel
-def _sift(box: Int64s, width: int, hubs: HubSet, first: int, stop: int) -> int:
-    """Of these deltas, keep those that are for the hubs. Returns where they end."""
-    kept = first
-    for i in range(first, stop):
-        source, target = np.uint64(i * width), np.uint64(kept * width)
-        word, entry = box[source], box[source + np.uint64(1)]
-        box[target], box[target + np.uint64(1)] = word, entry
-        if width > 2:
-            box[target + np.uint64(2)] = box[source + np.uint64(2)]
-        kept += is_member(hubs.members, word >> SLOT_SHIFT & FIELD_MASK)
-    return kept
+@inline
+def _old_row(versions: Versions, sender: int, place: int) -> tuple[Floats, int]:
+    """Where it is. As a rule the senders are the undo log's own list, which saves a look-up."""
+    if place < len(versions.changed) and versions.changed[place] == sender:
+        return versions.undo, place
+    slot = versions.slots[sender]
+    return (versions.undo, slot - 1) if slot else (versions.rows, sender)
+
+
+@inline
+def _queue_block(
+    lists: Adjacency, block: int, sender: int, pair: int, outbox: _Outbox, box: Int64s, count: int
+) -> int:
+    """Append the deltas along those of its arcs that lead to targets. Returns the new count."""
+    for cell in range(length_of(block)):
+        entry, at = entry_at(lists, block, cell), count * outbox.queues.width
+        hub, reverse = entry >> NUMBER_SHIFT, entry & (1 << NUMBER_SHIFT) - 1 ^ _OTHER_SIDE
+        box[np.uint64(at)] = pair << UNDO_SHIFT | hub << SLOT_SHIFT | PUSHED
+        box[np.uint64(at + 1)] = sender << NUMBER_SHIFT | reverse
+        if lists.payload:
+            box[np.uint64(at + 2)] = attributes_at(lists, block, cell)
+        count += is_member(outbox.hubs.members, hub)
+    return count
 
 
 @kernel
@@ -288,39 +334,35 @@ def _queue_pushes(
     first: int,
     senders: Int64s,
     sources: Members,
-    undo_slots: Int32s,
+    versions: Versions,
+    pairs: Floats,
     outbox: _Outbox,
 ) -> int:
     """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
-    lists, targets = walk.lists, outbox.hubs.members
-    box, width = outbox.queues.boxes[work.thread], outbox.queues.width
-    sifted = count = reached = 0
+    lists, targets, box = walk.lists, outbox.hubs.members, outbox.queues.boxes[work.thread]
+    count = reached = 0
     if _is_full(outbox):
         return 0
     for some in claims(work):
         steps = range(first + some.start, first + some.stop)
         blocks, places = find_blocks(walk, work.thread, steps, sources)
-        for place in places:
-            prefetch(undo_slots, senders[place])
-        for i in range(len(blocks)):
-            block, sender = blocks[i], senders[places[i]]
-            is_box_full = count + length_of(block) > RUN
-            if is_box_full or count - sifted > _ARCS_SIFTED_AT_ONCE:
-                sifted = count = _sift(box, width, outbox.hubs, sifted, count)
-            if is_box_full:
-                _send_pushes(outbox, work.thread, count)
-                sifted = count = 0
-            common = np.int64(undo_slots[sender]) << UNDO_SHIFT | PUSHED
-            for cell in range(length_of(block)):
-                entry, at = entry_at(lists, block, cell), count * width
-                hub, reverse = entry >> NUMBER_SHIFT, entry & (1 << NUMBER_SHIFT) - 1 ^ _OTHER_SIDE
-                box[np.uint64(at)] = common | hub << SLOT_SHIFT
-                box[np.uint64(at + 1)] = sender << NUMBER_SHIFT | reverse
-                if lists.payload:
-                    box[np.uint64(at + 2)] = attributes_at(lists, block, cell)
-                prefetch_member(targets, hub)
-                count += 1
-        sifted = count = _sift(box, width, outbox.hubs, sifted, count)
+        pair = fetch_add(outbox.sent, _PAIRS_TAKEN, len(blocks)) if len(blocks) else 0
+        for i in range(-_BLOCKS_AHEAD, len(blocks)):
+            if i + _BLOCKS_AHEAD < len(blocks):
+                block, place = blocks[i + _BLOCKS_AHEAD], places[i + _BLOCKS_AHEAD]
+                prefetch_row(versions.rows, senders[place])
+                prefetch_row(*_old_row(versions, senders[place], place))
+                for cell in range(length_of(block)):
+                    prefetch_member(targets, entry_at(lists, block, cell) >> NUMBER_SHIFT)
+            if i >= 0:
+                if count + length_of(blocks[i]) > RUN:
+                    _send_pushes(outbox, work.thread, count)
+                    count = 0
+                sender = senders[places[i]]
+                old_rows, old = _old_row(versions, sender, places[i])
+                copy_row(old_rows, old, pairs, 2 * (pair + i))
+                copy_row(versions.rows, sender, pairs, 2 * (pair + i) + 1)
+                count = _queue_block(lists, blocks[i], sender, pair + i, outbox, box, count)
         reached = some.stop
         if _is_full(outbox) or count >= outbox.limit:
             break
@@ -352,12 +394,22 @@ def _mark_due(receivers: Receivers, deltas: Int64s, width: int, space: Int32s) -
 
 
 @inline
-def _prefetch_delta(receivers: Receivers, deltas: Int64s, at: int) -> None:
-    aggregation, versions = receivers.aggregation, receivers.versions
+def _rows_of(versions: Versions, pairs: Floats, word: int, entry: int) -> tuple[int, int]:
+    """The addresses of a delta's old row and its new one. An arc has only the old."""
+    place = word >> UNDO_SHIFT & FIELD_MASK
+    if word & PUSHED == PUSHED:
+        return address_of(pairs, 2 * place), address_of(pairs, 2 * place + 1)
+    old = address_in(versions, entry >> NUMBER_SHIFT, place)
+    return old, old
+
+
+@inline
+def _prefetch_delta(receivers: Receivers, pairs: Floats, deltas: Int64s, at: int) -> None:
+    aggregation = receivers.aggregation
     word, entry = deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
     offset = aggregation.offset_of[tag_of(entry)] if aggregation.has_offsets else 0
-    new = address_of(versions.rows, entry >> NUMBER_SHIFT) + offset
-    old = address_in(versions, entry >> NUMBER_SHIFT, word >> UNDO_SHIFT & FIELD_MASK) + offset
+    old, new = _rows_of(receivers.versions, pairs, word, entry)
+    old, new = old + offset, new + offset
     prefetch_at(old)
     prefetch_at(new)
     for line in range(CACHE_LINE_BYTES, bytes_read(aggregation), CACHE_LINE_BYTES):
@@ -368,13 +420,12 @@ def _prefetch_delta(receivers: Receivers, deltas: Int64s, at: int) -> None:
 
 @inline
 def _unpack(
-    receivers: Receivers, deltas: Int64s, at: int, width: int
+    receivers: Receivers, pairs: Floats, deltas: Int64s, at: int, width: int
 ) -> tuple[int, int, Arc, int, int, int]:
     """The last arguments of `apply_delta`."""
     versions, word, entry = receivers.versions, deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
-    slot, sender, own = word >> SLOT_SHIFT & FIELD_MASK, entry >> NUMBER_SHIFT, 0
-    old = address_in(versions, sender, word >> UNDO_SHIFT & FIELD_MASK)
-    new = address_of(versions.rows, sender)
+    slot, own = word >> SLOT_SHIFT & FIELD_MASK, 0
+    old, new = _rows_of(versions, pairs, word, entry)
     if word & PUSHED != PUSHED:
         old, new = (0, old) if word & CAME else (old, 0)
     if receivers.aggregation.functions is not None:
@@ -384,7 +435,7 @@ def _unpack(
 
 
 @kernel
-def _apply_queued(work: Work, receivers: Receivers, queues: Queues) -> int:
+def _apply_queued(work: Work, receivers: Receivers, pairs: Floats, queues: Queues) -> int:
     """Returns how many it applied."""
     _, state, marks, aggregation, lists = receivers[:5]
     width, space, applied = queues.width, queues.addressees[work.thread], 0
@@ -397,13 +448,13 @@ def _apply_queued(work: Work, receivers: Receivers, queues: Queues) -> int:
                 unfinished = lost = 0
                 for at in range(first, min(first + _DELTAS_AT_ONCE * width, words), width):
                     if at + _AHEAD * width < words:
-                        _prefetch_delta(receivers, deltas, at + _AHEAD * width)
+                        _prefetch_delta(receivers, pairs, deltas, at + _AHEAD * width)
                     if at >= 0:
                         space[np.uint64(unfinished)] = at
-                        delta = _unpack(receivers, deltas, at, width)
+                        delta = _unpack(receivers, pairs, deltas, at, width)
                         unfinished += apply_delta(aggregation, lists, state, *delta)
                 for i in range(unfinished):
-                    delta = _unpack(receivers, deltas, np.int64(space[i]), width)  # type: ignore[arg-type]
+                    delta = _unpack(receivers, pairs, deltas, np.int64(space[i]), width)  # type: ignore[arg-type]
                     is_lost = finish_delta(aggregation, lists, state, *delta)
                     if is_lost and marks.by_slot[delta[0]] != marks.stamp + LOST:
                         marks.by_slot[delta[0]], space[lost] = marks.stamp + LOST, delta[0]
