@@ -195,6 +195,8 @@ def _note_sources(
     """Says whether any is a link."""
     found = False
     for some in claims(work):
+        for i in some if len(into.bits) else range(0):
+            prefetch_member(into, arcs.vertices[i])
         for i in some:
             is_into = len(into.bits) == 0 or is_member(into, arcs.vertices[i])
             are_links[i] = is_into & (arcs.copies[i] != 0)
