@@ -78,7 +78,9 @@ def test_a_small_large_rig_is_right_and_reports_its_giants_and_snapshots(tmp_pat
 
 
 def test_windows_are_timed_in_one_process_and_their_answers_checked(tmp_path):
-    code, outcome = lab(tmp_path, "windows purge --shares 2 --scale 0.02 --warm-up 2 --windows 3 --cores 2")
+    code, outcome = lab(
+        tmp_path, "windows purge --shares 2 --scale 0.02 --warm-up 2 --windows 3 --cores 2"
+    )
     assert (code, len(outcome["windows"]), outcome["checked"]["wrong"]) == (0, 3, 0)
     assert outcome["checked"]["rows"] > 1_000
     assert outcome["median_ms"] == sorted(each["ms"] for each in outcome["windows"])[1]
