@@ -95,7 +95,7 @@ def compile_questions(model: Model) -> None:
     run_together([worker.window(EmptyFeed())])
     with worker.publication.visit() as base:
         assert base is not None
-        Assumer(model).read(base, ids, _batch(Op.ADD_EDGE, ids, ids, model.schema))
+        Assumer(model).compile(base, ids, _batch(Op.ADD_EDGE, ids, ids, model.schema))
         stored_edges(base, worker.graph, 0, 1)
 
 

@@ -1,14 +1,17 @@
 """`read(ids, assuming=updates)`: an overlay with one moment."""
 
+from typing import Any
+
 import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.dataflow.overlays.evaluation import Evaluator, FixedTypes
 from graphtide.dataflow.overlays.events import EventEncoder, Events
-from graphtide.dataflow.overlays.overlay import add_events, empty_overlay, spread
+from graphtide.dataflow.overlays.overlay import Overlay, add_events, empty_overlay, spread
 from graphtide.dataflow.overlays.planning import Reads
-from graphtide.dataflow.overlays.publication import Base
+from graphtide.dataflow.overlays.publication import Base, BaseGraph
 from graphtide.graph.cells import length_of
-from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.compiling import brief_kernel, kernel, uncompiled
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.columns import refuse_rows
@@ -21,7 +24,6 @@ MOST_ARCS = 1 << 23
 
 _GROWTH = 16
 _ROW_BYTES_FOR_AN_ARC = 16  # so the rows of a plan take less memory than its terms
-_LEAST_NODES = 4 * MAX_QUESTION_IDS
 
 
 class Assumer:
@@ -51,6 +53,11 @@ class Assumer:
             room = _Room(self._model, arcs)
         return embeddings
 
+    def compile(self, base: Base, ids: Int64s, batch: Batch) -> None:
+        """Run the kernels of both sizes of room."""
+        for room in (self._quick, _Room(self._model, 2 * QUICK_ARCS)):
+            self._read_in(room, base, ids, batch)
+
     def _read_in(self, room: "_Room", base: Base, ids: Int64s, batch: Batch) -> Float32s | None:
         assert 0 < len(ids) <= MAX_QUESTION_IDS
         assert len(batch.op) <= MAX_ASSUMED
@@ -65,22 +72,37 @@ class _Room:
 
     def __init__(self, model: Model, arcs: int) -> None:
         row_bytes = max(8 * each.output_width for each in model.layers)
-        nodes = max(_LEAST_NODES, _ROW_BYTES_FOR_AN_ARC * arcs // row_bytes)
+        nodes = 1 + _ROW_BYTES_FOR_AN_ARC * arcs // row_bytes
         ids = 2 * MAX_ASSUMED + MAX_QUESTION_IDS
         self._overlay = empty_overlay(len(model.layers), ids, arcs // 8)
-        self._evaluator = Evaluator(model, arcs, nodes)
-        self._add_events, self._spread = FixedTypes(add_events), FixedTypes(spread)
+        # Beside a window, getting the interpreter lock back takes longer than a quick read does.
+        self._evaluator = Evaluator(model, arcs, nodes, keeps_gil=arcs <= QUICK_ARCS)
+        self._lay_over = FixedTypes(_lay_over_briefly if arcs <= QUICK_ARCS else _lay_over)
 
     def fill(self, base: Base, events: Events, named: Int64s, embeddings: Float32s) -> bool:
         """Says whether it could. `named` are the ids that `add_events` takes."""
         overlay, count = self._overlay, len(embeddings)
-        self._add_events(base.graph, overlay, events.table, events.payloads, named)
+        self._lay_over(base.graph, overlay, events.table, events.payloads, named)
         if events.sets_features:
             _refuse_features_of_giants(base, events, named)
-        self._spread(base.graph, overlay)
         reads = Reads(named[-count:], np.zeros(count, np.int64), np.empty(count, np.int64))
         planned = self._evaluator.evaluate(base, overlay, events.features, reads, embeddings)
         return planned == count and min(reads.rows.tolist()) >= 0
+
+
+@kernel
+def _lay_over(
+    base: BaseGraph, overlay: Overlay, events: NDArray[Any], payloads: Float32s, ids: Int64s
+) -> None:
+    add_events(base, overlay, events, payloads, ids)
+    spread(base, overlay)
+
+
+@brief_kernel
+def _lay_over_briefly(
+    base: BaseGraph, overlay: Overlay, events: NDArray[Any], payloads: Float32s, ids: Int64s
+) -> None:
+    _lay_over(base, overlay, events, payloads, ids)
 
 
 def _refuse_features_of_giants(base: Base, events: Events, numbers: Int64s) -> None:

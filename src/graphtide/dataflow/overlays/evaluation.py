@@ -15,18 +15,19 @@ from graphtide.dataflow.overlays.overlay import Overlay
 from graphtide.dataflow.overlays.planning import (
     NEEDS_ROOM,
     PUBLISHED,
+    Plan,
     Reads,
     empty_plan,
     plan_reads,
 )
-from graphtide.dataflow.overlays.publication import Base, BaseLayer
+from graphtide.dataflow.overlays.publication import Base, BaseGraph, BaseLayer
 from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.rows import Versions, has_undo, published_address
 from graphtide.kernels.atomics import fence
-from graphtide.kernels.compiling import inline, kernel, unchecked
+from graphtide.kernels.compiling import brief_kernel, inline, kernel, unchecked
 from graphtide.kernels.lanes import LANES, address_of, aligned_zeros, any_lane
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.latest import limits_of
+from graphtide.model.latest import Limits, limits_of
 from graphtide.model.update import GROUP, run_update
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Float32s, Floats
@@ -66,15 +67,18 @@ class _Sources(NamedTuple):
 class Evaluator:
     """One thread's room for plans of up to so many terms."""
 
-    def __init__(self, model: Model, terms: int, nodes: int | None = None) -> None:
+    def __init__(
+        self, model: Model, terms: int, nodes: int | None = None, *, keeps_gil: bool = False
+    ) -> None:
         nodes, self.limits = nodes or terms // _TERMS_FOR_A_NODE, limits_of(model)
         attends = np.array([each.aggregation.attends for each in model.layers], np.bool_)
         groups = len(self.limits.most) if self.limits else 0
         self._plan = empty_plan(attends, len(model.output_widths), groups, nodes, terms)
-        self._plan_reads = FixedTypes(plan_reads)
+        self._plan_reads = FixedTypes(_plan_briefly if keeps_gil else plan_reads)
         types = [*(each.aggregation.row_type for each in model.layers[1:]), np.dtype(np.float32)]
+        compute = _compute_briefly if keeps_gil else _compute_level
         self._layers = [
-            (FixedTypes(_compute_level), weights, _empty_space(weights, nodes, output_type))
+            (FixedTypes(compute), weights, _empty_space(weights, nodes, output_type))
             for weights, output_type in zip(model.layers, types, strict=True)
         ]
 
@@ -119,6 +123,26 @@ def _empty_space(weights: Weights, nodes: int, output_type: np.dtype[np.floating
     others = Rankings(maxima, *(aligned_zeros(shape, maxima.dtype) for _ in Rankings._fields[1:]))
     # Attention loads lanes beyond a row's end.
     return _Space(scratch, others, aligned_zeros((nodes + 1, weights.output_width), output_type))
+
+
+@brief_kernel
+def _plan_briefly(
+    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, reads: Reads
+) -> int:
+    return plan_reads(base, limits, overlay, plan, reads)
+
+
+@brief_kernel
+def _compute_briefly(
+    weights: Weights,
+    base: BaseLayer,
+    nodes: NDArray[Any],
+    terms: NDArray[Any],
+    below: int,
+    computed: Floats,
+    space: _Space,
+) -> bool:
+    return _compute_level(weights, base, nodes, terms, below, computed, space)
 
 
 @kernel

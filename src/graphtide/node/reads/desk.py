@@ -35,6 +35,7 @@ class Wire(Protocol):
     def get_write_buffer_size(self) -> int: ...
     def pause_reading(self) -> None: ...
     def resume_reading(self) -> None: ...
+    def is_closing(self) -> bool: ...
     def abort(self) -> None: ...
 
 
@@ -83,7 +84,8 @@ class QuestionConnection(asyncio.Protocol):
     def __init__(self, desk: QuestionDesk, handle: Handler, on_end: Callable[[], None]) -> None:
         self._desk, self._handle, self._on_end = desk, handle, on_end
         self._wire: Wire | None = None
-        self._received = bytearray()
+        self._received, self._unsent = bytearray(), list[bytes]()
+        self._loop = asyncio.get_running_loop()
         self._open = self._arriving_bytes = 0
         self._is_reading = True
 
@@ -159,17 +161,24 @@ class QuestionConnection(asyncio.Protocol):
 
     def _beat(self) -> None:
         if self._wire:
-            asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+            self._loop.call_later(BEAT_S, self._beat)
             if (self._open or self._received) and not self._wire.get_write_buffer_size():
                 self._send(Answer.STATUS)
                 self._desk.queue(self)
 
     def _send(self, kind: Answer, ticket: int = 0, body: bytes = b"") -> None:
+        if not self._unsent:
+            self._loop.call_soon(self._flush)
+        now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+        self._unsent += ANSWER.pack(kind, 0, 0, len(body), ticket, NO_TIME, now_s), body
+
+    def _flush(self) -> None:
+        """One system call for all the replies of a turn."""
+        frames, self._unsent = self._unsent, []
         if self._wire and self._wire.get_write_buffer_size() > MAX_HELD_BYTES:
             self.hang_up()
-        if self._wire:
-            now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
-            self._wire.write(ANSWER.pack(kind, 0, 0, len(body), ticket, NO_TIME, now_s) + body)
+        if self._wire and not self._wire.is_closing():
+            self._wire.write(b"".join(frames))
 
 
 class Stream(Receiving, Protocol):
@@ -207,6 +216,9 @@ class StreamWire:
             self._is_reading = True
             self._loop.add_reader(self._descriptor, self._read)
             self._loop.call_soon(self._read)  # OpenSSL may hold bytes that epoll does not see
+
+    def is_closing(self) -> bool:
+        return not self._is_open
 
     def abort(self) -> None:
         if self._is_open:
