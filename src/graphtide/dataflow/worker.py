@@ -298,7 +298,7 @@ class Worker:
             self._changes = Changes()
         is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
         if not is_idle:
-            self.publication.begin_window()
+            self.publication.end_quiet()
             self.on_phase("apply")
             plan = yield from self._follow_split_list(feed, plan)
         if plan.gathers:
@@ -335,7 +335,10 @@ class Worker:
         """
         mark, self._due_audit = self._due_audit, None
         if mark:
+            self.publication.end_quiet()  # since hubs' totals are added up again in place
             self._audit = StripeAudit(mark, self.graph, self.layers, self._read_own, self._stripes)
+            if not self._audit.report.has_findings:
+                self.publication.begin_quiet()
         if self._is_refuted or (self._audit and self._audit.report.has_findings):
             self._trust, self._is_refuted = Trust.REFUTED, False
 

@@ -1,13 +1,17 @@
 """Assuming a batch gives the very bits that writing it does, and changes nothing."""
 
 import threading
+import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle, takewhile
 
 import numpy as np
 import pytest
 
 from graphtide.dataflow.overlays import assuming
 from graphtide.dataflow.overlays.assuming import Assumer
+from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Tuning
 from graphtide.protocol.errors import InvalidInput, Unavailable
@@ -67,6 +71,37 @@ def test_a_running_window_does_not_show(name):
             expected = [assumer.read(base, *each) for each in asked]
         lone.write(draw(random, model.schema, 30, 320, CHURN))
     assert sum(answered) > 100
+
+
+def test_answers_beside_windows_and_audits_are_those_of_their_positions():
+    model, random = model_named("depth 2"), np.random.default_rng(0)
+    lone, assumer, answers = Lone(model, Tuning(hub_order=5)), Assumer(model), defaultdict(list)
+    stream = [draw(random, model.schema, 60 if at else 3000, 400, CHURN) for at in range(150)]
+    edges = [check(Updates(Op.ADD_EDGE, [500], [hub]), model.schema) for hub in range(8)]
+    lone.worker.publication.keep_totals()
+
+    def write_all():
+        for batch in stream:
+            lone.write(batch)
+            lone.worker._due_audit = Audit(lone.worker.position, 0, 1)
+            lone.worker.audit()
+
+    with ThreadPoolExecutor() as threads:
+        writing = threads.submit(write_all)
+        for edge in takewhile(lambda _: not writing.done(), cycle(edges)):
+            with lone.worker.publication.visit() as base:
+                if base and (rows := assumer.read_quickly(base, edge.dst, edge)) is not None:
+                    answers[base.position].append((edge, rows))
+            time.sleep(0.00001)
+        writing.result()
+    again = Lone(model)
+    assert len(answers) > 10
+    for batch in stream:
+        again.write(batch)
+        with again.worker.publication.visit() as base:
+            for edge, rows in answers.pop(base.position, []):
+                assert np.array_equal(rows, assumer.read(base, edge.dst, edge))
+    assert not answers
 
 
 def star(name, followers):

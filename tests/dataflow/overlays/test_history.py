@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from graphtide.connectors.replay.history import History
+from graphtide.dataflow.overlays.removals import LONGEST_RANKED
 from graphtide.kernels.threads import Pool
 from graphtide.protocol.batches import Batches
-from graphtide.protocol.updates import take
+from graphtide.protocol.updates import Op, Updates, check, take
 from tests.dataflow.overlays.scenes import SMALL_HUBS, START, Lone, draw, every_id, model_named
 
 MODELS = [
@@ -37,3 +38,22 @@ def test_each_query_sees_just_the_events_before_it(name, vertices, seed=0):
         lone.write(take(updates, np.arange(0), model.schema), time)
         assert found[query].tobytes() == lone.read(ids[query : query + 1]).tobytes(), query
     assert history.steps < len(times) / 5
+
+
+def test_older_arcs_of_a_giant_count_again_as_its_latest_go():
+    model, ids = model_named("depth 2, latest"), np.arange(1, LONGEST_RANKED + 100)
+    features, lone = np.random.default_rng(0).normal(size=(len(ids), 16)), Lone(model)
+    updates = [
+        Updates(Op.SET_FEATURES, ids, features=features),
+        Updates(Op.ADD_EDGE, ids, 0 * ids),
+        *(Updates(Op.REMOVE_EDGE, [each], [0]) for each in ids[:-6:-1]),
+    ]
+    batches, expected = [check(each, model.schema) for each in updates], []
+    runs, times = [], START + np.arange(len(batches))
+    for batch, time in zip(batches, times.tolist(), strict=True):
+        at = np.full(len(batch.op), time)
+        runs.append(Batches.singly(batch, 1 + sum(map(len, runs)), at, model.schema))
+        lone.write(batch, time)
+        expected.append(lone.read([0])[0])
+    history = History(model, None, START, iter(runs), Pool())
+    assert np.array_equal(np.concatenate(list(history.answer(0 * times, times + 1))), expected)

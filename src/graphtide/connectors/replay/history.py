@@ -21,7 +21,7 @@ from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
 from graphtide.dataflow.ports import Audit, Offer
-from graphtide.dataflow.worker import Start, Tuning, Worker
+from graphtide.dataflow.worker import Start, Tuning, Worker, hub_order_for
 from graphtide.graph.arcs import NO_ARCS, Arcs
 from graphtide.graph.records import Undirected
 from graphtide.graph.times import times_in
@@ -96,6 +96,8 @@ class History:
     ) -> None:
         self.steps = 0  # the times at which queries were answered without an overlay
         self._model, self._first_clock, self._unread, self._pool = model, clock, events, pool
+        # An overlay starts from the totals of hubs alone, so it wants as many as a shard has.
+        tuning = tuning or Tuning(hub_order_for(model, is_whole=False))
         self._worker, self._feed = Worker(model, 0, 1, start, tuning, pool=pool), Steps()
         nothing = check(Updates([], []), model.schema)
         self._held = Batches.singly(nothing, 1, NO_TIMES, model.schema)  # read, and not applied
@@ -128,7 +130,7 @@ class History:
             return self._step(ids[: len(times)], int(times[0]))
         began_s = time.perf_counter()
         embeddings, unanswered = self._lay_over(block, ids[: len(times)], times)
-        is_too_large = time.perf_counter() - began_s > 2 * windows_s
+        is_too_large = time.perf_counter() - began_s > 2 * windows_s or len(embeddings) < len(times)
         self._block *= 1 / _ADJUSTMENT if is_too_large else _ADJUSTMENT
         self._block = min(max(self._block, LEAST_BLOCK), LARGEST_BLOCK)
         for some in np.split(unanswered, np.flatnonzero(np.diff(times[unanswered])) + 1):

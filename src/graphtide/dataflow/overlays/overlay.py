@@ -70,6 +70,7 @@ _PATCH = np.dtype(
 _MEMBER = np.dtype(
     [
         ("newest", np.int32),  # of its patches
+        ("is_uncovered", np.bool_),  # a removal takes one of its latest, so an older may count
         ("is_read", np.bool_),
         ("is_unlisted", np.bool_),  # no hub has been told of its arcs
     ],
@@ -166,6 +167,7 @@ def _enrol(overlay: Overlay, vertex: int) -> int:
     if is_new:
         new = overlay.members[member]
         new.newest, new.is_read, new.is_unlisted = ABSENT, False, False
+        new.is_uncovered = False
         for level in range(len(overlay.flooded_from)):
             overlay.suspect_from[member, level] = NEVER
     return member

@@ -215,10 +215,11 @@ def _plan_node(
     node, tally = plan.nodes[at], plan.tally[0]
     task = _Task(node.vertex, node.level - 1, node.moment)
     node.own, node.first = _row_of(base, overlay, plan, task.vertex, task), tally.terms
-    node.slot, node.is_lost, lists = 0, False, _candidates(base, limits, overlay, task)
+    is_scanned = _is_uncovered(limits, overlay, task.vertex)
+    node.slot, node.is_lost, lists = 0, False, base.stored if is_scanned else base.lists
     if is_hashed(head_of(lists, task.vertex)):
         place = np.searchsorted(scanned, task.vertex)
-        is_scanned = place < len(scanned) and scanned[place] == task.vertex
+        is_scanned |= place < len(scanned) and scanned[place] == task.vertex
         is_scanned |= overlay.flooded_from[task.level] <= task.moment
         if not (is_scanned or (plan.attends[task.level] and node.own != PUBLISHED)):
             node.slot = base.slots[task.vertex]
@@ -238,13 +239,12 @@ def _plan_node(
 
 
 @inline
-def _candidates(base: BaseGraph, limits: Limits | None, overlay: Overlay, task: _Task) -> Adjacency:
-    """When one of the latest arcs goes, an older one may count. `removals` sees to long lists."""
+def _is_uncovered(limits: Limits | None, overlay: Overlay, vertex: int) -> bool:
+    """If so, its latest must be chosen from all its stored arcs."""
     if limits is None:
-        return base.lists
-    has_lost_one = _newest_of(overlay, task.vertex, REMOVED, task.moment) != ABSENT
-    is_short = has_lost_one and not is_hashed(head_of(base.stored, task.vertex))
-    return base.stored if is_short else base.lists
+        return False
+    member = find(overlay.vertices, vertex)
+    return member != ABSENT and overlay.members[member].is_uncovered
 
 
 @inline

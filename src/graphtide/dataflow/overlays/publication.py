@@ -103,7 +103,13 @@ class Publication:
                 self._visitors[is_quiet] -= 1
                 self._turn.notify_all()
 
-    def begin_window(self) -> None:
+    def begin_quiet(self) -> None:
+        """All is as it was published. Those who wait get their turn before the next change."""
+        with self._turn:
+            self._is_quiet, self._invited = True, self._waiting.copy()
+            self._turn.notify_all()
+
+    def end_quiet(self) -> None:
         """Before anything changes."""
         with self._turn:
             self._is_quiet = False
@@ -127,9 +133,8 @@ class Publication:
         self, position: int, clock: int, graph: PublishedGraph, versions: list[Versions]
     ) -> None:
         """The window is over."""
-        with self._turn:
-            self._published, self._is_quiet = (position, clock, graph, versions), True
-            self._invited = self._waiting.copy()
+        self._published = position, clock, graph, versions
+        self.begin_quiet()
 
     def copy_totals(self) -> None:
         """After each `publish`. Visitors are not held up, since the quiet base has no copies."""

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.dataflow.overlays.numbering import ABSENT
+from graphtide.dataflow.overlays.numbering import ABSENT, find
 from graphtide.dataflow.overlays.overlay import (
     ADDED,
     NEVER,
@@ -35,7 +35,6 @@ from graphtide.graph.cells import (
     block_at,
     count_blocks,
     entry_at,
-    is_hashed,
     length_of,
 )
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
@@ -45,6 +44,8 @@ from graphtide.kernels.lanes import address_of, number_at
 from graphtide.model.latest import Limits
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.updates import Op
+
+LONGEST_RANKED = 1 << 13  # cells of a list, whose latest each read may have to find again
 
 
 class Removals(NamedTuple):
@@ -171,22 +172,23 @@ def _take(
         return True
     vertex, entry = sought.vertex, copy.entry if sought.takes_all else copy.entry & ~MAX_COPIES | 1
     for _ in range(2):
-        if _uncovers_another(base, limits, vertex, entry, copy.attributes) or not may_read(
-            overlay, 1
-        ):
+        uncovers = _is_among_latest(base, limits, vertex, entry, copy.attributes)
+        is_long = length_of(head_of(base.stored, vertex)) > LONGEST_RANKED
+        if (uncovers and is_long) or not may_read(overlay, 1):
             return False
         add_patch(overlay, vertex, REMOVED, entry, copy.attributes, at, NEVER)
         overlay.patches[overlay.tally[0].patches - 1].taken = entry & MAX_COPIES
+        overlay.members[find(overlay.vertices, vertex)].is_uncovered |= uncovers
         vertex, entry = entry >> NUMBER_SHIFT, reverse_of(entry, vertex)
     return True
 
 
 @inline
-def _uncovers_another(
+def _is_among_latest(
     base: BaseGraph, limits: Limits | None, vertex: int, entry: int, payload: int
 ) -> bool:
-    """Whether it is among the latest of a long list, which would then have to be searched."""
-    if not (is_limited(limits, entry) and is_hashed(head_of(base.stored, vertex))):
+    """Expiry need not ask: when such an arc expires, all older ones have too."""
+    if not is_limited(limits, entry):
         return False
     lists, head = base.chosen, head_of(base.chosen, vertex)
     for index in range(count_blocks(lists, head)):
