@@ -74,13 +74,13 @@ class Builder(NamedTuple):
         batches = [mirrors.folded(batch, relations, schema) for batch in batches]
         if request.table is Table.VERTICES or not schema.has_times:
             return batches
-        sifted = [_without_expired(batch, graph) for batch in batches]
+        sifted = [without_expired(batch, graph) for batch in batches]
         chunk = graph.worker, request.table, request.stripe, part
         self.too_old[chunk] = sum(count for _, count in sifted)
         return [batch for batch, _ in sifted if len(batch.op)]
 
 
-def _without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:
+def without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:
     """And how many it dropped. One that two partitions get counts at its source's."""
     edges = stamped(edges, graph.clock)
     lasts = edges.time + graph.lifetimes.take(edges.kind) > graph.clock

@@ -13,7 +13,7 @@ import numpy as np
 from graphtide.cluster.bootstrap import Report
 from graphtide.connectors.files import refuse_mirrored
 from graphtide.connectors.replay.events import merged
-from graphtide.connectors.replay.graph import starting_graph
+from graphtide.connectors.replay.graph import first_clock, starting_graph
 from graphtide.connectors.replay.history import History
 from graphtide.connectors.replay.queries import read_queries, widths_of, write_answers
 from graphtide.kernels.threads import Pool
@@ -22,7 +22,6 @@ from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.files import draft_folder, sync
-from graphtide.protocol.times import MIN_TIME
 
 
 class Inputs(NamedTuple):
@@ -49,7 +48,7 @@ def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Repor
 
 
 def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Report) -> int:
-    schema, start, clock = model.schema, None, MIN_TIME
+    schema, start, clock = model.schema, None, first_clock(model.schema)
     if inputs.graph:
         start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))
     queries = read_queries(inputs.queries, schema, clock)

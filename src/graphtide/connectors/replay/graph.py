@@ -10,8 +10,9 @@ from graphtide.cluster import backup
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading import mirrors
+from graphtide.cluster.loading.builder import without_expired
 from graphtide.dataflow.worker import Start
-from graphtide.graph.loading import Source, load
+from graphtide.graph.loading import Chunk, Source, load
 from graphtide.graph.partition import Partition
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -22,7 +23,7 @@ from graphtide.protocol.updates import Batch, take
 def starting_graph(
     folder: Path, schema: Schema, progress: Callable[[float], None]
 ) -> tuple[Start, int]:
-    """With the latest time of its edges. Raises `InvalidInput`."""
+    """With the time at which a manual clock would start. Raises `InvalidInput`."""
     pieces, is_backup = find_pieces(folder, schema), backup.is_backup(folder)
     paths, listed = (
         [each.path for each in pieces if not each.first_row],
@@ -33,7 +34,7 @@ def starting_graph(
         raise InvalidInput(reason)
     edges = [each for each in pieces if each.table == "edges"]
     balances: mirrors.Balances = {}
-    latest, loops = MIN_TIME, list[Batch]()
+    latest, loops = first_clock(schema), list[Batch]()
     for piece in edges:
         for batch in read_piece(piece, schema):
             latest = int(batch.time.max(initial=latest))
@@ -47,21 +48,31 @@ def starting_graph(
         raise InvalidInput(reason)
     mirrored = mirrors.mirrored(balances)
 
+    of_backup = backup.clock_in(folder, is_mode_chosen=True) if schema.has_times else None
+    clock = latest if of_backup is None else of_backup
+
     def edges_of(piece: FilePiece) -> Iterator[Batch]:
         for batch in read_piece(piece, schema):
             others = np.flatnonzero(~mirrors.are_halvable_loops(batch, schema))
             yield mirrors.folded(take(batch, others, schema), mirrored, schema)
 
-    source = Source(
-        [partial(read_piece, each, schema) for each in pieces if each.table == "vertices"],
-        [
-            *(partial(edges_of, each) for each in edges),
-            partial(mirrors.halved, loops, mirrored, schema),
-        ],
-    )
-
     def fill(graph: Partition, _: object) -> None:
-        graph.clock = latest
-        load(graph, source, progress)
+        def lasting(chunk: Chunk) -> Iterator[Batch]:
+            kept = (
+                without_expired(each, graph)[0] if schema.has_times else each for each in chunk()
+            )
+            return (each for each in kept if len(each.op))
 
-    return Start(0, fill), latest
+        chunks: list[Chunk] = [partial(edges_of, each) for each in edges]
+        chunks.append(partial(mirrors.halved, loops, mirrored, schema))
+        vertices = [
+            partial(read_piece, each, schema) for each in pieces if each.table == "vertices"
+        ]
+        load(graph, Source(vertices, [partial(lasting, each) for each in chunks]), progress)
+
+    return Start(0, fill), clock
+
+
+def first_clock(schema: Schema) -> int:
+    """That of an empty graph. Without `keep` there is none, and queries may have any time."""
+    return 0 if schema.has_times else MIN_TIME

@@ -104,8 +104,8 @@ def _checked(table: pa.Table, schema: Schema, earliest: int) -> Queries:
     refuse_rows(times == NO_TIME, "time is null")
     refuse_rows(
         times < earliest,
-        f"it is before {time_text(earliest)}, the latest time in the graph, so it would see edges "
-        "from its future: give those as events instead",
+        f"it is before {time_text(earliest)}, at which the clock starts. Edges that are "
+        "later than a query must be given as events",
     )
     return Queries(check(named, schema).src, times)
 

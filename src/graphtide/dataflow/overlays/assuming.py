@@ -20,10 +20,11 @@ from graphtide.protocol.questions import MAX_ASSUMED, MAX_FEATURED_ARCS, MAX_QUE
 from graphtide.protocol.updates import Batch, Op, stamped
 
 QUICK_ARCS = 1 << 15  # about a millisecond
-MOST_ARCS = 1 << 23
+MOST_ARCS = 1 << 22  # for one read, which then holds up windows for some tenths of a second
 
-_GROWTH = 16
-_ROW_BYTES_FOR_AN_ARC = 16  # so the rows of a plan take less memory than its terms
+_MEDIUM_ARCS = 1 << 19  # for which there is always memory
+_BYTES_FOR_AN_ARC = 50  # of room, besides rows
+_ROW_BYTES_FOR_AN_ARC = 16  # in each layer, which bounds the rows that are computed
 
 
 class Assumer:
@@ -40,17 +41,18 @@ class Assumer:
         """
         return self._read_in(self._quick, base, ids, batch)
 
-    def read(self, base: Base, ids: Int64s, batch: Batch) -> Float32s:
+    def read(self, base: Base, ids: Int64s, batch: Batch, spare_bytes: int = 1 << 62) -> Float32s:
         """The same from a quiet base, in as much room as it takes. Raises `Unavailable`."""
         assert base.graph.is_quiet
-        arcs, room = QUICK_ARCS, self._quick
-        while (embeddings := self._read_in(room, base, ids, batch)) is None:
-            if (arcs := arcs * _GROWTH) > MOST_ARCS:
-                raise Unavailable(
-                    f"this read would aggregate over {MOST_ARCS:,} arcs anew, or too many rows: "
-                    "with `assuming`, read fewer ids, or none that is so near to a giant"
-                )
-            room = _Room(self._model, arcs)
+        arc_bytes = _BYTES_FOR_AN_ARC + _ROW_BYTES_FOR_AN_ARC * len(self._model.layers)
+        arcs = min(MOST_ARCS, max(_MEDIUM_ARCS, spare_bytes // arc_bytes))
+        if (embeddings := self.read_quickly(base, ids, batch)) is None:
+            embeddings = self._read_in(_Room(self._model, arcs), base, ids, batch)
+        if embeddings is None:
+            raise Unavailable(
+                f"this read would aggregate over {arcs:,} arcs anew, or too many rows: "
+                "with `assuming`, read fewer ids, or none that is so near to a giant"
+            )
         return embeddings
 
     def compile(self, base: Base, ids: Int64s, batch: Batch) -> None:
@@ -71,7 +73,8 @@ class _Room:
     """The memory for reads that aggregate up to so many arcs. It bounds their time too."""
 
     def __init__(self, model: Model, arcs: int) -> None:
-        row_bytes = max(8 * each.output_width for each in model.layers)
+        row_bytes = max(each.aggregation.row_type.itemsize for each in model.layers)
+        row_bytes *= max(each.output_width for each in model.layers)
         nodes = 1 + _ROW_BYTES_FOR_AN_ARC * arcs // row_bytes
         ids = 2 * MAX_ASSUMED + MAX_QUESTION_IDS
         self._overlay = empty_overlay(len(model.layers), ids, arcs // 8)

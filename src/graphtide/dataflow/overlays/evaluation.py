@@ -21,6 +21,7 @@ from graphtide.dataflow.overlays.planning import (
     plan_reads,
 )
 from graphtide.dataflow.overlays.publication import Base, BaseGraph, BaseLayer
+from graphtide.dataflow.overlays.space import sparse_zeros
 from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.rows import Versions, has_undo, published_address
 from graphtide.kernels.atomics import fence
@@ -122,7 +123,7 @@ def _empty_space(weights: Weights, nodes: int, output_type: np.dtype[np.floating
     shape = 1, PLACES * maxima.shape[1]
     others = Rankings(maxima, *(aligned_zeros(shape, maxima.dtype) for _ in Rankings._fields[1:]))
     # Attention loads lanes beyond a row's end.
-    return _Space(scratch, others, aligned_zeros((nodes + 1, weights.output_width), output_type))
+    return _Space(scratch, others, sparse_zeros((nodes + 1, weights.output_width), output_type))
 
 
 @brief_kernel

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.overlays.space import sparse_zeros
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Int32s, Int64s
 
@@ -26,8 +27,8 @@ class Numbering(NamedTuple):
 
 def empty_numbering(room: int) -> Numbering:
     """For up to so many keys."""
-    by_number = np.zeros(room, np.int64), np.zeros(room, np.int32)
-    cells = np.zeros(2 << (room - 1).bit_length(), np.int32)
+    by_number = sparse_zeros(room, np.int64), sparse_zeros(room, np.int32)
+    cells = sparse_zeros(2 << (room - 1).bit_length(), np.int32)
     return Numbering(*by_number, cells, np.zeros(1, np.int64), secrets.randbits(63) | 1)
 
 

@@ -23,6 +23,7 @@ from graphtide.dataflow.overlays.numbering import (
     room_in,
 )
 from graphtide.dataflow.overlays.publication import BaseGraph
+from graphtide.dataflow.overlays.space import sparse_zeros
 from graphtide.graph.buckets import look_up
 from graphtide.graph.cells import (
     Adjacency,
@@ -110,11 +111,11 @@ def empty_overlay(depth: int, ids: int, spare: int) -> Overlay:
         empty_numbering(ids),
         np.zeros(ids, np.int64),
         empty_numbering(room),
-        np.zeros(room, _MEMBER),
-        np.zeros((room, depth + 1), np.int64),
+        sparse_zeros(room, _MEMBER),
+        sparse_zeros((room, depth + 1), np.int64),
         np.zeros(depth + 1, np.int64),
         np.zeros(depth + 1, np.int64),
-        np.zeros(room, _PATCH),
+        sparse_zeros(room, _PATCH),
         np.zeros(1, _TALLY),
         8 * spare,
     )

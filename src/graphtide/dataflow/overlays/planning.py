@@ -33,6 +33,7 @@ from graphtide.dataflow.overlays.overlay import (
     newest_patch,
 )
 from graphtide.dataflow.overlays.publication import BaseGraph
+from graphtide.dataflow.overlays.space import sparse_zeros
 from graphtide.graph.cells import (
     Adjacency,
     attributes_at,
@@ -105,9 +106,9 @@ def empty_plan(attends: Bools, types: int, groups: int, nodes: int, terms: int) 
     """With room for so many."""
     return Plan(
         empty_numbering(nodes),
-        np.zeros(nodes, _NODE),
-        np.zeros(terms, _TERM),
-        np.zeros(terms, np.int32),
+        sparse_zeros(nodes, _NODE),
+        sparse_zeros(terms, _TERM),
+        sparse_zeros(terms, np.int32),
         np.zeros(groups, np.int64),
         np.zeros(len(attends) + 1, np.int64),
         np.zeros(1, _TALLY),
@@ -218,7 +219,7 @@ def _plan_node(
     is_scanned = _is_uncovered(limits, overlay, task.vertex)
     node.slot, node.is_lost, lists = 0, False, base.stored if is_scanned else base.lists
     if is_hashed(head_of(lists, task.vertex)):
-        place = np.searchsorted(scanned, task.vertex)
+        place = int(np.searchsorted(scanned, task.vertex))
         is_scanned |= place < len(scanned) and scanned[place] == task.vertex
         is_scanned |= overlay.flooded_from[task.level] <= task.moment
         if not (is_scanned or (plan.attends[task.level] and node.own != PUBLISHED)):

@@ -126,7 +126,7 @@ class QuestionConnection(asyncio.Protocol):
         ):
             self.hang_up()
             return False
-        if len(received) < HEADER.size + size or self._wire.get_write_buffer_size() > _BUFFER_BYTES:
+        if len(received) < HEADER.size + size or self._unsent_bytes(self._wire) > _BUFFER_BYTES:
             return False
         question = Question._make(
             [*fields, bytes(received[HEADER.size : HEADER.size + size]), id_range]
@@ -141,6 +141,9 @@ class QuestionConnection(asyncio.Protocol):
         else:
             self._handle(question, reply)
         return bool(received)
+
+    def _unsent_bytes(self, wire: Wire) -> int:
+        return wire.get_write_buffer_size() + sum(map(len, self._unsent))
 
     def _expect(self, size_bytes: int) -> None:
         """A question of this size is arriving, which takes more than the usual buffer."""
@@ -164,7 +167,6 @@ class QuestionConnection(asyncio.Protocol):
             self._loop.call_later(BEAT_S, self._beat)
             if (self._open or self._received) and not self._wire.get_write_buffer_size():
                 self._send(Answer.STATUS)
-                self._desk.queue(self)
 
     def _send(self, kind: Answer, ticket: int = 0, body: bytes = b"") -> None:
         if not self._unsent:
@@ -179,6 +181,8 @@ class QuestionConnection(asyncio.Protocol):
             self.hang_up()
         if self._wire and not self._wire.is_closing():
             self._wire.write(b"".join(frames))
+            if self._received:
+                self._desk.queue(self)
 
 
 class Stream(Receiving, Protocol):

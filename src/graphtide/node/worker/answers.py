@@ -50,7 +50,7 @@ class Answerer:
         self._publication, self._graph, self._view = worker.publication, worker.graph, view
         self._proof = questions.admin_proof(token)
         self._loop = asyncio.get_running_loop()
-        self._assumers = Assumer(model).read_quickly, Assumer(model).read  # for the two threads
+        self._of_loop, self._of_thread = Assumer(model), Assumer(model)
         self._early: list[_Job] = []  # for a position that is not published yet
         self._review: asyncio.TimerHandle | None = None
         self._slow: SimpleQueue[tuple[_Job, int, _Compute]] = SimpleQueue()
@@ -101,8 +101,10 @@ class Answerer:
                 raise InvalidInput(questions.SHARDED)
             questions.require_assumable(batch := decode(rest, graph.schema))
             self._publication.keep_totals()
-            quickly, patiently = (partial(_assume, read, ids, batch) for read in self._assumers)
-            return quickly, patiently
+            patiently = partial(self._of_thread.read, spare_bytes=self._view.spare_bytes)
+            return partial(_assume, self._of_loop.read_quickly, ids, batch), partial(
+                _assume, patiently, ids, batch
+            )
         if not hmac.compare_digest(rest[-PROOF_BYTES:], self._proof):
             raise Unauthorized("this needs the admin token")
         if question.topic == Topic.FEATURES:

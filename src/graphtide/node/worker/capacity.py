@@ -124,6 +124,7 @@ class Capacity:
         self.limit_bytes = 0
         self._old_bytes = ANY_AMOUNT
         self.dump_bytes = 0  # what one that begins now may take
+        self.question_bytes = 0  # likewise
         self.window = WindowSize(0, 0, 0)
         self._spare_ends = 0  # as in `room`, but known at all times
         # Pages that are given back are slow to get again. So that is done only near the limit,
@@ -174,6 +175,7 @@ class Capacity:
         ends[MEMORY] = prices.ends_for(spare_bytes + lent_bytes)
         wanted_bytes = max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES)
         self.dump_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
+        self.question_bytes = int(spare_bytes - self.dump_bytes) // 2
         self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
@@ -226,7 +228,7 @@ async def keep_measuring(
         if capacity.has_outgrown_its_view and has_view and driver.worker.is_compared:
             raise StartOver("there is no memory to keep old rows for readers during this replay")
         driver.worker.budget = capacity.budget(numbers)
-        driver.dump_memory_bytes = capacity.dump_bytes
+        driver.dump_memory_bytes, view.spare_bytes = capacity.dump_bytes, capacity.question_bytes
         if isinstance(driver.feed, LogFeed):
             driver.feed.hold_at_most(capacity.window.held_bytes)
             driver.feed.most_recent_bytes = capacity.recent_bytes(driver.feed.recent_bytes)

@@ -17,6 +17,7 @@ class ServedView:
     def __init__(self) -> None:
         self.worker: Worker | None = None  # set once its snapshot is loaded
         self.is_withheld = False
+        self.spare_bytes = 0  # that a dear read with `assuming` may take
         self._seen = 0  # the newest position that it knew of before it last asked
         self._freshness = Freshness()
         self.fresh_until_s = self._freshness.fresh_until_s  # follows each call here
