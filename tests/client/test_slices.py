@@ -165,6 +165,18 @@ async def test_a_copy_on_probation_is_not_spared_while_the_others_are_overloaded
         assert replicas._best(0, 0) is replicas.links[0]
 
 
+@pytest.mark.parametrize("is_stale", [False, True])
+@on_loop
+async def test_no_read_waits_for_a_replacement_that_does_not_answer_its_greeting(is_stale):
+    async with fake_cluster(1, 2) as cluster:
+        cluster[1, 0].stale = is_stale
+        cluster[0, 0].kill()
+        await cluster.start_worker((0, 0))
+        cluster[0, 0].flowing.clear()
+        cluster.announce()
+        assert set((await cluster.read(IDS, timeout=1.5)).stale) == {is_stale}
+
+
 def test_probation_grows_with_repeated_trouble_and_hiccups_earn_none():
     def share_after(stalls_s, rest_s):
         worker, now_s = probation.Probation(), 0.0

@@ -21,6 +21,10 @@ class Probation:
         self._trouble_s = 0.0  # fading
         self._recovered_s = -math.inf
 
+    @property
+    def is_in_trouble(self) -> bool:
+        return self._troubled_since_s is not None
+
     def note(self, is_in_trouble: bool, now_s: float) -> None:
         """To be called at least whenever that changes."""
         if self._troubled_since_s is None:

@@ -261,7 +261,11 @@ class Replicas:
         return self._leads[1]
 
     def _is_connecting(self) -> bool:
-        return any(link.trouble == CONNECTING for link in self.links.values())
+        """A worker that has just replaced a lost one has yet to load, so it does not count."""
+        return any(
+            link.trouble == CONNECTING and not self._probations[replica].is_in_trouble
+            for replica, link in self.links.items()
+        )
 
     def _has_fresh(self, part: PartitionRead) -> bool:
         best = self._best(part.first_range, part.min_position)
