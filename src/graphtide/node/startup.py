@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import sys
+import traceback
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
@@ -31,6 +32,14 @@ def crash_on_failed_callbacks() -> None:
     """By default the running loop would report them, and carry on."""
 
     def on_failure(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        crash(context["message"], context.get("exception"))
+        if not _is_tls_on_a_closed_socket(error := context.get("exception")):
+            crash(context["message"], error)
 
     asyncio.get_running_loop().set_exception_handler(on_failure)
+
+
+def _is_tls_on_a_closed_socket(error: BaseException | None) -> bool:
+    """uvloop may answer a TLS record after the peer's reset. It then ends that connection."""
+    frames = traceback.extract_tb(error.__traceback__) if isinstance(error, RuntimeError) else []
+    is_uvloops_own = all(frame.filename.startswith("uvloop/") for frame in frames)
+    return is_uvloops_own and any("SSLProtocol" in frame.name for frame in frames)
