@@ -1,6 +1,6 @@
 import pytest
 
-from graphtide.node.reads.pausing import WORKER_COSTS, next_pause_s, pause_to_ask_ms
+from graphtide.node.reads.pausing import WORKER_COSTS, next_pause_s, pause_to_ask_ms, worker_costs
 
 
 def settle(is_remote, wishes_per_s):
@@ -24,3 +24,8 @@ def test_busy_clients_on_other_machines_are_held_to_the_budget(clients):
 )
 def test_one_machine_a_lone_client_and_idle_clients_are_not_slowed(is_remote, wishes_per_s):
     assert settle(is_remote, wishes_per_s)[0] == 0
+
+
+@pytest.mark.parametrize(("clients", "pause_ms"), [(50, 20), (150, 40), (200, 40), (400, 80)])
+def test_a_large_worker_spends_more_on_messages_before_it_asks_for_a_long_pause(clients, pause_ms):
+    assert pause_to_ask_ms(next_pause_s(0.1, [(True, 50)] * clients, worker_costs(8))) == pause_ms

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 LEAST_PAUSE_S = 0.003  # clients gather for this long anyway, so less is not asked for
+LONG_PAUSE_S = 0.04  # leaves most of the 100 ms that a read may take across machines
 MOST_PAUSE_S = 0.2
 BUSY_READS_PER_S = 20  # a thrifty pause would spare none of the messages of a slower client
 
@@ -21,6 +22,7 @@ class Costs(NamedTuple):
     remote_s: float
     thrifty_s: float  # for each busy remote one of several, until the pause is `thrifty_pause_s`
     thrifty_pause_s: float
+    least_share: float = 1.0  # of the first two, that counts before a pause passes `LONG_PAUSE_S`
 
 
 # A read from another machine takes a one-core worker about 0.25 ms, so this is a sixth of the core.
@@ -31,9 +33,11 @@ _LEAST_THRIFTY_PAUSE_S = 0.008
 
 
 def worker_costs(cores: int) -> Costs:
-    """A worker of several cores can spare more of one for messages."""
-    costs = Costs._make(cost_s / min(cores, _MOST_SIXTHS) for cost_s in WORKER_COSTS)
-    return costs._replace(thrifty_pause_s=max(costs.thrifty_pause_s, _LEAST_THRIFTY_PAUSE_S))
+    """A worker of several cores can spare more of one for messages, and at need a sixth of all."""
+    sixths = min(cores, _MOST_SIXTHS)
+    costs = Costs._make(cost_s / sixths for cost_s in WORKER_COSTS)
+    thrifty_pause_s = max(costs.thrifty_pause_s, _LEAST_THRIFTY_PAUSE_S)
+    return costs._replace(thrifty_pause_s=thrifty_pause_s, least_share=sixths / cores)
 
 
 def next_pause_s(pause_s: float, rates: Sequence[tuple[bool, float]], costs: Costs) -> float:
@@ -42,6 +46,7 @@ def next_pause_s(pause_s: float, rates: Sequence[tuple[bool, float]], costs: Cos
     local = [min(1.0, per_s * period_s) for is_remote, per_s in rates if not is_remote]
     remote = [min(1.0, per_s * period_s) for is_remote, per_s in rates if is_remote]
     needed_s = sum(local) * costs.local_s + sum(remote) * costs.remote_s
+    needed_s = min(needed_s, max(LONG_PAUSE_S, needed_s * costs.least_share))
     busy = sum(is_remote and per_s >= BUSY_READS_PER_S for is_remote, per_s in rates)
     thrifty_s = min(busy * costs.thrifty_s, costs.thrifty_pause_s) if busy > 1 else 0.0
     return min(max(needed_s, thrifty_s), MOST_PAUSE_S)
