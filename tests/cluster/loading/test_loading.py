@@ -211,8 +211,10 @@ def test_chunks_whose_transfers_break_are_loaded_exactly_once(cluster, tmp_path,
     monkeypatch.setattr(shuffle.wire, "send", send_or_break)
     expected = write_graph(tmp_path / "graph", seed=7)
     monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
+    monkeypatch.setattr(builder.Builder, "own_part", None)  # so that a lone loader fetches too
     monkeypatch.setattr("graphtide.cluster.loading.spill._JOINED_BYTES", 1)
     load_with_threads(load, tmp_path / "graph")
+    assert next(answers) > 4
     assert contents(snapshots(log, load)) == expected
 
 
