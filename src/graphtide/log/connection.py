@@ -149,7 +149,7 @@ class Log:
         self._behind: dict[Endpoint, Endpoint] = {}  # by proxy, its server
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
-        self._moved_at = self._advised_until_s = 0.0
+        self._moved_at = self._advised_until_s = self._stay_until_s = 0.0
         self._fit: list[bytes] = []  # the names of servers, by the last advice
         self._lateness = Lateness()
         self._error = ""  # the last that any server gave
@@ -326,12 +326,16 @@ class Log:
         to answer, the longer is the stay.
         """
         link, now_s = self._current, self._loop.time()
-        if link is None or self.is_advised:
+        if link is None or self.is_advised or now_s < self._stay_until_s:
             return
         if now_s - self._moved_at > _LEAST_STAY_S + self._lateness.longest_timeout_s(now_s):
             self._moved_at = now_s
             for other in self._inboxes.keys() - {link}:
                 other.ping(functools.partial(self._move, link, other))
+
+    def stay(self) -> None:
+        """The server in use has just shown that it is one of a majority. Do not `doubt` it yet."""
+        self._stay_until_s = self._loop.time() + _LEAST_STAY_S
 
     def _take_advice(self, link: Link, advice: Message) -> None:
         """Move to a fit server, and stay for as long as the advice keeps coming through it."""

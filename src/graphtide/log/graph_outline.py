@@ -60,11 +60,11 @@ class GraphOutline:
             least << (self._arcs_of_a_worker // (least * _ARCS_IN_A_STRIPE)).bit_length(), 1 << 16
         )
 
-    def reach(self, batch: bytes) -> int:
-        """The arcs of the listed vertices that an encoded batch removes, or gives new features."""
+    def reach(self, *batches: bytes) -> int:
+        """The arcs of the listed vertices that encoded batches remove, or give new features."""
         if not self._degrees:
             return 0
-        listed = self._degrees.keys() & vertices_set_or_removed(batch)
+        listed = self._degrees.keys() & vertices_set_or_removed(*batches)
         return sum(map(self._degrees.__getitem__, listed))
 
 

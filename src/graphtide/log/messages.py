@@ -104,9 +104,11 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag=0):
 
 
 class Withdraw(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """Unless this write has been applied, see to it that no call begun so far will apply it."""
+    """For each write that has not been applied, see to it that no call begun so far will."""
 
-    identity: Identity
+    identities: Annotated[
+        list[Identity], msgspec.Meta(min_length=1, max_length=MAX_BATCHES_PER_RECORD)
+    ]
 
 
 class Enquiry(msgspec.Struct, frozen=True, array_like=True, tag=2):
@@ -222,7 +224,9 @@ class Usage(msgspec.Struct, frozen=True):
 class Answer(msgspec.Struct, frozen=True, array_like=True):
     """Sent only after a cut that was made after the request arrived is on two disks."""
 
-    outcomes: list[Outcome]  # one for each claim of a commit or step of a recap, or else just one
+    outcomes: list[
+        Outcome
+    ]  # one for each claim, withdrawn write or step of a recap, or else just one
     clock_ms: int
     sequencer: str
     # for how long a stream of writes should fill a record batch; 0 if the log is quiet

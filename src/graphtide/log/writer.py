@@ -21,9 +21,10 @@ from dataclasses import dataclass
 
 from graphtide.log.clock import LogClock
 from graphtide.log.connection import Log, NoAnswer, Patience
-from graphtide.log.flow_control import Cadence, CongestionWindow, stretched_hold_s
+from graphtide.log.flow_control import LEAST_HOLD_S, Cadence, CongestionWindow, stretched_hold_s
 from graphtide.log.messages import (
     ANY_ROOM,
+    MAX_BATCHES_PER_RECORD,
     MAX_SEQUENCE,
     MAX_WRITER_LENGTH,
     Advance,
@@ -94,6 +95,7 @@ class _Gate:
         self._reason = self._reason_to_wait = ""
         self._log = log
         self._commits: dict[Location, RequestGroup[Claim, Answer | None]] = {}  # not yet sent
+        self._withdrawals: RequestGroup[Identity, Answer] | None = None  # likewise
         self._open = asyncio.Event()
         self._told_to_wait = False
         self._is_enquiring = False
@@ -155,6 +157,21 @@ class _Gate:
             asyncio.get_running_loop().call_soon(self._commits.pop, location, None)
         answer, place = await group.join(claim)
         return answer.outcomes[place] if answer else None
+
+    async def withdraw(self, identity: Identity) -> Outcome:
+        """Until it is answered. Writes are refused by the thousand, when the log is slowest."""
+        group = self._withdrawals
+        if group is None or not group.is_open or len(group.items) == MAX_BATCHES_PER_RECORD:
+            group = self._withdrawals = RequestGroup(
+                lambda own: self.insist(Withdraw(own.close())), min(self.hold_s, LEAST_HOLD_S)
+            )
+        answer, place = await group.join(identity)
+        return answer.outcomes[place]
+
+    async def insist(self, request: Withdraw | Mark | Advance) -> Answer:
+        while True:
+            if answer := await self.ask(request):
+                return answer
 
     async def _ask_and_pause(self, commit: Commit) -> Answer | None:
         """Paced claims wait together, since their record batch can be committed only once."""
@@ -370,7 +387,7 @@ class LogWriter:
 
     async def withdraw(self, identity: Identity) -> Verdict:
         """Unless it has been applied, no call begun so far will apply it. Waits without limit."""
-        return (await self._insist(Withdraw(identity))).verdict
+        return (await self._gate.withdraw(identity)).verdict
 
     async def mark_audit(self, stripe: int, stripes: int, timeout_s: float = 30.0) -> int:
         """Put an audit mark in the log, and return its position. Raises `Unavailable`."""
@@ -383,7 +400,7 @@ class LogWriter:
     async def _position_for(self, request: Mark | Advance, timeout_s: float) -> int:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                return (await self._insist(request)).position
+                return (await self._gate.insist(request)).outcomes[0].position
         raise Unavailable("the sequencer does not answer")
 
     async def _save_in_turn(self, write: _Write) -> int:
@@ -463,17 +480,12 @@ class LogWriter:
         """Refuse the write, unless it turns out to have been applied."""
         self._gate.give_back_share(write)
         if write.identity:
-            outcome = await self._insist(Withdraw(write.identity))
+            outcome = await self._gate.withdraw(write.identity)
             if outcome.verdict is Verdict.DONE:
                 return outcome.position
             if outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, write.identity)
         raise error or Overloaded(f"{write.reason}; the write was not applied: try later")
-
-    async def _insist(self, request: Withdraw | Mark | Advance) -> Outcome:
-        while True:
-            if answer := await self._gate.ask(request):
-                return answer.outcomes[0]
 
     def _new_identity(self) -> Identity:
         if not self._gate.knows_the_time:

@@ -354,12 +354,12 @@ def count_additions(record: bytes) -> int:
     return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
 
 
-def vertices_set_or_removed(record: bytes) -> list[int]:
-    """The ids that an encoded batch gives new features, or removes. It checks nothing either."""
-    if not (ops := _ops_in(record)):
-        return []
-    src = np.frombuffer(record, np.int64, len(ops), _HEADER.size)
-    ids: list[int] = src[np.frombuffer(ops.translate(_IS_OF_A_VERTEX), np.bool_)].tolist()
+def vertices_set_or_removed(*records: bytes) -> list[int]:
+    """The ids that encoded batches give new features, or remove. It checks nothing either."""
+    ops, start = list(map(_ops_in, records)), _HEADER.size
+    src = [each[start : start + 8 * len(own)] for each, own in zip(records, ops, strict=True)]
+    is_of_a_vertex = np.frombuffer(b"".join(ops).translate(_IS_OF_A_VERTEX), np.bool_)
+    ids: list[int] = np.frombuffer(b"".join(src), np.int64)[is_of_a_vertex].tolist()
     return ids
 
 

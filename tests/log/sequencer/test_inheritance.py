@@ -36,7 +36,7 @@ def after_loads(*loads: tuple[int, list[bytes]]):
 
 def recalled(cuts, writer: str, sequence: int):
     leader = new_leader(cuts)
-    leader.receive("r", Withdraw(Identity(writer, sequence)), 0)
+    leader.receive("r", Withdraw([Identity(writer, sequence)]), 0)
     [outcome] = step(leader, 0).answers[0][1].outcomes
     return outcome.verdict, outcome.position
 

@@ -86,7 +86,7 @@ class World:
         location = rng.choice([*self.stored[-3:], Location(0, 10**6, 1, 1)])
         claims = [Claim(slot, each) for slot, each in enumerate(identities)]
         commit = Commit(location, claims, self.clock_ms())
-        request = rng.choice([commit] * 4 + [Withdraw(identity), Probe(None), Mark(0, 1)])
+        request = rng.choice([commit] * 4 + [Withdraw([identity]), Probe(None), Mark(0, 1)])
         self.sent.append((request, self.cuts[-1].end if self.cuts else 0))
 
     def deliver(self):
@@ -149,7 +149,8 @@ def test_rival_sequencers_keep_every_promise(seed):
         elif isinstance(request, Mark):
             assert answer.outcomes[0].position in marks
         else:
-            parts = request.claims if isinstance(request, Commit) else [request]
+            is_commit = isinstance(request, Commit)
+            parts = request.claims if is_commit else [Claim(0, *request.identities)]
             for part, outcome in zip(parts, answer.outcomes, strict=True):
                 if outcome.verdict is Verdict.DONE:
                     assert applied[part.identity][0] == outcome.position
@@ -403,7 +404,7 @@ def test_a_sequence_is_either_applied_or_abandoned_for_good(is_commit_first, is_
     assert outcomes["move"].bookmark == (b"large" if is_commit_first else b"smaller")
 
     successor = new_leader([each.cut for each in proposals])
-    successor.receive("r", Withdraw(Identity("w", 10)), 0)
+    successor.receive("r", Withdraw([Identity("w", 10)]), 0)
     commit_as(successor, 2, "w", is_bookmarked=True)
     assert verdicts(step(successor, 0)) == [verdict, Verdict.DONE]
 
@@ -452,3 +453,28 @@ def test_the_largest_cut_that_writers_can_cause_fits_in_a_record(abandons):
     for offset in 1, 2:
         commit_as(leader, offset, names[count:])
     assert (6_000_000 if abandons else 7_000_000) < len(encode_cut(step(leader, 0).cut)) < 8_000_000
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_run_of_claims_is_decided_as_they_would_be_one_by_one(seed):
+    rng, leaders, were_runs = random.Random(seed), [new_leader([]), new_leader([])], []
+    is_run = leaders[0]._is_one_new_run
+    leaders[0]._is_one_new_run = lambda *given: were_runs.append(is_run(*given)) or were_runs[-1]
+    leaders[1]._is_one_new_run = lambda *_: False
+    for step in range(1, 600):
+        name, first = rng.choice("ab"), 2 * step + rng.randrange(12)
+        identities = [Identity(name, first + each) for each in range(rng.randint(1, 5))]
+        claims = [Claim(*pair) for pair in enumerate(identities)]
+        commit = Commit(Location(0, step, 1, 100), claims, rng.randint(0, step))
+        request = rng.choice([commit] * 5 + [Withdraw(identities[-2:])])
+        giants, is_cut = [1] * (rng.random() < 0.05), rng.random() < 0.3
+        found = []
+        for leader in leaders:
+            leader.note_stored(commit.location, 0, [3] * len(claims), giants)
+            leader.receive("r", request, 0)
+            if is_cut:
+                cut, answers = leader.propose(0)
+                leader.confirm(cut, 0)
+                found.append((cut.runs, cut.placements, cut.withdrawn, cut.room, answers))
+        assert found[:1] == found[1:]
+    assert 0.2 < sum(were_runs) / len(were_runs) < 0.8

@@ -95,7 +95,7 @@ def sequencer_request() -> Target:
     valid: list[Any] = [
         Commit(stored, claims, 0),
         Commit(stored, claims[:1], 0),
-        Withdraw(identity),
+        Withdraw([identity]),
         Enquiry(),
         messages.MoveBookmark("a", b"", b"new"),
     ]

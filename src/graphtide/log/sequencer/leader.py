@@ -16,6 +16,7 @@ import secrets
 from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import count, repeat
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES
@@ -165,20 +166,22 @@ class _Draft:
     inherited: Inherit | None = None
     sources: set[str] | None = None  # of edges, once a request has needed them
 
-    def place(self, identity: Identity) -> int:
-        """Give the write the next position."""
-        self.end = self.positions[identity] = self.end + 1
+    def place(self, identities: list[Identity]) -> range:
+        """Give the next positions to writes of one writer, whose sequences follow each other."""
+        identity, positions = identities[0], range(self.end + 1, self.end + 1 + len(identities))
+        self.positions.update(zip(identities, positions, strict=True))
+        self.end = positions[-1]
         last = self.runs[-1] if self.runs else None
         if (
             last
             and last.writer == identity.writer
             and last.sequence + last.count == identity.sequence
         ):
-            last.count += 1
+            last.count += len(identities)
         else:
-            self.runs.append(Run(identity.writer, identity.sequence, 1))
+            self.runs.append(Run(identity.writer, identity.sequence, len(identities)))
             self.writers.add(identity.writer)
-        return self.end
+        return positions
 
 
 class Leader:
@@ -207,7 +210,7 @@ class Leader:
         self._requests: deque[_Queued] = deque()
         self._marks: deque[tuple[ReplyTo, Mark]] = deque()
         self._advances: deque[tuple[ReplyTo, Advance]] = deque()
-        self._claims = 0  # of the queued commits
+        self._claims = 0  # of the queued commits and withdrawals
         self._urgent = 0  # of the queued requests: all but probes, recaps and streamed commits
         self._has_recaps = False
         self._recent = Recent(state.position)
@@ -447,13 +450,16 @@ class Leader:
         if isinstance(request, Forget):
             return [self._forget(request, draft)]
         if isinstance(request, Withdraw):
-            if not (outcome := self._recall(request.identity, draft)):
-                draft.withdrawn[request.identity] = None
-                self._giants.leave(request.identity)
-            return [outcome or Outcome(Verdict.WITHDRAWN)]
+            return [self._withdraw(identity, draft) for identity in request.identities]
         must_wait = isinstance(request, Enquiry) and (not draft.is_open or self._is_queue_full())
         # What this cut adds has not been acknowledged yet, so a read index need not wait for it.
         return [Outcome(Verdict.WAIT if must_wait else Verdict.DONE, self._state.position)]
+
+    def _withdraw(self, identity: Identity, draft: _Draft) -> Outcome:
+        if not (outcome := self._recall(identity, draft)):
+            draft.withdrawn[identity] = None
+            self._giants.leave(identity)
+        return outcome or Outcome(Verdict.WITHDRAWN)
 
     def _recall(self, identity: Identity, draft: _Draft) -> Outcome | None:
         """None if the write has certainly not been applied."""
@@ -467,30 +473,51 @@ class Leader:
     def _commit(self, commit: Commit, draft: _Draft, now_s: float) -> list[Outcome]:
         outcomes, slots, stored = [], list[int](), self._find(commit.location)
         unclaimed = dict(enumerate(stored.additions)) if stored else {}  # additions, by slot
-        for claim in commit.claims:
-            identity, additions = claim.identity, unclaimed.get(claim.slot, 0)
+        is_one = stored is not None and self._is_one_new_run(commit, stored, draft)
+        for claims in [commit.claims] if is_one else ([each] for each in commit.claims):
+            claim, identity = claims[0], claims[0].identity
+            additions = sum([unclaimed.get(each.slot, 0) for each in claims])
             if outcome := self._judge_identity(claim, commit.seen_ms, draft):
-                outcomes.append(outcome)
+                outcomes += [outcome] * len(claims)
             elif not draft.is_open or draft.additions + additions > draft.room:
-                outcomes.append(Outcome(Verdict.WAIT))
+                outcomes += [Outcome(Verdict.WAIT)] * len(claims)
             elif stored is None or claim.slot not in unclaimed:
-                outcomes.append(Outcome(Verdict.MISSING))
+                outcomes += [Outcome(Verdict.MISSING)] * len(claims)
             elif outcome := (
                 self._judge_times(stored.latest_times.get(claim.slot), draft)
                 or self._delay(claim, stored, now_s)
             ):
-                outcomes.append(outcome)
+                outcomes += [outcome] * len(claims)
             else:
-                slots.append(claim.slot)
-                draft.additions += unclaimed.pop(claim.slot)
+                for each in claims:
+                    slots.append(each.slot)
+                    draft.additions += unclaimed.pop(each.slot)
                 self._note_name(identity.writer, draft)
-                outcomes.append(Outcome(Verdict.DONE, draft.place(identity)))
+                positions = draft.place([each.identity for each in claims])
+                outcomes += map(Outcome, repeat(Verdict.DONE), positions)
                 if claim.slot in stored.giants:
                     self._giants.note_accepted(identity, draft.end)
         if slots:
             self._shards[commit.location.shard].take(commit.location)
             draft.placements.append(Placement(commit.location, slots))
         return outcomes
+
+    def _is_one_new_run(self, commit: Commit, stored: _Stored, draft: _Draft) -> bool:
+        """Whether every claim would be decided as the first is, which takes far less time."""
+        claims, first = commit.claims, commit.claims[0]
+        name, start = first.identity.writer, first.identity.sequence
+        sequences = range(start, start + len(stored.additions))
+        identities = list(map(Identity, repeat(name), sequences))
+        return (
+            claims == list(map(Claim, count(), identities))
+            and not stored.giants
+            and draft.additions + sum(stored.additions) <= draft.room
+            and self._state.knows_none_of(name, sequences)
+            and (name not in draft.writers or draft.positions.keys().isdisjoint(identities))
+            and (not draft.withdrawn or draft.withdrawn.keys().isdisjoint(identities))
+            and not self._judge_identity(first, commit.seen_ms, draft)
+            and not self._judge_times(max(stored.latest_times.values(), default=None), draft)
+        )
 
     def _judge_identity(self, claim: Claim, seen_ms: int, draft: _Draft) -> Outcome | None:
         """None if a new batch may be applied under it."""
@@ -605,4 +632,6 @@ class Leader:
 
 
 def _claims_of(request: Request) -> int:
+    if isinstance(request, Withdraw):
+        return len(request.identities)
     return len(request.claims) if isinstance(request, Commit) else 0

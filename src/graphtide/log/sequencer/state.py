@@ -11,7 +11,7 @@ needs to be kept of it once it has expired.
 
 import secrets
 from array import array
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice, takewhile
 from typing import TYPE_CHECKING
@@ -187,6 +187,12 @@ class SequencerState(msgspec.Struct):
         """Where the write was applied, if that is remembered."""
         writer = self._writer(identity.writer)
         return writer.position_of(identity.sequence) if writer else None
+
+    def knows_none_of(self, name: str, sequences: range) -> bool:
+        """Whether no run begins among them, and none is remembered as withdrawn."""
+        starts = writer.sequences if (writer := self._writer(name)) else ()
+        has_run = bisect_left(starts, sequences.start) < bisect_left(starts, sequences.stop)
+        return not has_run and self.withdrawn_ms.get(name, {}).keys().isdisjoint(sequences)
 
     def has_forgotten(self, identity: Identity) -> bool:
         """Whether a write without a remembered position may nevertheless have been applied."""

@@ -77,6 +77,9 @@ from graphtide.snapshots.holds import Holds, gather_holds
 TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldom collide
 
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
+# One that was replaced while it ran knows that silence may mean a slow log. Each takeover has the
+# writers store again all that they had in flight, which makes the next silence longer.
+_WARY_S, _WARY_FOR_S = 2.0, 10.0
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _APPEND_PATIENCE_S = 0.2
 _LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
@@ -99,6 +102,7 @@ class Sequencer:
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
         self._cut_s = self._alarm_s = -math.inf  # when it last learned of one
+        self._replaced_s = -math.inf
 
     async def run(self) -> None:
         """Never returns."""
@@ -143,7 +147,9 @@ class Sequencer:
         def patience_s() -> float:
             if self._log.is_unfit(self._config.node):
                 return takeover_s + _LAST_RESORT_S
-            return 0.0 if leader and self._log.is_unfit(leader) else takeover_s
+            if leader and self._log.is_unfit(leader):
+                return 0.0
+            return takeover_s + _WARY_S * (heard_s - self._replaced_s < _WARY_FOR_S)
 
         reader = CutReader(self._log, self._state.index + 1, previous_ms=self._state.clock_ms)
         with reader.listening():
@@ -188,6 +194,7 @@ class Sequencer:
             await self._keep_cutting(leader)
             for chore in chores:
                 chore.cancel()
+        self._replaced_s = self._now()
         logger.info("standing by after cut %d", self._state.index)
 
     @contextlib.contextmanager
@@ -220,8 +227,10 @@ class Sequencer:
         self._alarm_s = self._now()
 
     def _on_stored(self, leader: Leader, location: Location, record: bytes) -> None:
+        self._log.stay()  # a move would lose the announcements and commits that are on their way
         batches, reach = unpack(record), self._outline.reach
-        giants = [slot for slot, batch in enumerate(batches) if reach(batch) > GIANT_ARCS]
+        suspects = batches if reach(*batches) > GIANT_ARCS else []
+        giants = [slot for slot, batch in enumerate(suspects) if reach(batch) > GIANT_ARCS]
         times = enumerate(map(added_times, batches))
         latest = {slot: int(each.max()) for slot, each in times if len(each)}
         additions = list(map(count_additions, batches))
