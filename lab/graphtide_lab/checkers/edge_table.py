@@ -47,6 +47,10 @@ class EdgeTable:
             self.outgoing = Outgoing(np.pad(table, more), counts)
             self.times = None if self.times is None else np.pad(self.times, more)
 
+    def expire(self, time: int) -> None:
+        """Remove every edge of that time or earlier."""
+        self._threads.run(_expire, self.outgoing, self.times, time)
+
     def edges(self, rows: Int32s) -> tuple[Int64s, Int32s]:
         """Each edge of these rows, as its row's place among them, and its destination."""
         table, counts = self.outgoing
@@ -101,6 +105,15 @@ def _apply(
         elif op == _REMOVE_VERTEX:
             counts[row] = 0
     done[thread] = len(ops)
+
+
+@compiled
+def _expire(thread: int, threads: int, outgoing: Outgoing, times: Int32s, time: int) -> None:
+    for row in range(len(times)):
+        if is_turn(row, thread, threads):
+            for place in range(outgoing.counts[row] - 1, -1, -1):
+                if times[row, place] <= time:
+                    _remove(outgoing, times, row, place)
 
 
 @compiled

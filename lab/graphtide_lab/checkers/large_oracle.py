@@ -40,6 +40,10 @@ class LargeGraph:
         rows = changes.features.reshape(-1, self._features.shape[1])
         _set_features(changes.op, changes.src, rows, self._features)
 
+    def expire(self, time: int) -> None:
+        """Remove every edge of that time or earlier."""
+        self._edges.expire(time)
+
     def _incoming(self) -> Incoming:
         """A counting sort of the edges by dst, in which each thread fills places of its own."""
         places = np.zeros((self._threads.count, len(self._features)), np.int32)

@@ -26,7 +26,7 @@ from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
 from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.children import child, receive
-from graphtide_lab.runners.bench.records import Assumed, Rows, Table, select_rows
+from graphtide_lab.runners.bench.records import MOVED_CLOCK, Assumed, Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
 from graphtide_lab.workloads.changes import Changes, concatenate, edge_changes, vertex_changes
 from graphtide_lab.workloads.marketplace import Edges, Purpose
@@ -75,7 +75,9 @@ class Replay:
         log: Table,
         batches: Iterator[Changes],
         ticks: dict[int, list[int]],
+        moves: Table,
     ) -> None:
+        self._moves = moves  # of the clock
         self._ticks = ticks  # of each writer's batches
         self._scenario = scenario
         self._oracle = oracle
@@ -101,7 +103,7 @@ class Replay:
 
     def check_assumed(self, assumed: Assumed, position: int, checked: Checked) -> None:
         """As `check`, with the edges added for the while. The model must have no `keep`."""
-        assert not isinstance(self._oracle, LatestOracle)
+        assert not self._scenario.market.has_times
         self._advance(position)
         self._oracle.apply(additions := assumed.additions)
         self.check(assumed.rows, position, checked)
@@ -116,12 +118,16 @@ class Replay:
         writes = iter(self._left[:count][["writer", "batch"]].tolist())
         self._left, due = self._left[count:], islice(self._batches, count)
         while some := list(islice(due, _BATCHES_AT_ONCE)):
-            if isinstance(self._oracle, LatestOracle):
+            if isinstance(self._oracle, LargeOracle) and self._scenario.market.has_times:
                 ticks = [self._ticks[writer][batch] for writer, batch in islice(writes, len(some))]
                 times = TICK_MS * np.array(ticks, np.int32).repeat([len(each.op) for each in some])
                 self._oracle.apply(concatenate(some), times)
             else:
                 self._oracle.apply(concatenate(some))
+        # No stream that expires removes edges, so nothing depends on when before now they went.
+        if len(moves := self._moves[self._moves["position"] <= position]):
+            assert isinstance(self._oracle, LargeOracle)
+            self._oracle.expire(round(1000 * moves["due"].max()) - self._scenario.market.history_ms)
 
 
 @contextmanager
@@ -129,7 +135,7 @@ def saved_batches(
     scenario: Scenario, writes: Table, ticks: dict[int, list[int]]
 ) -> Iterator[tuple[Table, Iterator[Changes]]]:
     """The saved writes in order of position, and their batches, made by a process per core."""
-    log = saved(writes)
+    log = saved(writes[writes["batch"] != MOVED_CLOCK])
     log = log[np.argsort(log["position"], kind="stable")]
     makers = min(len(ticks), len(os.sched_getaffinity(0)))
     with ExitStack() as children:
@@ -160,8 +166,12 @@ def quiet_vertices(scenario: Scenario) -> Int32s:
 def loaded_oracle(scenario: Scenario, model_bytes: bytes) -> AnyOracle:
     """At position 0, with room for the vertices of this run and of those before it."""
     market, numbers = scenario.market, scenario.numbers
-    if scenario.latest:
-        timed = LatestOracle(model_bytes, market.ids(np.arange(numbers)), scenario.latest)
+    if market.has_times:
+        timed = (
+            LatestOracle(model_bytes, market.ids(np.arange(numbers)), scenario.latest)
+            if scenario.latest
+            else LargeOracle(model_bytes, numbers, has_times=True)
+        )
         for changes in _base_graph(scenario):
             timed.apply(changes, market.times(Edges(changes.src, changes.dst, changes.kind)))
         return timed
@@ -187,7 +197,8 @@ def replaying(
 ) -> Iterator[Replay]:
     """A replay at position 0, or from where an earlier run's has left `oracle`."""
     with saved_batches(scenario, writes, ticks) as (log, batches):
-        yield Replay(scenario, oracle or loaded_oracle(scenario, model_bytes), log, batches, ticks)
+        oracle = oracle or loaded_oracle(scenario, model_bytes)
+        yield Replay(scenario, oracle, log, batches, ticks, writes[writes["batch"] == MOVED_CLOCK])
 
 
 def check_samples(

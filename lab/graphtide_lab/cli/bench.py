@@ -55,6 +55,9 @@ ModelFile = Annotated[
         dir_okay=False,
     ),
 ]
+Within = Annotated[
+    bool, typer.Option("--within", help="Remove no edge, and let as many expire as arrive.")
+]
 Latest = Annotated[
     int | None, typer.Option(min=1, help="Give edges times, and the stand-in this `latest`.")
 ]
@@ -93,6 +96,7 @@ def bench(
     width: Width = 16,
     model: ModelFile = None,
     latest: Latest = None,
+    within: Within = False,
     assuming: Annotated[
         float, typer.Option(min=0, help="Further reads a second, each assuming one new edge.")
     ] = 0,
@@ -187,7 +191,9 @@ def bench(
     scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
     if assuming and (model or workers > 1):
         raise typer.BadParameter("--assuming is for the stand-in on whole copies")
-    scenario = replace(serving(scenario, model, latest), assumed_per_second=assuming)
+    if within and is_large:
+        raise typer.BadParameter("--within is for the standard rig")
+    scenario = replace(serving(scenario, model, latest, within), assumed_per_second=assuming)
     scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
         famous = 1 if celebrities is None else celebrities
@@ -317,12 +323,17 @@ def _on_the_large_rig(scenario: "Scenario", celebrities: int, slowdown: float) -
     return scenario
 
 
-def serving(scenario: "Scenario", model: Path | None, latest: int | None = None) -> "Scenario":
+def serving(
+    scenario: "Scenario", model: Path | None, latest: int | None = None, within: bool = False
+) -> "Scenario":
     from graphtide.model.files import load_model
     from graphtide_lab.workloads.marketplace import fitted_to
 
-    if latest and model:
-        raise typer.BadParameter("--latest is for the stand-in: leave out --model")
+    if (latest or within) and model:
+        raise typer.BadParameter("--latest and --within are for the stand-in: leave out --model")
+    if within and scenario.workload is not Workload.STEADY:
+        raise typer.BadParameter("--within is for the workload steady")
+    scenario = scenario.expiring() if within else scenario
     if latest:
         return replace(scenario, market=replace(scenario.market, has_times=True), latest=latest)
     if model is None:

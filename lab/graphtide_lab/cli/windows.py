@@ -36,6 +36,7 @@ def windows(
     width: bench.Width = 16,
     model: bench.ModelFile = None,
     latest: bench.Latest = None,
+    within: bench.Within = False,
     scale: bench.Scale = 1.0,
     check: Annotated[bool, typer.Option(help="Put a sample of answers to the oracle.")] = True,
     profile: Annotated[bool, typer.Option("--profile", help="List the costliest calls.")] = False,
@@ -59,7 +60,7 @@ def windows(
         celebrity_changes_at=((warm_up + count - 0.99) * window,) * celebrities,
         is_large=True,
     )
-    scenario, console = bench.serving(scenario, model, latest), Console(highlight=False)
+    scenario, console = bench.serving(scenario, model, latest, within), Console(highlight=False)
     console.print(
         f"{workload}: {shares} shares, {scenario.updates_per_second:,.0f} updates/s, in {count} "
         f"windows of {window:g} s; seed {scenario.market.seed}"

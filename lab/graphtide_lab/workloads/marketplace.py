@@ -43,7 +43,6 @@ SHARE_EDGES = 6_000_000
 CELEBRITY_REACH = 25 / 300  # the fraction of all vertices that follow each
 VERTEX_TYPES = ("buyer", "listing")
 START = np.datetime64("2025-01-01", "ms")  # of the stream. Times here are milliseconds from it
-HISTORY_MS = 20 * 86_400_000  # over which the loaded edges came
 
 _MOST_IN_ONE_SHARE = 1 / 8  # of a share's edges, the most that may be one listing's
 _MOST_DEALT = 4096  # a bound on the listings that have more; 1,000 shares have 90
@@ -92,6 +91,7 @@ class Marketplace:
     attribute_width: int = 0
     edge_types: tuple[str, ...] = ()  # the name of each kind, if the graph has types
     has_times: bool = False
+    history_ms: int = 20 * 86_400_000  # over which the loaded edges came
 
     @property
     def share_vertices(self) -> int:
@@ -142,7 +142,7 @@ class Marketplace:
     def times(self, edges: Edges) -> Int32s:
         """Of loaded edges, evenly over the history."""
         mixed = self.ids(edges.buyers) ^ self.ids(edges.listings + edges.kinds)
-        return (-1 - mixed % HISTORY_MS).astype(np.int32)
+        return (-1 - mixed % self.history_ms).astype(np.int32)
 
     def first_edges(self, listings: Int32s) -> Int64s:
         """The number of the first loaded edge of each of these listings. Its others follow."""

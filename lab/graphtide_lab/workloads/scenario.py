@@ -4,7 +4,8 @@ Time goes in *ticks* of 20 ms from the start of the load. Each writer sends one 
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from datetime import timedelta
 from pathlib import Path
 
 import numpy as np
@@ -28,6 +29,7 @@ SALE_FRACTION = 0.40  # of all updates
 FEATURE_FRACTION = 0.12
 LARGE_SHARES_PER_WRITER = 10
 
+_TICKS_FOR_THE_CLOCK = 5
 _MOST_SAMPLES = 80  # each costs the oracle a pass over the whole graph
 _MOST_SHARES_OFTEN_SAMPLED = 250  # on one machine, where a pass over more takes up to a minute
 _CANDIDATES_PER_WORKER = 48  # so many ids all but surely include three of any one partition
@@ -50,6 +52,9 @@ class Scenario:
     partitioner: Partitioner = UNKEYED  # the cluster's, by which sales and probes are aimed
     model_file: str | None = None  # to serve in place of the stand-in
     latest: int | None = None  # the stand-in's. The market must then have times
+    # Likewise. Edges expire when they are as old as the market's history, and none is removed. The
+    # clock is manual, and the first writer moves it.
+    expires: bool = False
     # The large rig's traffic: fewer writers, reads within an eighth of the ids, a purge that needs
     # no search, and giants' features from writers of their own.
     is_large: bool = False
@@ -94,7 +99,20 @@ class Scenario:
         """The contents of the model's file."""
         if self.model_file:
             return Path(self.model_file).read_bytes()
-        return stand_in(self.market.width, keep=Keep(latest=self.latest) if self.latest else None)
+        within = timedelta(milliseconds=self.market.history_ms) if self.expires else None
+        keep = Keep(within, self.latest) if self.market.has_times else None
+        return stand_in(self.market.width, keep=keep)
+
+    def expiring(self) -> "Scenario":
+        """With the `within` at which as many edges expire as arrive."""
+        arriving = (1 - FEATURE_FRACTION) * self.updates_per_second
+        history_ms = min(round(1000 * self.market.edge_count / arriving), self.market.history_ms)
+        market = replace(self.market, has_times=True, history_ms=history_ms)
+        return replace(self, market=market, expires=True)
+
+    def moves_clock(self, writer: int, tick: int) -> bool:
+        """Whether the writer then advances it to the tick's time."""
+        return self.expires and writer == 0 and tick % _TICKS_FOR_THE_CLOCK == 0
 
     def random(self, purpose: Purpose, *keys: int) -> np.random.Generator:
         """A random stream that every process can make again, and that no earlier run has had."""

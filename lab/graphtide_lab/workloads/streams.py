@@ -108,7 +108,9 @@ class Stream:
         return [self._new_features(new, self._random), edge_changes(Op.ADD_EDGE, edges)]
 
     def _churn(self, tick: int, count: int) -> list[Changes]:
-        """Remove `count` edges, and add as many."""
+        """Remove `count` edges, and add as many. Where they expire, add twice as many instead."""
+        if self._scenario.expires:
+            return [edge_changes(Op.ADD_EDGE, self._new_edges(2 * count))]
         edges, own = self._market.edge_count, self._own_edges
         numbers = np.empty(min(count, own), np.int64)
         find_turns(edges, self._salt, (self._writer * own, own), self._turns, numbers)

@@ -38,6 +38,7 @@ def bench(tmp_path, arguments):
     "arguments",
     [
         "purge --seconds 4",
+        "steady --within --rate 20k --seconds 3",
         "flash-sale --workers 2 --seconds 6 --fault worker --fault-at 1 --fault-for 1",
     ],
 )

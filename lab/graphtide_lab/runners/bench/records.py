@@ -17,6 +17,7 @@ from graphtide_lab.workloads.changes import Changes
 Table = NDArray[np.void]
 
 NOT_SAVED = -1  # in place of a write's position
+MOVED_CLOCK = -2  # in place of a write's batch: it advanced the clock to the time when it was due
 NO_ROW = 2**63 - 1  # in place of the lowest position of no rows
 
 # One row for each attempt to write, whether or not it got as far as the client.

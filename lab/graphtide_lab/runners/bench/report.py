@@ -106,6 +106,7 @@ def describe(scenario: Scenario, rig: Rig) -> str:
 def describe_load(scenario: Scenario) -> str:
     market, model = scenario.market, f", {scenario.model_file}" if scenario.model_file else ""
     model += f", latest {scenario.latest}" if scenario.latest else ""
+    model += f", within {scenario.market.history_ms / 1000:,.0f} s" if scenario.expires else ""
     return (
         f"{scenario.workload}: {market.vertices:,} vertices, {market.edge_count:,} edges, "
         f"width {market.width}{model}; {scenario.updates_per_second:,.0f} updates/s and "

@@ -51,6 +51,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         replicas=rig.replicas,
         tls=rig.tls,
         model=model,
+        clock="manual" if scenario.expires else None,
         cpus=rig.server_cpus,
         partitioner=scenario.partitioner,
         watchdog=False,  # a fault ends when the benchmark says so

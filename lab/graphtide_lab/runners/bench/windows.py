@@ -33,11 +33,12 @@ from graphtide.protocol.batches import Batches
 from graphtide.protocol.updates import Batch, check
 from graphtide_lab.checkers.replay import Checked, quiet_vertices, replaying
 from graphtide_lab.runners.bench.figures import MIB
-from graphtide_lab.runners.bench.records import WRITE, Rows, Table
+from graphtide_lab.runners.bench.records import MOVED_CLOCK, WRITE, Rows, Table
 from graphtide_lab.runners.bench.run import Watcher
 from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import Changes
 from graphtide_lab.workloads.loading import GeneratedGraph
+from graphtide_lab.workloads.marketplace import START
 from graphtide_lab.workloads.requests import COPIES, TAKEN_OVER, Request, shopper_requests
 from graphtide_lab.workloads.scenario import TICK_MS, TICKS_PER_SECOND, Scenario
 from graphtide_lab.workloads.writers import open_stream
@@ -98,8 +99,9 @@ class _Log(EmptyFeed):
         writers = [*range(scenario.writers), *self._giants]
         self._streams = {writer: open_stream(scenario, writer) for writer in writers}
         self._batches: list[tuple[int, Batch]] = []
+        self._clock = 0
         self._cuts: list[Batches] = []
-        self._writes: list[tuple[int, ...]] = []
+        self._writes: list[tuple[float, ...]] = []
         self.ticks: dict[int, list[int]] = {writer: [] for writer in writers}
 
     @property
@@ -108,12 +110,18 @@ class _Log(EmptyFeed):
 
     def fill(self, ticks: range) -> None:
         for tick in ticks:
+            if self._scenario.moves_clock(0, tick):
+                self._clock, due = (
+                    (START + tick * TICK_MS).astype(int).item(),
+                    tick / TICKS_PER_SECOND,
+                )
+                self._writes.append((0, MOVED_CLOCK, 0, due, 0, 0, len(self._writes) + 1))
             apart = [w for w, each in self._giants.items() for at in each.ticks if at == tick]
             for writer in [*range(self._scenario.writers), *apart]:
                 self._append(writer, tick, self._streams[writer].batch(tick))
                 self.ticks[writer].append(tick)
             cut = Batches.of(self._batches)  # as the log's feed holds them
-            self._cuts.append(cut.at(0) if self._schema.has_times else cut)
+            self._cuts.append(cut.at(self._clock) if self._schema.has_times else cut)
             self._batches = []
 
     def _append(self, writer: int, tick: int, changes: Changes) -> None:
@@ -134,7 +142,7 @@ class _Log(EmptyFeed):
         return taken
 
     def clock_at(self, position: int) -> int:
-        return 0
+        return self._clock  # a window takes all that is offered
 
 
 def run_windows(

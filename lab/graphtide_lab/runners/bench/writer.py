@@ -14,9 +14,10 @@ import numpy as np
 from graphtide import AsyncClient, OutcomeUnknown, Overloaded, Unavailable, Updates
 from graphtide_lab.runners.bench.board import Board
 from graphtide_lab.runners.bench.reasons import Reasons
-from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Table
+from graphtide_lab.runners.bench.records import MOVED_CLOCK, NOT_SAVED, WRITE, Table
 from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import Changes
+from graphtide_lab.workloads.marketplace import START
 from graphtide_lab.workloads.scenario import TICK_MS, TICKS_PER_SECOND, Scenario
 from graphtide_lab.workloads.writers import open_stream
 
@@ -119,6 +120,7 @@ class Writer(_Sender):
 
     def __init__(self, client: AsyncClient, scenario: Scenario, index: int, board: Board) -> None:
         super().__init__(client, scenario, index, board, scenario.ticks)
+        self._moves: list[tuple[float, ...]] = []  # of the clock
         self._maker = ThreadPoolExecutor(1)
         self._made = deque(self._make_from(0, index % TICKS_AHEAD))  # so that writers take turns
         self._coming = self._begin_making(len(self._made))
@@ -133,6 +135,8 @@ class Writer(_Sender):
                 if self._board.is_cut_short():
                     self._table = self._table[:tick]
                     break
+                if self._scenario.moves_clock(self._index, tick):
+                    tasks.create_task(self._move_clock(tick, due))
                 if self._in_flight < MAX_IN_FLIGHT:
                     self._in_flight += 1
                     tasks.create_task(self._write(await self._next_batch(tick), tick, due))
@@ -141,7 +145,13 @@ class Writer(_Sender):
                     self._table[tick] = (self._index, -1, size, due, due, due, NOT_SAVED)
         self._maker.shutdown()
         self._refusals.report("writes were refused")
-        return Writes(self._table, self._ticks)
+        return Writes(np.append(self._table, np.array(self._moves, WRITE)), self._ticks)
+
+    async def _move_clock(self, tick: int, due: float) -> None:
+        clock, timeout_s = self._board.clock(), (1 + REPEATS) * WRITE_TIMEOUT_S
+        began = clock.now()
+        position = await self._client.advance_clock(START + tick * TICK_MS, timeout=timeout_s)
+        self._moves.append((self._index, MOVED_CLOCK, 0, due, began, clock.now(), position))
 
     def _begin_making(self, tick: int) -> Future[list[_Batch]]:
         if not self._scenario.is_lean:
