@@ -9,6 +9,7 @@ import pytest
 
 from graphtide import Keep, Op, Updates
 from graphtide.dataflow.ports import Audit
+from graphtide.dataflow.worker import hub_order_for
 from graphtide.graph.latest import Latest
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.schema import KeepRule
@@ -90,6 +91,11 @@ def test_new_features_reach_only_the_vertices_where_they_count():
     assert outputs == 10 + 2
     assert star.write(Op.SET_FEATURES, [500], features=np.ones((1, 4))) == (1, 0)
     assert star.worker.graph.largest_hubs(1) == {0: 1000}
+
+
+def test_wide_rows_make_no_more_hubs_if_few_arcs_count():
+    models = (load_model(stand_in(128, keep=Keep(latest=most))) for most in (20, 200))
+    assert [hub_order_for(model, is_whole=True) for model in models] == [8, 6]
 
 
 def test_an_audit_finds_a_wrong_choice_and_all_choose_again():

@@ -114,7 +114,10 @@ def hub_order_for(model: Model, *, is_whole: bool) -> int:
     """
     lines = model.layers[-1].aggregation.cache_lines
     is_sliced = is_whole and not Widths.of(model.schema).payload
-    return HUB_ORDER - (lines >= 4) - (lines >= 8) + _WHOLE_COPY_ORDER * is_sliced
+    order, limits = HUB_ORDER - (lines >= 4) - (lines >= 8), limits_of(model)
+    if limits and limits.longest <= 1 << order:  # no fold is long, whatever is stored
+        return HUB_ORDER
+    return order + _WHOLE_COPY_ORDER * is_sliced
 
 
 class Worker:
