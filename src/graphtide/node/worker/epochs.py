@@ -67,8 +67,10 @@ class Epochs:
             self._patient_until_s = 0.0  # it has caught up, so any later lag is the load's
         if lag_s > PROMISE_S and time.monotonic() < self._patient_until_s:
             return None
-        position = self._worker.position if self._worker.recovering else self._worker.published
-        return Progress(replica, self._worker.index, position or 0, room=room)
+        position = self._worker.published
+        if position is None or self._worker.recovering:  # it may have given up its view
+            position = self._worker.position
+        return Progress(replica, self._worker.index, position, room=room)
 
     async def _meet(self, epoch: Epoch, over: asyncio.Task[bool]) -> dict[int, Connection] | None:
         """None if the epoch is over first."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -382,3 +383,21 @@ def test_an_idle_node_takes_over_only_in_the_replicas_that_it_is_deleted_with(
     assert called == {
         f"x{replica}" for replica in replicas
     }  # it replaces none that it did not call
+
+
+def test_of_two_silent_holders_only_one_whose_port_is_open_is_given_extra_calls(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(search, "would_do_well", AsyncMock(return_value=True))
+    monkeypatch.setattr(rules, "MISSED_HEARTBEATS", 2)
+    monkeypatch.setattr(rules.Heartbeats, "_enough", NEVER)
+
+    async def test(log: Log) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as stalled, socket.socket() as closed:
+            closed.bind(("127.0.0.1", 0))
+            for replica, port in enumerate([stalled, closed]):
+                member = Member(f"x{replica}", "x", port.getsockname(), port.getsockname())
+                assert await set_member(Registry(log), replica, 0, member, 0)
+            assert await seek(log, "a0") == Assignment(1, 0)
+
+    with_two_replicas(tmp_path, 1, test)
