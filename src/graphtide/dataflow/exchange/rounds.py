@@ -33,7 +33,7 @@ Addressed = Sequence[tuple[int, Bytes]]  # chunks of 1 to `MAX_CHUNK_BYTES`, eac
 
 HELD_BYTES = 16 << 20  # for each core. A stage that has so much unsent begins no further job
 WORTH_SENDING_BYTES = 96 << 10  # a message costs far more than a byte, so less waits for more
-WORTH_TAKING_BYTES = 512 << 10  # and so does a job for chunks that have arrived
+WORTH_TAKING_BYTES = 384 << 10  # and so does a job for chunks that have arrived
 
 _JOBS_FOR_A_HELPER = 2  # in each stage, so that a helper never waits to be given the next
 _CORES_TO_SPARE_ONE = 4  # with fewer, the thread that serves the links has to compute too

@@ -44,7 +44,9 @@ QUIET, BUSY, ARENA_FULL, CLOSED, SEND_FAILED, RECEIVE_FAILED, BAD_HEADER, TLS_EN
 _GOES_ON = -1
 _HEADER_BYTES = 8
 _LONGEST_PASS_NS = 4_000_000  # once there is news, since helpers may be waiting for jobs
-_DOZE_NS = 20_000_000  # the longest that a link's first bytes may wait for another link's
+# The longest that a link's first bytes may wait for another link's. Large frames are work, which
+# should not pile up until the hop ends.
+_DOZE_NS, _SHORT_DOZE_NS, _LARGE_FRAME_BYTES = 20_000_000, 2_000_000, 8 << 10
 _READ, _WRITE = select.POLLIN, select.POLLOUT
 _EAGAIN, _EINTR, _CLOCK = errno.EAGAIN, errno.EINTR, time.CLOCK_MONOTONIC
 
@@ -224,7 +226,7 @@ def _open_hops(transfer: Transfer) -> int:
 def _watch_few(transfer: Transfer) -> bool:
     """Of a hop's links that have yet to begin, wait for only one. Says whether that left any out.
 
-    The hop cannot end before that one has begun, so the round loses no time.
+    The hop cannot end before that one has begun.
     """
     watched, is_any_left_out = 0, False
     for link in range(len(transfer.links)):
@@ -291,7 +293,8 @@ def move(transfer: Transfer, least_ns: int, most_ns: int, enough_bytes: int) -> 
             if is_done or left_ns <= 0:
                 return QUIET
             if is_lively and _watch_few(transfer):
-                left_ns = min(left_ns, _DOZE_NS)
+                are_large = status[RECEIVED] > status[FRAMES] * _LARGE_FRAME_BYTES
+                left_ns = min(left_ns, _SHORT_DOZE_NS if are_large else _DOZE_NS)
             ready = poll(polled.ctypes.data, len(polled), (left_ns + 999_999) // 1_000_000)
             status[SLEPT_NS] += _now_ns(transfer) - now_ns
         is_lively = ready > 0
