@@ -17,6 +17,7 @@ A whole copy reserves 3% of the dearest window, and at least 1 GiB, so a small o
 If that passes 99% of its limit, reads get "unpublished", old rows and lists are freed, and the window ends as a rebuild.
 
 Workers with peers keep the whole reserve. They send each other differences from old rows, and one cannot begin a rebuild in the middle of the others' window.
+That was wrong for mirrors, [as we found later](a-reserve-for-mirrors.md).
 
 Additions in flight are priced at their worst, about ten times what they take. They may borrow this reserve, since the worker can do without it.
 

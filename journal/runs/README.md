@@ -7,6 +7,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [One machine](one-machine.md) | The standard rig: rates, faults, wide models, PyG and Pathway, and what each release gained or lost. |
 | [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
 | [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
+| [A thousand small nodes](a-thousand-small-nodes.md) | What a model predicts for 950 workers of one core, written before the run. |
 | [Families of model](model-families.md) | GCN, attention, types and wide layers on the standard rig. |
 | [Soaks](soaks.md) | Eight hours with a fault every minute. |
 | [One bad log node](one-bad-log-node.md) | How long writes waited for each kind of fault, by what the node led. |
