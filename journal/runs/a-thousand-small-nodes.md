@@ -5,7 +5,7 @@
 950 workers of one core and 4 GiB, with 300M vertices and 6B edges, and default settings. Everything here is **projected**, by `python -m graphtide_lab.micro.fleet_model`.
 
 Its prices are those of [one real worker among made-up peers](../a-windows-fixed-cost.md). Its two kinds of machine were fitted to the earlier fleets of one core, which both explain equally well.
-On *even* hosts the speeds of machines differ by 14%, and on *uneven* ones by 27%, and as much again from moment to moment. Each cell is the median of ten runs of 180 s, in which giants get new features by chance.
+On *even* hosts the speeds of machines differ by 14%, and by 8% from moment to moment. On *uneven* ones it is 27% and 25%. Each cell is the median of ten runs of 180 s, in which giants get new features by chance.
 
 | updates/s | hosts | window, s | lag, s: median, worst | stale for, s | runs with no stale partition | a celebrity: worst lag, stale for |
 |---|---|---|---|---|---|---|
