@@ -103,6 +103,19 @@ def test_an_upload_that_broke_off_gives_up_its_room_only_when_that_is_needed(tmp
     assert not list(tmp_path.iterdir())
 
 
+def test_the_room_of_an_upload_that_broke_off_is_offered_before_it_is_freed(
+    tmp_path, parts, monkeypatch
+):
+    receive(folder := Folder(tmp_path, 0), parts[:1])
+    monkeypatch.setattr(Folder, "free_bytes", 0)
+    folder.expect_room(folder.upload_bytes)
+    with pytest.raises(StorageError, match="no room"):
+        folder.expect_room(folder.upload_bytes + 1)
+    with folder.receiving(BLOB.begun, 0, urgent=True), pytest.raises(StorageError, match="no room"):
+        folder.expect_room(1)
+    assert folder.unfinished() == {BLOB.begun}
+
+
 @pytest.mark.parametrize(
     ("files", "needed_bytes"),
     [

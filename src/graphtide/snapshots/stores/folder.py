@@ -194,7 +194,19 @@ class Folder:
         """Raises `StorageError` if the disk is too full, even without the idle uploads."""
         if self.free_bytes - size_bytes < self._reserve_bytes:
             self.delete_idle_uploads(idle_s=0.0)
-        free_bytes = self.free_bytes
+        self._require_room(size_bytes, self.free_bytes)
+
+    def expect_room(self, size_bytes: int) -> None:
+        """Raises what `make_room` would, but at once: freeing gigabytes takes many seconds."""
+        if (free_bytes := self.free_bytes) - size_bytes >= self._reserve_bytes:
+            return
+        for path in (*self._path.glob(f"*{_DELETED}"), *self._path.glob(f"*{_PARTIAL}")):
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                if path.suffix == _DELETED or _lock(file, fcntl.LOCK_SH):
+                    free_bytes += os.fstat(file.fileno()).st_size
+        self._require_room(size_bytes, free_bytes)
+
+    def _require_room(self, size_bytes: int, free_bytes: int) -> None:
         if free_bytes - size_bytes < self._reserve_bytes:
             raise StorageError(
                 f"the disk has no room for {size_bytes:,} bytes: {free_bytes:,} are free, "
