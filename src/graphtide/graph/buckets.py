@@ -241,6 +241,25 @@ def look_up(table: IdTable, ids: Int64s, numbers: Int64s) -> None:
         fence()
 
 
+@kernel
+def look_up_present(table: IdTable, ids: Int64s, numbers: Int64s) -> None:
+    """As `look_up`, if all are in a table that is not changing. A sole match needs no check."""
+    for i in range(len(ids)):
+        numbers[i] = hash_of(table, ids[i])
+    for bits in numbers:
+        prefetch_bucket(table, bits)
+    for i, bits in enumerate(numbers):
+        bucket = first_bucket(table, bits)
+        places = _places_with(table, bucket, _byte_of(bits))
+        number = number_in(table, cell_at(bucket, trailing_zeros(places | 1 << CELLS - 1)))
+        doubt = -np.int64((places & places - 1 != 0) | is_passed(table, bucket))
+        prefetch(table.ids, number & doubt)
+        numbers[i] = number | doubt
+    for i in range(len(ids)):
+        if numbers[i] < 0:
+            numbers[i] = number_in(table, cell_of(table, ids[i]))
+
+
 @inline
 def _number_with(table: IdTable, bits: int) -> int:
     cell = first_match(table, bits)

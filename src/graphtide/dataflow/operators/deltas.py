@@ -21,19 +21,23 @@ import numpy as np
 
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.operators.aggregators.messages import bytes_read, tag_of
+from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
 from graphtide.dataflow.operators.hub_aggregates import (
     apply_delta,
     finish_delta,
+    prefetch_rankings,
     prefetch_state,
 )
 from graphtide.dataflow.operators.hub_marks import DUE, LOST, SCANNED, Marks, extend_list
 from graphtide.dataflow.operators.hub_state import HubState
+from graphtide.dataflow.operators.scan import copy_narrow_cells
 from graphtide.graph.arcs import Arcs
-from graphtide.graph.buckets import IdTable, look_up
-from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
+from graphtide.graph.buckets import IdTable, look_up_present
+from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of, stride_of
 from graphtide.graph.columns import Column, Reservation
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
+from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, address_in
 from graphtide.graph.views import HubSet
@@ -49,11 +53,14 @@ from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
+    LANES,
     address_of,
     copy_row,
     prefetch,
     prefetch_at,
     prefetch_row,
+    splat,
+    store,
 )
 from graphtide.kernels.queues import RUN, Queues, empty_queues, receive, send
 from graphtide.kernels.threads import Work, claims
@@ -67,7 +74,8 @@ SLOT_SHIFT, UNDO_SHIFT = 2, 33
 FIELD_MASK = (1 << 31) - 1
 
 _AHEAD = 32
-_BLOCKS_AHEAD = 8
+_ARCS_SIFTED_AT_ONCE = 512
+_BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
 _RUN_SHIFT = 40  # one counter has the runs above this bit, and their items below it
 _ARCS_AT_ONCE = 1 << 11
@@ -111,6 +119,7 @@ class _Outbox(NamedTuple):
     hubs: HubSet  # its members are all the targets
     table: IdTable
     sought: Int64s  # [threads, 3, `_LOOKED_UP_AT_ONCE`]: working space
+    arcs: Int64s  # [threads, 4, cells]: likewise
     owners: int  # of each kind
     shifts: tuple[int, int]  # for each kind, 2^this slots in a row have one owner
     sent: Int64s  # counters: see `_RUN_SHIFT` and `_PAIRS_TAKEN`
@@ -126,6 +135,8 @@ class Deltas:
         self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.payload)
         self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
         self._sought = np.empty((cores, 3, _LOOKED_UP_AT_ONCE), np.int64)
+        cells = _ARCS_SIFTED_AT_ONCE + MOST_CELLS_IN_A_BLOCK + LANES
+        self._arcs = np.empty((cores, 4, cells), np.int64)
         self._pairs = Column(np.uint8, reserved=Reservation(0, is_dense=cores > 1))
 
     def size_bytes(self, deltas: int, row_bytes: int) -> int:
@@ -177,6 +188,7 @@ class Deltas:
             targets.hubs.hubs._replace(members=targets.members),
             targets.table,
             self._sought,
+            self._arcs,
             owners,
             (shift_for(targets.hubs), shift_for(targets.cached or targets.hubs)),
             np.zeros(_PAIRS_TAKEN + 1, np.int64),
@@ -251,7 +263,7 @@ def _address(outbox: _Outbox, thread: int, count: int) -> None:
             _give_slot(outbox, thread, first + i, found[i], 0)
             places[np.uint64(cached)], numbers[np.uint64(cached)] = first + i, numbers[i]
             cached += found[i] == 0
-        look_up(outbox.table, numbers[:cached], found[:cached])
+        look_up_present(outbox.table, numbers[:cached], found[:cached])
         for i in range(cached):
             _give_slot(outbox, thread, places[i], found[i], 1)
 
@@ -312,19 +324,42 @@ def _old_row(versions: Versions, sender: int, place: int) -> tuple[Floats, int]:
 
 
 @inline
-def _queue_block(
-    lists: Adjacency, block: int, sender: int, pair: int, outbox: _Outbox, box: Int64s, count: int
-) -> int:
-    """Append the deltas along those of its arcs that lead to targets. Returns the new count."""
-    for cell in range(length_of(block)):
-        entry, at = entry_at(lists, block, cell), count * outbox.queues.width
-        hub, reverse = entry >> NUMBER_SHIFT, entry & (1 << NUMBER_SHIFT) - 1 ^ _OTHER_SIDE
-        box[np.uint64(at)] = pair << UNDO_SHIFT | hub << SLOT_SHIFT | PUSHED
-        box[np.uint64(at + 1)] = sender << NUMBER_SHIFT | reverse
-        if lists.payload:
-            box[np.uint64(at + 2)] = attributes_at(lists, block, cell)
-        count += is_member(outbox.hubs.members, hub)
-    return count
+def _list_arcs(lists: Adjacency, block: int, sender: int, arcs: Int64s, filled: int) -> int:
+    """Append its entries to `arcs[0]`, with the sender and the attributes. Returns the new count."""
+    length = length_of(block)
+    for cell in range(0, length, LANES):
+        store(arcs, 1, filled + cell, splat(sender))
+    if stride_of(lists, block) == 1:
+        copy_narrow_cells(lists, block, range(length), address_of(arcs[0], filled))
+        return filled + length
+    for cell in range(length):
+        arcs[0, filled + cell] = entry_at(lists, block, cell)
+        arcs[2, filled + cell] = attributes_at(lists, block, cell)
+    return filled + length
+
+
+@kernel
+def _queue_listed(outbox: _Outbox, thread: int, listed: int, count: int) -> int:
+    """Add to so many in the box the deltas of the listed arcs to targets. Returns the new count."""
+    arcs, targets, kept = outbox.arcs[thread], outbox.hubs.members, 0
+    box, width = outbox.queues.boxes[thread], outbox.queues.width
+    entries, senders, attributes, places = arcs[0], arcs[1], arcs[2], arcs[3]
+    for i in range(listed):
+        prefetch_member(targets, entries[i] >> NUMBER_SHIFT)
+    for i in range(listed):
+        places[np.uint64(kept)] = i
+        kept += is_member(targets, entries[i] >> NUMBER_SHIFT)
+    if count + kept > RUN:
+        _send_pushes(outbox, thread, count)
+        count = 0
+    for i in range(kept):
+        place, at = np.uint64(places[i]), np.uint64((count + i) * width)
+        entry, sender = entries[place], senders[place]
+        box[at] = sender & ~FIELD_MASK | entry >> NUMBER_SHIFT << SLOT_SHIFT | PUSHED
+        box[at + np.uint64(1)] = sender << NUMBER_SHIFT | entry & _BELOW_NUMBER ^ _OTHER_SIDE
+        if width > 2:
+            box[at + np.uint64(2)] = attributes[place]
+    return count + kept
 
 
 @kernel
@@ -339,30 +374,25 @@ def _queue_pushes(
     outbox: _Outbox,
 ) -> int:
     """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
-    lists, targets, box = walk.lists, outbox.hubs.members, outbox.queues.boxes[work.thread]
-    count = reached = 0
+    arcs, count, reached = outbox.arcs[work.thread], 0, 0
     if _is_full(outbox):
         return 0
     for some in claims(work):
-        steps = range(first + some.start, first + some.stop)
+        steps, listed = range(first + some.start, first + some.stop), 0
         blocks, places = find_blocks(walk, work.thread, steps, sources)
         pair = fetch_add(outbox.sent, _PAIRS_TAKEN, len(blocks)) if len(blocks) else 0
-        for i in range(-_BLOCKS_AHEAD, len(blocks)):
-            if i + _BLOCKS_AHEAD < len(blocks):
-                block, place = blocks[i + _BLOCKS_AHEAD], places[i + _BLOCKS_AHEAD]
-                prefetch_row(versions.rows, senders[place])
-                prefetch_row(*_old_row(versions, senders[place], place))
-                for cell in range(length_of(block)):
-                    prefetch_member(targets, entry_at(lists, block, cell) >> NUMBER_SHIFT)
-            if i >= 0:
-                if count + length_of(blocks[i]) > RUN:
-                    _send_pushes(outbox, work.thread, count)
-                    count = 0
-                sender = senders[places[i]]
-                old_rows, old = _old_row(versions, sender, places[i])
-                copy_row(old_rows, old, pairs, 2 * (pair + i))
-                copy_row(versions.rows, sender, pairs, 2 * (pair + i) + 1)
-                count = _queue_block(lists, blocks[i], sender, pair + i, outbox, box, count)
+        for place in places:
+            prefetch_row(versions.rows, senders[place])
+        for i, place in enumerate(places):
+            prefetch_row(*_old_row(versions, senders[place], place))
+            sender = pair + i << UNDO_SHIFT | senders[place]
+            listed = _list_arcs(walk.lists, blocks[i], sender, arcs, listed)
+            if listed >= _ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
+                count, listed = _queue_listed(outbox, work.thread, listed, count), 0
+        for i, place in enumerate(places, pair):
+            old_rows, old = _old_row(versions, senders[place], place)
+            copy_row(old_rows, old, pairs, 2 * i)
+            copy_row(versions.rows, senders[place], pairs, 2 * i + 1)
         reached = some.stop
         if _is_full(outbox) or count >= outbox.limit:
             break
@@ -372,10 +402,11 @@ def _queue_pushes(
 
 @inline
 def _mark_due(receivers: Receivers, deltas: Int64s, width: int, space: Int32s) -> int:
-    """And drop the deltas of hubs that will be scanned. Returns how many words are left."""
+    """And drop the deltas of hubs that will be scanned. Returns how many are left."""
     marks, debts = receivers.marks, receivers.debts
     by_slot, kept, new = marks.by_slot, 0, 0
-    for at in range(0, len(deltas), width):
+    for i in range(len(deltas) // width):
+        at = i * width
         later = deltas[np.uint64(min(at + 2 * _AHEAD * width, len(deltas) - width))]
         prefetch(by_slot, later >> SLOT_SHIFT & FIELD_MASK)
         slot = np.uint64(deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK)
@@ -390,7 +421,7 @@ def _mark_due(receivers: Receivers, deltas: Int64s, width: int, space: Int32s) -
                 deltas[np.uint64(kept + word)] = deltas[np.uint64(at + word)]
             kept += width
     extend_list(marks.marked_list, space[:new])  # type: ignore[arg-type]
-    return kept
+    return kept // width
 
 
 @inline
@@ -404,8 +435,9 @@ def _rows_of(versions: Versions, pairs: Floats, word: int, entry: int) -> tuple[
 
 
 @inline
-def _prefetch_delta(receivers: Receivers, pairs: Floats, deltas: Int64s, at: int) -> None:
-    aggregation = receivers.aggregation
+def _prefetch_delta(
+    aggregation: Aggregation, receivers: Receivers, pairs: Floats, deltas: Int64s, at: int
+) -> None:
     word, entry = deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
     offset = aggregation.offset_of[tag_of(entry)] if aggregation.has_offsets else 0
     old, new = _rows_of(receivers.versions, pairs, word, entry)
@@ -434,31 +466,49 @@ def _unpack(
     return slot, own, arc, old, new, entry & MAX_COPIES
 
 
+@inline
+def _apply_some(
+    aggregation: Aggregation,
+    width: int,
+    receivers: Receivers,
+    pairs: Floats,
+    deltas: Int64s,
+    space: Int32s,
+) -> int:
+    state, marks, lists = receivers.state, receivers.marks, receivers.lists
+    count = _mark_due(receivers, deltas, width, space)
+    for i in range(min(_AHEAD, count)):
+        _prefetch_delta(aggregation, receivers, pairs, deltas, i * width)
+    for first in range(0, count, _DELTAS_AT_ONCE):
+        unfinished = lost = 0
+        for i in range(first, min(first + _DELTAS_AT_ONCE, count)):
+            later = min(i + _AHEAD, count - 1)
+            _prefetch_delta(aggregation, receivers, pairs, deltas, later * width)
+            space[np.uint64(unfinished)] = i * width
+            delta = _unpack(receivers, pairs, deltas, i * width, width)
+            unfinished += apply_delta(aggregation, lists, state, *delta)
+        for at in space[:unfinished]:
+            prefetch_rankings(aggregation, state, deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK)
+        for i in range(unfinished):
+            delta = _unpack(receivers, pairs, deltas, np.int64(space[i]), width)  # type: ignore[arg-type]
+            is_lost = finish_delta(aggregation, lists, state, *delta)
+            if is_lost and marks.by_slot[delta[0]] != marks.stamp + LOST:
+                marks.by_slot[delta[0]], space[lost] = marks.stamp + LOST, delta[0]
+                lost += 1
+        extend_list(marks.lost_list, space[:lost])
+    return count
+
+
 @kernel
 def _apply_queued(work: Work, receivers: Receivers, pairs: Floats, queues: Queues) -> int:
     """Returns how many it applied."""
-    _, state, marks, aggregation, lists = receivers[:5]
-    width, space, applied = queues.width, queues.addressees[work.thread], 0
+    aggregation, space, applied = receivers.aggregation, queues.addressees[work.thread], 0
     for owners in claims(work):
         run = 0
         while run < len(queues.starts):
             deltas, run = receive(queues, work.thread, owners.start, run)
-            words = _mark_due(receivers, deltas, width, space)
-            for first in range(-_AHEAD * width, words, _DELTAS_AT_ONCE * width):
-                unfinished = lost = 0
-                for at in range(first, min(first + _DELTAS_AT_ONCE * width, words), width):
-                    if at + _AHEAD * width < words:
-                        _prefetch_delta(receivers, pairs, deltas, at + _AHEAD * width)
-                    if at >= 0:
-                        space[np.uint64(unfinished)] = at
-                        delta = _unpack(receivers, pairs, deltas, at, width)
-                        unfinished += apply_delta(aggregation, lists, state, *delta)
-                for i in range(unfinished):
-                    delta = _unpack(receivers, pairs, deltas, np.int64(space[i]), width)  # type: ignore[arg-type]
-                    is_lost = finish_delta(aggregation, lists, state, *delta)
-                    if is_lost and marks.by_slot[delta[0]] != marks.stamp + LOST:
-                        marks.by_slot[delta[0]], space[lost] = marks.stamp + LOST, delta[0]
-                        lost += 1
-                extend_list(marks.lost_list, space[:lost])
-            applied += words // width
+            if is_one_line(aggregation) and queues.width == 2:
+                applied += _apply_some(as_one_line(aggregation), 2, receivers, pairs, deltas, space)
+            else:
+                applied += _apply_some(aggregation, queues.width, receivers, pairs, deltas, space)
     return applied

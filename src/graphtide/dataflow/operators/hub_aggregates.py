@@ -18,7 +18,6 @@ from graphtide.dataflow.operators.aggregators import (
 )
 from graphtide.dataflow.operators.aggregators.messages import Message
 from graphtide.dataflow.operators.aggregators.runners_up import OTHERS, Rankings
-from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
 from graphtide.dataflow.operators.hub_state import (
     HubState,
     bound_of,
@@ -34,7 +33,7 @@ from graphtide.graph.entries import Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline, uncompiled
-from graphtide.kernels.lanes import prefetch, prefetch_row
+from graphtide.kernels.lanes import prefetch, prefetch_columns
 from graphtide.kernels.threads import PerThread
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Bools, Int64s
@@ -165,14 +164,6 @@ class HubAggregates:
 @inline
 def prefetch_state(aggregation: Aggregation, state: HubState, slot: int) -> None:
     """Start fetching what `apply_delta` needs for a changed row."""
-    if is_one_line(aggregation):
-        _prefetch_state(as_one_line(aggregation), state, slot)
-    else:
-        _prefetch_state(aggregation, state, slot)
-
-
-@inline
-def _prefetch_state(aggregation: Aggregation, state: HubState, slot: int) -> None:
     aggregators.prefetch_sums(aggregation, state.totals, slot)
     extrema.prefetch_state(aggregation, state.gates, slot)
 
@@ -201,22 +192,6 @@ def apply_delta(
     Rows are addresses: `old` is 0 if the copies came, and `new` if they went. `own` is the hub's,
     which only attention needs.
     """
-    if is_one_line(aggregation):
-        return _apply(as_one_line(aggregation), state, slot, own, arc, old, new, copies)
-    return _apply(aggregation, state, slot, own, arc, old, new, copies)
-
-
-@inline
-def _apply(
-    aggregation: Aggregation,
-    state: HubState,
-    slot: int,
-    own: int,
-    arc: Arc,
-    old: int,
-    new: int,
-    copies: int,
-) -> bool:
     if old == 0 or new == 0:
         state.totals.counts[slot, DEGREE] += copies if new else -copies
     relation = aggregation.relation_of[np.uint64(arc.key & TAG_MASK)]
@@ -225,13 +200,20 @@ def _apply(
     before, after = _message(aggregation, old, arc), _message(aggregation, new, arc)
     relation = relation if aggregation.relations > 1 else 0  # a constant, if the shape is one
     passes = runners_up.passes_a_gate(aggregation, state.gates, slot, relation, before, after)
-    if aggregators.change(aggregation, state.totals, slot, relation, own, before, after, copies):
-        return True
-    if passes:
-        prefetch(state.is_large, slot)
-        prefetch_row(state.rankings.others, slot)
-        extrema.prefetch_state(aggregation, state.rankings.maxima, slot)
-    return passes
+    is_lost = aggregators.change(
+        aggregation, state.totals, slot, relation, own, before, after, copies
+    )
+    return is_lost | passes
+
+
+@inline
+def prefetch_rankings(aggregation: Aggregation, state: HubState, slot: int) -> None:
+    """Start fetching what `finish_delta` needs besides."""
+    cells = extrema.cell_of(aggregation, aggregation.relations, 0, 0)
+    prefetch(state.is_large, slot)
+    prefetch_columns(state.rankings.maxima, slot, cells)
+    prefetch_columns(state.rankings.others, slot, OTHERS * cells)
+    prefetch_columns(state.rankings.floors, slot, cells)
 
 
 @inline

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.buckets import IdTable, look_up
+from graphtide.graph.buckets import IdTable, look_up_present
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import is_member
 from graphtide.graph.views import HubSet
@@ -98,7 +98,7 @@ def _mark(
             members[np.uint64(count)] = vertices[np.uint64(i)]
             count += is_member(hubs.members, vertices[np.uint64(i)])
         if len(hubs.slots) == 0:
-            look_up(table, members[:count], found[:count])
+            look_up_present(table, members[:count], found[:count])
         for i in range(count if len(hubs.slots) else 0):
             found[i] = hubs.slots[np.uint64(members[i])]
         for i in range(count):

@@ -112,7 +112,7 @@ def empty_scratch(
 
 
 @inline
-def _copy_narrow_cells(lists: Adjacency, block: int, cells: range, target: int) -> None:
+def copy_narrow_cells(lists: Adjacency, block: int, cells: range, target: int) -> None:
     """As entries, `LANES` at a time, to an address. They must have no payload."""
     cell = cells.start
     while cell < cells.stop:
@@ -136,7 +136,7 @@ def collect(
     inbox, degree = scratch.inbox, cells.stop - cells.start
     if aggregation.plain_tags > NARROW_TAG_MASK and stride_of(lists, block) == 1:
         filled = scratch.ends[np.uint64(member)]
-        _copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
+        copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
         scratch.ends[np.uint64(member + 1)] = filled + degree
         scratch.copies[np.uint64(member)] = degree
         return degree
