@@ -96,6 +96,24 @@ def test_a_vertex_whose_neighbours_all_keep_changing_is_not_admitted():
     assert market.cached() == {1}
 
 
+def test_a_long_list_is_admitted_though_its_neighbours_are_hubs():
+    market = Market()
+    market.write(Op.ADD_EDGE, BUYERS[:3000], 500)
+    market.write(Op.ADD_EDGE, np.full(1500, 501), 500)
+    market.run(8)
+    assert 501 in market.cached(0)
+    market.write(Op.SET_FEATURES, 500, 0, np.ones((1, 16)))
+    market.run(1, np.array([500, 501]))
+
+
+def test_a_large_window_may_bring_many_new_vertices(monkeypatch):
+    monkeypatch.setattr("graphtide.graph.partition.ARCS_IN_A_SLICE", 100)
+    market = Market()
+    market.run(1, LISTINGS)
+    market.write(Op.ADD_EDGE, BUYERS + 10**6, BUYERS % len(LISTINGS))
+    market.run(1, LISTINGS)
+
+
 def test_audits_and_dumps_are_no_evidence_of_use():
     market = Market()
     audit(market.replica)

@@ -38,12 +38,12 @@ from graphtide.graph.limits import MAX_NEIGHBOURS
 from graphtide.graph.lists import Bookkeeping, Lists, heap_for
 from graphtide.graph.number_sets import include
 from graphtide.graph.pages import (
-    MOST_CELLS_IN_A_BLOCK,
     Heap,
     allocate,
     allocate_directory,
     class_for,
     has_room,
+    most_cells,
 )
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.atomics import fetch_add
@@ -363,7 +363,7 @@ def _hashed_list(heap: Heap, staging: Adjacency, staged: int, length: int) -> in
         block = lists.directories[at]
         if not is_full(lists, block):
             lists.directories[at] = append(lists, block, arc, copies)
-        elif length_of(block) < MOST_CELLS_IN_A_BLOCK - MOST_REPEATS and has_room(heap, 0):
+        elif length_of(block) < most_cells(lists.short_order) - MOST_REPEATS and has_room(heap, 0):
             lists.directories[at] = _with_more_copies(heap, block, arc, copies)
         else:
             return 0

@@ -26,6 +26,7 @@ class CachedVertices:
         self.numbers = NumberSet()
         self.keepers = NumberSet()  # those, and the owned hubs
         self.links = graph.hubs.empty_links()  # by the hub's slot
+        self._linked = NumberSet()  # the cached vertices that may be in `links`
         self._graph = graph
 
     def __len__(self) -> int:
@@ -42,8 +43,8 @@ class CachedVertices:
 
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
-        self.numbers.extend_to(len(self._graph.ids))
-        self.keepers.extend_to(len(self._graph.ids))
+        for by_vertex in (self.numbers, self.keepers, self._linked):
+            by_vertex.extend_to(len(self._graph.ids))
         self.links.extend_to(len(self._graph.hub_slots.vertices))
 
     def add(self, vertices: Int64s) -> Int64s:
@@ -58,9 +59,10 @@ class CachedVertices:
         if len(slots) == 0:
             return
         graph, vertices = self._graph, self.vertices[slots]
-        if self.links.copies:
-            for from_hubs in graph.lists.arcs_in_slices(vertices, Filter(graph.flags, HUB, HUB)):
+        if len(linked := vertices[self._linked.has(vertices)]):
+            for from_hubs in graph.lists.arcs_in_slices(linked, Filter(graph.flags, HUB, HUB)):
                 self._link(from_hubs.reversed().negated())
+            self._linked.remove(linked)
         self.numbers.remove(vertices)
         self.keepers.remove(vertices[~graph.hubs.owned_set.has(vertices)])
         self.index.release(slots)
@@ -105,4 +107,5 @@ class CachedVertices:
     def _link(self, into_hubs: Arcs) -> None:
         if len(into_hubs.copies):
             slots = self._graph.hub_slots.slots[into_hubs.vertices].astype(np.int64)
+            self._linked.add(into_hubs.neighbours)
             self.links.change(into_hubs._replace(vertices=slots))

@@ -22,9 +22,9 @@ from graphtide.graph.cells import (
 )
 from graphtide.graph.entries import Arc
 from graphtide.graph.pages import (
-    MOST_CELLS_IN_A_BLOCK,
     Heap,
     allocate_directory,
+    most_cells,
     release,
     release_directory,
 )
@@ -145,7 +145,7 @@ def _with_one_leaf_fewer(heap: Heap, head: int) -> int:
     lower = head - ((last < count_segments(head)) << LEVEL_SHIFT)
     cell = start + 1 + last - count_segments(lower)
     first, second = directories[cell], directories[start + 1 + last]
-    if length_of(first) + length_of(second) > MOST_CELLS_IN_A_BLOCK:
+    if length_of(first) + length_of(second) > most_cells(heap.lists.short_order):
         return head
     directories[cell] = rebuilt(heap, (first, second), 0, 0, False, False)
     release(heap, first)

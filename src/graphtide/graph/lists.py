@@ -64,7 +64,14 @@ from graphtide.graph.number_sets import (
     include_in_shard,
     prefetch_member,
 )
-from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK, Heap, has_room, prefetch_release, release
+from graphtide.graph.pages import (
+    MOST_CELLS_IN_A_BLOCK,
+    Heap,
+    has_room,
+    most_cells,
+    prefetch_release,
+    release,
+)
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.queues import Queues, receive, scatter
@@ -129,7 +136,7 @@ class Lists:
         self._threads, self._hash_key = threads, hash_key
         self._multiplier = hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
         self._heads, self._published, self._directories = (Column(np.int64) for _ in range(3))
-        self._page_order = pages.page_order_for(attribute_width)
+        self._page_order = pages.page_order_for(attribute_width, short_order)
         self._reserved = pages.reservation_for(self.page_bytes, threads.cores)
         self._words = Column(np.uint32, reserved=self._reserved)
         self._pages = Column(np.int32, pages.PAGE_CELLS)
@@ -369,7 +376,9 @@ def _is_too_long(lists: Adjacency, head: int, arc_in: Arcs, i: int, longest: int
     if not is_hashed(head):
         return False
     leaf = length_of(block_for(lists, head, arc_of(arc_in, i)))
-    return length_of(head) + MOST_REPEATS > longest or leaf + MOST_REPEATS > MOST_CELLS_IN_A_BLOCK
+    return length_of(head) + MOST_REPEATS > longest or leaf + MOST_REPEATS > most_cells(
+        lists.short_order
+    )
 
 
 @inline

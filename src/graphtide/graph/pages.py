@@ -29,7 +29,7 @@ from graphtide.kernels.lanes import prefetch
 from graphtide.protocol.arrays import Int32s, Int64s
 
 CLASSES = 1 << START_SHIFT - CLASS_SHIFT
-MOST_CELLS_IN_A_BLOCK = 4096
+MOST_CELLS_IN_A_BLOCK = 4096  # in any family of lists: see `most_cells`
 SPARE_PAGES = 8  # no change makes more blocks than this
 # Wide payloads make larger pages. Most of those are barely begun, unless the graph is very large,
 # so they take memory only as far as they have been written.
@@ -68,9 +68,15 @@ class Heap(NamedTuple):
     owner: int  # which of them that is
 
 
-def page_order_for(payload: int) -> int:
+@inline
+def most_cells(short_order: int) -> int:
+    """In any block. A leaf may outgrow a short list before the copies of its arcs are merged."""
+    return max(MOST_CELLS_IN_A_BLOCK // 2, 2 << short_order)
+
+
+def page_order_for(payload: int, short_order: int = 0) -> int:
     """That of a page which holds the longest block."""
-    return (MOST_CELLS_IN_A_BLOCK * (2 + payload) - 1).bit_length()
+    return int(uncompiled(most_cells)(short_order) * (2 + payload) - 1).bit_length()
 
 
 def reservation_for(page_bytes: int, allocators: int) -> Reservation:

@@ -11,6 +11,7 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.reserve import Reserve
+from graphtide.dataflow.worker import Tuning
 from graphtide.graph import cells, partition
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition
@@ -181,7 +182,7 @@ def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
     for name in ("MAX_VERTICES", "MAX_NEIGHBOURS", "MAX_DEGREE"):
         monkeypatch.setattr(partition, name, 2000)
     model, followers = load_model(stand_in()), np.tile(np.arange(1, 1001), 2)
-    replica = Replica(model, 1, 0)
+    replica = Replica(model, 1, 0, Tuning(hub_order=8))
     replica.log.batches.append(
         check(Updates(followers * 0, followers, followers * 0), model.schema)
     )

@@ -49,7 +49,7 @@ _LEAST_SLOTS = 16
 _BATCH, _MOST_WAITED = 1 / 24, 8
 _UNREAD_DEBT = 1.5  # folds, of a vertex with which the last layer begins
 _SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and the marks
-_LAST_LAYERS_PART = 0.5  # of the memory, if there are other layers
+_LAST_LAYERS_PART = 0.46  # of the memory, if there are other layers
 # In a hidden layer every use brings a delta, so it saves less than a read does.
 _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
 _NEIGHBOURS_SAMPLED = 32
@@ -63,7 +63,7 @@ _NONE = np.zeros(0, np.int64)
 class CacheTuning(NamedTuple):
     """Tests set these so that a tiny graph has cached vertices too."""
 
-    share: float = 0.08  # of the memory of the lists and rows, for all layers together
+    share: float = 0.09  # of the memory of the lists and rows, for all layers together
     least_length: int = 16  # what computing an output costs, so a shorter list cannot gain
     delta_cost: int = 4
     long_length: int = 256  # there is always room for as many as have longer lists
@@ -202,7 +202,7 @@ class Cache:
         """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
         graph, savings = self._graph, np.empty_like(nominees)
         evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots
-        arguments = (*evidence, self.tuning.least_length, self.tuning.delta_cost, nominees, savings)
+        arguments = (*evidence, self.tuning[1:], nominees, savings)
         graph.pool.share(len(nominees), _NOMINEES_AT_ONCE, _appraise, *arguments)
         return savings
 
@@ -240,12 +240,13 @@ def _appraise(
     flags: Bytes,
     keepers: Members,
     undo_slots: Int32s,
-    output_cost: int,
-    delta_cost: int,
+    costs: tuple[int, int, int],
     nominees: Int64s,
     savings: Int64s,
 ) -> None:
-    """A neighbour that is a hub counts twice: its row may well keep changing, and needs a link."""
+    """Unless the list is long, a neighbour that is a hub counts as two deltas: its row may well
+    change in a busier window than this, and it needs a link."""
+    output_cost, delta_cost, long_length = costs
     for some in claims(work):
         for i in some:
             prefetch(lists.heads, nominees[i])
@@ -258,9 +259,10 @@ def _appraise(
         for i in some:
             block, deltas = savings[i], 0
             length, sampled = length_of(block), min(length_of(block), _NEIGHBOURS_SAMPLED)
+            of_hub = 2 * (length <= long_length)
             for cell in range(sampled):
                 neighbour = np.uint64(entry_at(lists, block, cell) >> NUMBER_SHIFT)
-                deltas += (undo_slots[neighbour] != 0) + 2 * (flags[neighbour] & HUB != 0)
+                deltas += (undo_slots[neighbour] != 0) + of_hub * (flags[neighbour] & HUB != 0)
             repays = (length - output_cost) * sampled >= delta_cost * deltas * length
             savings[i] = length * repays
 
