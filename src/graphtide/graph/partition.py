@@ -365,7 +365,9 @@ class Partition:
         if len(self.widths.of_types) > 1 and len(ids):
             self._prepare_rows(ids, are_distinct)
         numbers = owned = self.index.add_missing(ids, are_distinct=are_distinct)
-        of_hubs = (*self.hubs.by_vertex, *self.cached)
+        for cached in self.cached:
+            cached.extend_to(len(self.ids))
+        of_hubs = self.hubs.by_vertex
         for by_number in (*self._columns, self.lists, self.raw_features, *of_hubs):
             by_number.extend_to(len(self.ids))
         if self.latest:

@@ -18,9 +18,10 @@ import numpy as np
 
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.operators.cache import Cache
-from graphtide.dataflow.operators.deltas import Deltas, Receivers, Targets
+from graphtide.dataflow.operators.deltas import Deltas, Targets
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
+from graphtide.dataflow.operators.receivers import Receivers
 from graphtide.dataflow.operators.scan import Inputs
 from graphtide.graph.arcs import NO_ARCS
 from graphtide.graph.changes import Changes

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from graphtide.dataflow.operators.deltas import FIELD_MASK, PUSHED, SLOT_SHIFT
+from graphtide.dataflow.operators.delta_queues import FIELD_MASK, PUSHED, SLOT_SHIFT
 from graphtide.dataflow.operators.hub_marks import SCANNED
 from graphtide.graph.entries import NUMBER_SHIFT
 
