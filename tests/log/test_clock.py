@@ -178,5 +178,9 @@ def test_no_other_clock_ticks_and_a_manual_one_outlasts_trimming_and_restarts(se
             sequencers.start(*NODES)
             last = await writer.write(edges(None), None, None, 60)
             assert (await replay(log, end, last))[1] == {last: 7000}
+            many = await asyncio.gather(*(writer.advance_clock(8000 + at, 60) for at in range(200)))
+            clocks, _ = await replay(log, last, max(many))
+            assert all(clocks[position] >= 8000 + at for at, position in enumerate(many))
+            assert len(set(many)) < len(many)  # they did not wait for a cut each
 
     asyncio.run(scenario())

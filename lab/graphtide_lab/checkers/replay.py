@@ -88,6 +88,8 @@ class Replay:
     def check(self, rows: Rows, position: int, checked: Checked) -> None:
         """Compare the rows with the graph at `position`, and add the outcome to `checked`."""
         self._advance(position)
+        if self._scenario.expires:
+            self._expire(rows, position)
         if isinstance(self._oracle, LatestOracle | SlicedOracle):
             random = self._scenario.random(Purpose.SAMPLES, position)
             rows = thinned(rows, every_landmark(self._scenario), SAMPLED_ROWS, random)
@@ -124,10 +126,18 @@ class Replay:
                 self._oracle.apply(concatenate(some), times)
             else:
                 self._oracle.apply(concatenate(some))
-        # No stream that expires removes edges, so nothing depends on when before now they went.
-        if len(moves := self._moves[self._moves["position"] <= position]):
-            assert isinstance(self._oracle, LargeOracle)
-            self._oracle.expire(round(1000 * moves["due"].max()) - self._scenario.market.history_ms)
+
+    def _expire(self, rows: Rows, position: int) -> None:
+        """No stream that expires removes edges, so it does not matter when before now they went.
+
+        A move of the clock that was retried may have taken effect before the position that it was
+        told. So the rows may have the time of a later move, but of none that is earlier.
+        """
+        assert isinstance(self._oracle, LargeOracle)
+        times = (1000 * self._moves["due"]).round().astype(np.int64)
+        have_happened = (self._moves["position"] <= position) | np.isin(times, rows.clocks)
+        if have_happened.any():
+            self._oracle.expire(times[have_happened].max() - self._scenario.market.history_ms)
 
 
 @contextmanager

@@ -14,6 +14,7 @@ from graphtide_lab.compiled import compiled
 from graphtide_lab.runners.bench.board import Clock
 from graphtide_lab.runners.bench.reasons import Reasons
 from graphtide_lab.runners.bench.records import NO_ROW, READ, Rows, Table
+from graphtide_lab.workloads.marketplace import START
 from graphtide_lab.workloads.requests import Request
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -157,6 +158,7 @@ class Reader:
     ) -> None:
         self._client = client
         self._on_answer = on_answer
+        self._keeps_clocks = scenario.expires
         self._sample_period = scenario.total_seconds / scenario.samples
         is_lone = scenario.is_large and client.slices.ranges == 1
         self._seen: Any = _SeenOfAll() if is_lone else _Seen(scenario.numbers)
@@ -206,4 +208,6 @@ class Reader:
         moment, into = divmod(request.due - self._sample_period / 2, self._sample_period)
         if into < SAMPLE_SECONDS:
             rows = Rows(request.numbers, result.positions.copy(), result.embeddings.copy())
+            if self._keeps_clocks:
+                rows = rows._replace(clocks=(result.clocks - START).view(np.int64))
             self._samples.setdefault(int(moment), []).append(rows)

@@ -55,6 +55,7 @@ class Rows(NamedTuple):
     numbers: Int32s  # [n]
     positions: Int64s  # [n]
     embeddings: Float32s  # [n, output width]
+    clocks: Int64s = np.zeros(0, np.int64)  # from `START`, of live answers where edges expire
 
 
 class Scoring(msgspec.Struct):
@@ -91,7 +92,7 @@ class Recording(NamedTuple):
 
 
 def select_rows(rows: Rows, which: Bools | Int64s) -> Rows:
-    return Rows(rows.numbers[which], rows.positions[which], rows.embeddings[which])
+    return Rows._make(column[which] if len(column) else column for column in rows)
 
 
 def join_rows(parts: list[Rows]) -> Rows:

@@ -290,12 +290,12 @@ class Leader:
         is_timeless = self._timekeeper.is_lost(now_s)
         is_open &= not is_timeless
         room = self._admission.room(now_s) if is_open else 0
-        tick_reply, time_ms = self._next_time(now_s)
-        has_tick = tick_reply is not None
+        tick_replies, time_ms = self._next_time(now_s)
+        has_tick = bool(tick_replies)
         latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
         draft = _Draft(is_open, state.position + (mark is not None or has_tick), room, latest_ms)
         decided = self._decide_queued(draft, now_s)
-        for reply in filter(None, (mark_reply, tick_reply)):
+        for reply in filter(None, (mark_reply, *tick_replies)):
             decided.append(_Decision(reply, [Outcome(Verdict.DONE, state.position + 1)]))
         if draft.end == state.position and self._is_tick_due(time_ms):
             draft.end, has_tick = draft.end + 1, True
@@ -381,13 +381,14 @@ class Leader:
     def _queued(self) -> int:
         return len(self._requests) + len(self._marks) + len(self._advances)
 
-    def _next_time(self, now_s: float) -> tuple[ReplyTo | None, int]:
-        """The edges' clock at the next cut's positions, and who asked for it, if anyone."""
-        time_ms = max(self._state.time_ms, self._timekeeper.least_ms(now_s))
-        if not self._advances:
-            return None, time_ms
-        reply, advance = self._advances.popleft()
-        return reply, max(time_ms, advance.time_ms)
+    def _next_time(self, now_s: float) -> tuple[list[ReplyTo], int]:
+        """The edges' clock at the next cut's positions, and all who have asked to move it.
+
+        They share a position, since a busy log may make fewer cuts than it gets such requests.
+        """
+        asked = [self._advances.popleft() for _ in range(len(self._advances))]
+        times_ms = self._state.time_ms, *(advance.time_ms for _, advance in asked)
+        return [reply for reply, _ in asked], max(self._timekeeper.least_ms(now_s), *times_ms)
 
     def _is_tick_due(self, time_ms: int) -> bool:
         return self._timekeeper.mode == "real" and time_ms - self._state.time_ms >= TICK_MS
