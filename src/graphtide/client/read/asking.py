@@ -31,11 +31,12 @@ class QuestionLink(ServerChannel):
     """Every question sent on it gets a reply, if only `LATER` once the connection is lost."""
 
     def __init__(self, address: Address, greeting: Greeting) -> None:
-        super().__init__(address, greeting, Pacer(lambda: None), RECONNECT_DELAY_S)
+        super().__init__(address, greeting, Pacer(self._depart), RECONNECT_DELAY_S)
         self._unfit_until_s = 0.0
         self._tickets = itertools.count()
         self._open: dict[int, tuple[float, Callable[[Reply], None]]] = {}  # with when each left
-        self._early: list[bytes] = []  # frames that wait for the first connection
+        self._gathered: list[bytes] = []  # they wait for the pacer, or for the first connection
+        self._last_was_shared = False
         self._is_checking = False
 
     @property
@@ -55,9 +56,17 @@ class QuestionLink(ServerChannel):
     def ask(self, question: Question, hear: Callable[[Reply], None]) -> None:
         ticket = next(self._tickets)
         self._open[ticket] = time.monotonic(), hear
-        (self._early.append if self.trouble else self._send)(question.encode(ticket))
+        self._gathered.append(question.encode(ticket))
+        self._pacer.expect(overlapping=len(self._open) > 1 or self._last_was_shared)
         if not self._is_checking:
             self._check()
+
+    def _depart(self) -> None:
+        """Waking a worker's event loop costs it more than a question does."""
+        if self._gathered and not self.trouble:
+            self._last_was_shared = len(self._gathered) > 1
+            self._send(b"".join(self._gathered))
+            self._gathered.clear()
 
     def _check(self) -> None:
         self._is_checking = bool(self._open)
@@ -67,8 +76,7 @@ class QuestionLink(ServerChannel):
 
     def _take_status(self, position: int, stale: bool) -> None:
         self._judge_clock(self._connected_s)
-        while self._early:
-            self._send(self._early.pop(0))
+        self._depart()
 
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
         if kind != Answer.REPLY or number not in self._open:
@@ -83,7 +91,7 @@ class QuestionLink(ServerChannel):
 
     def _forget_connection(self) -> None:
         lost, self._open = self._open, {}
-        self._early.clear()
+        self._gathered.clear()
         for _, hear in lost.values():
             hear(Reply.failure(Outcome.LATER, self.trouble))
 
