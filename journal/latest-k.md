@@ -39,12 +39,20 @@ At width 128 a hub used to begin at 64 arcs, because long folds are dear. No fol
 `graphtide-lab windows steady --shares 2 --rate 100k --window 0.1 --cores 1 --seed 1 --latest K`, once each, on a busy machine. A window has 10,000 updates.
 
 **Looking arcs up in `Reach`,** at width 128 and k = 20. Without it, every stored neighbour is computed, and comes out the same. We had expected to save 45% of the outputs, and saved 22%.
-Nine windows seldom draw the large vertices that make up the mean degree. The look-ups cost 4 ms.
+We suppose that the median window draws few of the large vertices that make up the mean degree. The look-ups cost 4 ms.
 
 | | outputs | rows gathered | window, ms |
 |---|---|---|---|
 | without | 48,358 | 843,000 | 160 |
 | with | 37,724 | 630,000 | 143 |
+
+**Hubs from 256 arcs,** at width 128 and k = 20, on 8 shares. A hub's embedding is computed in each window that changes it, read or not. So fewer hubs make windows cheaper and reads dearer:
+at the standard rig's rates, they save 0.9 cores and cost 0.2.
+
+| hubs from | outputs | deltas | window, ms of CPU | a read, ns an id | MiB a share |
+|---|---|---|---|---|---|
+| 64 | 73,256 | 58,652 | 269 | 1,493 | 769 |
+| 256 | 44,074 | 17,748 | 175 | 2,090 | 638 |
 
 **Choosing without sorting,** at width 16. A vertex whose stored list has changed chooses again, and only the difference is applied. The first version (`f5a3a77a`) sorted the old arcs and the new, and merged them.
 The second keeps a heap, and finds the difference with a hash table. These are milliseconds of choosing in a window. In the second's worse run, everything else was slower too.
@@ -56,6 +64,17 @@ The second keeps a heap, and finds the difference with a hash table. These are m
 | 1,000 | 256 | 65 |
 
 That is still about 1 µs for a vertex at k = 20, and at width 16 it is the dearest kernel. Following each change by itself would cost O(log k), with a heap kept for every vertex. At width 128 that could save a seventh at most, so it was not built.
+
+## On a real cluster
+
+`graphtide-lab bench steady --width 128 --latest 20 --rate 100k`, with 320,000 ids read each second, a worker of 8 cores, and 10 cores for all servers. Other work used the same cores in every run, and no checked row was wrong in any.
+**No run on the standard rig has had its cores to itself, so the target is not yet shown.** In both, the load generator was late itself.
+
+| shares, seconds | hubs from | the worker's cores | cores lost to others | acknowledgement p99, ms | read p99, ms | reads with no stale row | holds |
+|---|---|---|---|---|---|---|---|
+| 8, 60 | 64 | 3.6 | 3.1 | 1,936 | 89 | 94% | no |
+| 8, 60 | 256 | 2.8 | 4.4 | 4,835, and 2,474 writes refused | 847 | 81% | no |
+| 1, 15, at a higher priority | 256 | 2.1 | 3.8 | 32 | 9 | 100% | yes |
 
 ## A giant's next arc
 
