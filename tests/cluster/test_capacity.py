@@ -38,8 +38,7 @@ def test_a_plan_is_within_its_limits_and_one_machine_fewer_is_not():
     found = plan(shares(8), SMALL)
     for workers, fits in ((found.workers, True), (found.workers - 1, False)):
         each = planning.estimate(shares(8), workers, SMALL)
-        has_time = each.busy_cores <= planning.MOST_BUSY
-        assert (has_time and each.memory_gib <= 4 * planning.MOST_MEMORY) == fits
+        assert planning.fits(each, SMALL) == fits
 
 
 def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
@@ -72,7 +71,7 @@ def test_a_slower_network_needs_more_machines():
 
 
 def test_a_plan_leaves_a_slow_network_time_to_spare():
-    fast, slow = (plan(shares(100), MachineSize(16, 256, network_mb_s=each)) for each in (1000, 15))
+    fast, slow = (plan(shares(100), MachineSize(8, 256, network_mb_s=each)) for each in (1000, 15))
     assert slow.received_mb_s <= 15 * 0.7 < fast.received_mb_s
 
 
@@ -83,18 +82,33 @@ def test_a_plan_promises_no_more_than_kestrelmart_s_machines_kept_fresh():
     assert plan(shares(1000, load=0.27), machine).workers > 125
 
 
-def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps():
-    """With its reserve, `one_of_many.py --workers 32 --shares 3` counted as 7.8 GiB."""
-    demand, machine = shares(96, load=0.1), MachineSize(2, 8)
-    counted = 7.8 / planning.estimate(demand, 32, machine).memory_gib
-    assert plan(demand, machine).memory_gib * counted < refusing_at(MEMORY) * machine.memory_gib
+@pytest.mark.parametrize(
+    ("workers", "width", "density", "counted_mib"),
+    [(32, 16, 1, 2059), (32, 64, 1, 4379), (32, 128, 0.25, 3552), (250, 16, 1, 2697)],
+)
+def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps(
+    workers, width, density, counted_mib
+):
+    """With its reserve, a worker of `one_of_many.py` with one share counted as so much."""
+    demand = shares(workers, load=0.1, width=width)._replace(edges=workers * 6e6 * density)
+    each, full_gib = (
+        planning.estimate(demand, workers, SMALL),
+        counted_mib / 1024 / refusing_at(MEMORY),
+    )
+    assert not planning.fits(each, MachineSize(1, full_gib))
+    assert planning.fits(each, MachineSize(1, 1.15 * full_gib))
 
 
-def test_a_plan_leaves_more_room_where_rows_are_wide():
-    """Loaded onto three workers, a graph of this size counted as 2.59 GiB on each."""
-    demand = Demand(600e3, 6e6, 100, 100, 128)
-    assert plan(demand, MachineSize(1, 2.59 / refusing_at(MEMORY))).workers > 3
-    assert plan(demand, MachineSize(1, 3)).workers == 3
+def test_kestrelmart_gets_whole_copies_of_which_one_can_be_lost_and_more_for_more_reads():
+    machine, demand = MachineSize(24, 128, speed=4), shares(1000)
+    copies = planning.plan_copies(demand, machine)
+    assert copies.each.memory_gib == pytest.approx(103.4, rel=0.06)  # as `windows` measured
+    for left, fits in ((copies.number - 1, True), (copies.number - 2, False)):
+        each = planning.estimate(demand._replace(reads_per_second=40e6 / left), 1, machine)
+        assert planning.fits(each, machine) == fits
+    assert planning.plan_copies(demand._replace(reads_per_second=1), machine).number == 2
+    assert planning.plan_copies(demand, machine._replace(memory_gib=110)) is None
+    assert planning.plan_copies(demand, MachineSize(32, 128, speed=2)) is None  # nor did a Zen 3
 
 
 @pytest.mark.parametrize("vertices", [1, 2])
@@ -110,13 +124,16 @@ def test_what_no_fleet_could_carry_is_refused():
 def test_the_command_reads_amounts_and_says_that_it_projects():
     words = "plan --vertices 2.4M --edges 48M --updates 12k --reads 320000"
     output = CliRunner().invoke(app, words.split()).output
-    assert f"Projected for one replica: {plan(shares(8), SMALL).workers} machines" in output
-    assert "No run" not in output
+    assert "Projected: 2 whole copies, on machines of 2 cores and 4 GiB" in output
+    assert "--replicas 2" in output
 
 
-def test_the_command_warns_of_more_workers_than_have_ever_held():
-    words = "plan --vertices 300M --edges 6B --updates 150k --reads 4M"
-    assert "No run with more than 250 workers" in CliRunner().invoke(app, words.split()).output
+def test_for_small_machines_the_command_advises_larger_ones_and_warns_of_so_many_workers():
+    words = "plan --vertices 300M --edges 6B --updates 150k --reads 4M --cores 1 --memory 4"
+    output = CliRunner().invoke(app, words.split()).output
+    assert "whole copies, on machines of 16 cores and 128 GiB" in output
+    assert f"one replica: {plan(shares(1000, load=0.1), SMALL).workers:,} machines" in output
+    assert "No run with more than 250 workers" in output
 
 
 @pytest.mark.parametrize("width", [16, 64])
@@ -134,6 +151,7 @@ def test_a_model_with_a_third_round_is_told_and_planned_to_pass_over_the_whole_g
     demand = shares(8)._replace(model=cost)
     assert work(demand, 1, 0.5).scanned_per_second > 0.7 * 2 * demand.edges / 0.5
     words = f"plan --vertices 2.4M --edges 48M --updates 12k --reads 320k --model {path}"
+    words += " --cores 1 --memory 4"
     machines = plan(demand, SMALL).workers
     assert f" {machines} machines" in CliRunner().invoke(app, words.split()).output
     assert machines > plan(shares(8), SMALL).workers

@@ -1,6 +1,6 @@
 """Fits the prices in `cluster/capacity/prices.py` to `benchmarks/results/`, and shows each fit.
 
-`workers.csv` has single workers of `steady`, as `one_of_many.py`, `dataflow.py` and `bench`
+`workers.csv` has single workers of `steady`, as `one_of_many.py` and the lab's `windows`
 measured them. From `fleet.csv` it compares the runs of `steady` that saved 95% of their updates,
 except the early ones, whose windows had twice the rounds. `fleet-windows.csv` has fleets of
 workers of eight cores, whose windows grow with the bytes in them.
@@ -19,8 +19,7 @@ from graphtide_lab.workloads.marketplace import SHARE_EDGES, SHARE_VERTICES
 RESULTS = Path("benchmarks/results")  # from the repository's root
 FLEET_WIDTH = 16
 ONE_CORE, EIGHT_CORES = MachineSize(1, 4), MachineSize(8, 32)
-EMPTY_WORKER_MIB = 200
-FLEET_SLOWNESS = 2  # its most crowded core, over one of the machine of `workers.csv`
+FLEET_SLOWNESS = 4  # its most crowded core, over one of the machine of `workers.csv`
 
 # Each is a field of `WorkerLoad`, and the power of the width by which it is multiplied.
 MEMORY_TERMS = [("vertices", 0), ("vertices", 1), ("arcs", 0), ("mirrors", 0), ("mirrors", 1)]
@@ -63,13 +62,24 @@ def fit(names: list[str], terms: list[list[float]], measured: list[float]) -> No
     print("  fitted over measured:", *(table @ found).round(2), end="\n\n")
 
 
-def fit_workers(terms: list[tuple[str, int]], column: str, unit: float, less: float = 0) -> None:
+def fit_workers(terms: list[tuple[str, int]], column: str, unit: float) -> None:
     runs = [run for run in runs_in("workers.csv") if run[column]]
     fit(
-        [name + ", for each column" * power for name, power in terms],
-        [[getattr(work_of(run), n) * int(run["width"]) ** p for n, p in terms] for run in runs],
-        [(float(run[column]) - less) * unit for run in runs],
+        ["fixed", *(name + ", for each column" * power for name, power in terms)],
+        [
+            [1, *(getattr(work_of(run), n) * int(run["width"]) ** p for n, p in terms)]
+            for run in runs
+        ],
+        [float(run[column]) * unit for run in runs],
     )
+
+
+def compare_memory() -> None:
+    print("planned over measured: memory, and any reserve")
+    for run in runs_in("workers.csv"):
+        each = estimate(demand_of(run), int(run["workers"]), MachineSize(int(run["cores"]), 0))
+        pairs = (each.memory_gib, run["peak_mib"]), (each.reserve_gib, run["reserve_mib"])
+        print(*(f"{1024 * planned / float(found):.2f}" for planned, found in pairs if found))
 
 
 def compare_with_fleet() -> None:
@@ -97,7 +107,8 @@ def fit_windows(workers: str) -> None:
 
 
 if __name__ == "__main__":
-    fit_workers(MEMORY_TERMS, "peak_mib", 2**20, less=EMPTY_WORKER_MIB)
+    fit_workers(MEMORY_TERMS, "peak_mib", 2**20)
+    compare_memory()
     fit_workers(WINDOW_TERMS, "window_cpu_ms", FLEET_SLOWNESS / 1e3 / WINDOW_S)
     reads = [run for run in runs_in("workers.csv") if run["read_ns"]]
     fit(

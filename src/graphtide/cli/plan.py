@@ -2,10 +2,15 @@
 
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+if TYPE_CHECKING:
+    from graphtide.cluster.capacity.planning import Copies
+
+_SPEEDS = "1 is a virtual Zen 3 on a crowded host, 2 a quiet one, and 4 a Zen 5"
+_BEST_SPEED = 4
 _UNITS = {"": 1, "k": 1e3, "M": 1e6, "B": 1e9}
 
 
@@ -20,6 +25,11 @@ def _amount_option(help: str) -> object:
     return typer.Option(parser=_amount, metavar="AMOUNT", help=help)
 
 
+def _describe(copies: "Copies") -> str:
+    size = f"{copies.machine.cores} cores and {copies.machine.memory_gib:g} GiB"
+    return f"{copies.number} whole copies, on machines of {size}"
+
+
 def plan(
     vertices: Annotated[float, _amount_option("Such as 300M.")],
     edges: Annotated[float, _amount_option("Such as 6B.")],
@@ -30,14 +40,14 @@ def plan(
         Path | None,
         typer.Option(help="A model file, in place of --width.", exists=True, dir_okay=False),
     ] = None,
-    cores: Annotated[int, typer.Option(min=1, help="Of each machine, and so of its worker.")] = 1,
-    memory: Annotated[float, typer.Option(min=0.5, help="GiB, of each machine.")] = 4,
-    speed: Annotated[
-        float, typer.Option(min=0.1, help="Of a core. 1 is a crowded virtual one, 2 a quiet one.")
-    ] = 1,
+    cores: Annotated[
+        int | None, typer.Option(min=1, help="Of each machine (default: chosen).")
+    ] = None,
+    memory: Annotated[float | None, typer.Option(min=0.5, help="GiB, likewise.")] = None,
+    speed: Annotated[float, typer.Option(min=0.1, help=f"Of a core: {_SPEEDS}.")] = 1,
     network: Annotated[float, typer.Option(min=1, help="MB/s each way, of each machine.")] = 250,
 ) -> None:
-    """Project how many machines one replica needs, from measurements of a marketplace."""
+    """Project the machines that a graph needs, from measurements of a marketplace."""
     from graphtide.cluster.capacity import planning
     from graphtide.cluster.capacity.work import Demand
     from graphtide.model.cost import cost_of
@@ -45,6 +55,22 @@ def plan(
 
     cost = cost_of(load_model(model.read_bytes())) if model else None
     demand = Demand(vertices, edges, updates, reads, width, cost)
+    if copies := planning.choose_machine(demand, speed, cores, memory):
+        typer.echo(
+            f"Projected: {_describe(copies)}. Any one can be lost.\n"
+            f"Each of the others then: {copies.each.busy_cores:.1f} cores busy, and "
+            f"{copies.each.memory_gib:.1f} GiB, with {copies.each.reserve_gib:.1f} more in reserve.\n"
+            f"Besides: 3 log machines. Give `init` or `up` --replicas {copies.number}.\n"
+            f"That is at --speed {speed:g}, where {_SPEEDS}."
+        )
+        return
+    typer.echo(f"At --speed {speed:g} a whole copy is too much for one machine.")
+    if faster := planning.choose_machine(demand, _BEST_SPEED, cores, memory):
+        typer.echo(f"At --speed {_BEST_SPEED}, which is a Zen 5: {_describe(faster)}.")
+    if larger := planning.choose_machine(demand, speed):
+        typer.echo(f"Rather than divide the graph, prefer {_describe(larger)}.")
+    cores = cores or planning.LARGEST_MACHINE.cores
+    memory = memory or planning.LARGEST_MACHINE.memory_gib
     each = planning.plan(demand, planning.MachineSize(cores, memory, speed, network))
     typer.echo(
         f"Projected for one replica: {each.workers:,} machines, with one worker each.\n"

@@ -1,4 +1,4 @@
-"""The fewest machines on which a demand is projected to hold."""
+"""The fewest machines on which a demand is projected to hold: whole copies, or else shards."""
 
 import math
 from typing import NamedTuple
@@ -8,15 +8,19 @@ from graphtide.cluster.capacity.work import Demand, work_by_layer
 from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
-MOST_MEMORY = 0.6  # a worker with many mirrors counts half as much again, with its reserve
-MOST_COUNTED = 0.9  # with the reserve, which is more for wide rows. Writes are refused at 0.95
+MOST_COUNTED = 0.9  # of the memory, with the reserve. Writes are refused at 0.95
 MOST_BUSY = 0.7  # of the cores: runs held up to about this on their busiest machine
+MOST_BUSY_ALONE = 0.85  # a lone worker waits for no peer
+MOST_COPIES, USUAL_COPIES = 16, 8
 MOST_EXCHANGING = 1 / 3  # of the time. At 0.4, 125 workers gave stale rows to one read in 80
 MOST_WORKERS = 4096
 MOST_WORKERS_HELD = 250  # in a run that was measured, whose workers had one core
 MOST_WITHOUT_RELAYS = 16  # workers
 IDS_PER_RELAY_SECOND = 320_000
 
+_USUAL_CORES = (2, 4, 8, 16, 32, 48, 64, 96, 128, 192)
+_USUAL_GIB = (4, 8, 16, 32, 64, 128, 192, 256, 384, 512, 768, 1024, 1536)
+_LEAST_GIB_PER_CORE = 2
 _GIB = 2**30
 _STEP = 1.02  # from one number of workers that is tried to the next
 
@@ -24,8 +28,11 @@ _STEP = 1.02  # from one number of workers that is tried to the next
 class MachineSize(NamedTuple):
     cores: int
     memory_gib: float
-    speed: float = 1.0  # of a core, over the most crowded of those measured; the least had 2
+    speed: float = 1.0  # of a core, over the most crowded of those measured; the best had 4
     network_mb_s: float = 250  # each way
+
+
+LARGEST_MACHINE = MachineSize(_USUAL_CORES[-1], _USUAL_GIB[-1])
 
 
 class Estimate(NamedTuple):
@@ -39,6 +46,14 @@ class Estimate(NamedTuple):
     exchanging: float  # the share of the time that windows take for their rows. At 1 the lag grows
 
 
+class Copies(NamedTuple):
+    """Whole copies, each on such a machine."""
+
+    number: int
+    machine: MachineSize
+    each: Estimate  # while one of them is lost
+
+
 def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
     works = work_by_layer(demand, workers, WINDOW_S)
     layers = list(zip(works, prices.widths_by_layer(demand), strict=True))
@@ -47,24 +62,48 @@ def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
         for priced in (prices.MEMORY_BYTES, prices.RECEIVED_BYTES, prices.CPU_SECONDS)
     )
     memory += prices.IDLE_BYTES
+    cores *= max(1.0, memory / prices.FITTED_BYTES) ** prices.SIZE_EXPONENT
     cores += prices.UPKEEP_CORES * machine.cores + received * prices.NETWORK_SECONDS
     busy = max(cores, prices.LEAST_CORES) / machine.speed
     byte_s = 1 / (machine.network_mb_s * 1e6) + prices.WINDOW_SECONDS / machine.speed
-    reserve = prices.reserved_bytes(*layers[0])
+    reserve = prices.reserved_bytes(*layers[0], machine.cores)
     return Estimate(workers, busy, memory / _GIB, reserve / _GIB, received / 1e6, received * byte_s)
 
 
+def plan_copies(demand: Demand, machine: MachineSize, most: int = MOST_COPIES) -> Copies | None:
+    """The fewest of which all but one can carry the reads, if the graph and its updates fit."""
+    for number in range(2, most + 1):
+        share = demand._replace(reads_per_second=demand.reads_per_second / (number - 1))
+        if fits(each := estimate(share, 1, machine), machine):
+            return Copies(number, machine, each)
+    return None
+
+
+def choose_machine(
+    demand: Demand, speed: float, cores: int | None = None, memory_gib: float | None = None
+) -> Copies | None:
+    """Whole copies on the smallest of the usual machines that has any size which is given."""
+    most = MOST_COPIES if cores else USUAL_COPIES
+    for count in [cores] if cores else _USUAL_CORES:
+        usual_gib = [each for each in _USUAL_GIB if each >= _LEAST_GIB_PER_CORE * count]
+        for size_gib in [memory_gib] if memory_gib else usual_gib:
+            if copies := plan_copies(demand, MachineSize(count, size_gib, speed), most):
+                return copies
+    return None
+
+
 def plan(demand: Demand, machine: MachineSize) -> Estimate:
-    """Each machine has one worker. Raises `InvalidInput` if no number of them is enough."""
+    """One replica, with a worker on each machine. Raises `InvalidInput` if none is large enough."""
     for each in (estimate(demand, workers, machine) for workers in _worker_counts()):
-        has_time = each.busy_cores <= machine.cores * MOST_BUSY
-        keeps_fresh = each.exchanging <= MOST_EXCHANGING
-        needed_gib = max(
-            each.memory_gib / MOST_MEMORY, (each.memory_gib + each.reserve_gib) / MOST_COUNTED
-        )
-        if has_time and keeps_fresh and needed_gib <= machine.memory_gib:
+        if fits(each, machine):
             return each
     raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")
+
+
+def fits(each: Estimate, machine: MachineSize) -> bool:
+    most_busy = MOST_BUSY_ALONE if each.workers == 1 else MOST_BUSY
+    has_time = each.busy_cores <= machine.cores * most_busy and each.exchanging <= MOST_EXCHANGING
+    return has_time and each.memory_gib + each.reserve_gib <= machine.memory_gib * MOST_COUNTED
 
 
 def relays(demand: Demand, workers: int) -> int:

@@ -17,6 +17,9 @@ NETWORK_SECONDS = 5.8e-9  # of CPU, for a byte each way
 # Of a window, for each byte that a worker sends, besides the byte's time on the link. It is mostly
 # spent waiting for whichever of 125 workers is slowest just then; among 17 it was half as much.
 WINDOW_SECONDS = 9e-9
+# Beyond the sizes that were fitted, rows are fetched from ever farther. The C yardstick took 1.57
+# times as long for each share at 1,000 shares as at 64.
+FITTED_BYTES, SIZE_EXPONENT = 8e9, 0.17
 
 
 class Price(NamedTuple):
@@ -30,18 +33,20 @@ class Price(NamedTuple):
 
 
 # By the field of `WorkerLoad` that counts the items. Hubs' state is in the price of a vertex.
-MEMORY_BYTES = {"vertices": Price(520, 20), "arcs": Price(14), "mirrors": Price(90, 8.7)}
-# What `graphtide.dataflow.reserve` counts for them: rows to undo, a snapshot and a dump.
-RESERVED_BYTES = {"vertices": Price(100, 16), "arcs": Price(8), "mirrors": Price(32, 4)}
-KEPT_BYTES = Price(0, 4)  # for a row that changes while a dump is made
-KEPT_FOR_AN_OWNED = 4  # such rows, at most
+MEMORY_BYTES = {"vertices": Price(0, 13), "arcs": Price(4.4), "mirrors": Price(45, 8.5)}
+# What `graphtide.dataflow.reserve` counts for them: old rows and lists, and a window's work.
+RESERVED_BYTES = {"vertices": Price(80, 8), "arcs": Price(4.4)}
+RESERVED_FOR_MIRRORS_BYTES = {"mirrors": Price(24, 4)}
+# Each is so many bytes or that share, whichever is more.
+MOST_RESERVED_BY_A_COPY, MOST_RESERVED_FOR_MIRRORS = (1 << 30, 0.03), (128 << 20, 1 / 8)
+BUFFER_BYTES, BUFFER_BYTES_PER_CORE, MOST_CORES_WITH_BUFFERS = 150e6, 60e6, 11
 RECEIVED_BYTES = {"rows_per_second": Price(6, 1.55)}  # on the wire, by the workers' counters
 CPU_SECONDS = {
-    "records_per_second": Price(3.5e-7),
-    "outputs_per_second": Price(0, 3.0e-8),
-    "scanned_per_second": Price(1.3e-8, 6.9e-10),
-    "rows_per_second": Price(4.1e-7, 6.4e-9),
-    "ids_per_second": Price(6.6e-7, 4.6e-8),
+    "records_per_second": Price(2.4e-7),
+    "outputs_per_second": Price(0, 7.8e-8),
+    "scanned_per_second": Price(1.1e-8, 3.1e-10),
+    "rows_per_second": Price(4.1e-7, 1.8e-8),
+    "ids_per_second": Price(1.2e-6, 1.7e-8),
 }
 
 
@@ -51,9 +56,17 @@ def total(work: WorkerLoad, widths: WorkerLoad, prices: dict[str, Price]) -> flo
     return sum(float(amounts[name] * price.at(width_of[name])) for name, price in prices.items())
 
 
-def reserved_bytes(work: WorkerLoad, widths: WorkerLoad) -> float:
-    kept = min(work.vertices + work.mirrors, KEPT_FOR_AN_OWNED * work.vertices)
-    return float(total(work, widths, RESERVED_BYTES) + kept * KEPT_BYTES.at(int(widths.mirrors)))
+def reserved_bytes(work: WorkerLoad, widths: WorkerLoad, cores: int) -> float:
+    def bounded(size: float, always: int, share: float) -> float:
+        return min(size, max(always, share * size))
+
+    owned = total(work, widths, RESERVED_BYTES)
+    return (
+        (owned if work.mirrors else bounded(owned, *MOST_RESERVED_BY_A_COPY))
+        + bounded(total(work, widths, RESERVED_FOR_MIRRORS_BYTES), *MOST_RESERVED_FOR_MIRRORS)
+        + BUFFER_BYTES
+        + BUFFER_BYTES_PER_CORE * min(cores, MOST_CORES_WITH_BUFFERS)
+    )
 
 
 def widths_by_layer(demand: Demand) -> list[WorkerLoad]:
