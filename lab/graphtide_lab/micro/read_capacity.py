@@ -31,7 +31,7 @@ from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.scenario import Scenario
 
 IDS_IN_A_READ, READS_IN_FLIGHT, DIFFERENT_READS = 4096, 8, 256
-WARM_UP_S = 5
+WARM_UP_S, REST_S = 5, 0.01
 
 
 def flood(folder: Path, scenario: Scenario, began_s: float) -> Float64s:
@@ -42,8 +42,11 @@ def flood(folder: Path, scenario: Scenario, began_s: float) -> Float64s:
 
     async def keep_reading(client: graphtide.AsyncClient) -> None:
         while time.monotonic() < began_s + scenario.measured_until:
-            stale = np.count_nonzero((await client.read(reads[random.integers(len(reads))])).stale)
-            totals[:2] += IDS_IN_A_READ - stale, stale
+            try:
+                stale = (await client.read(reads[random.integers(len(reads))])).stale.sum()
+                totals[:2] += IDS_IN_A_READ - stale, stale
+            except graphtide.Unavailable:  # refused, and so not counted
+                await asyncio.sleep(REST_S)
 
     async def measure() -> None:
         async with graphtide.connect_async(folder) as client, asyncio.TaskGroup() as tasks:
@@ -95,9 +98,10 @@ def main() -> None:
         flooder = _Flooder(pool, options.clients, Path(root, "cluster"), scenario)
         [outcome] = run([scenario], rig, flooder, keep_in=Path(root))
         fresh, stale, client_cores = np.sum([each.result() for each in flooder.floods], axis=0)
+    cost = outcome.measurements.cost
     print(
         f"{options.copies} x {options.cores} cores: {fresh:,.0f} fresh ids/s, {stale:,.0f} stale; "
-        f"{outcome.measurements.cost.cores_by_role['worker']:.1f} cores in the workers, "
+        f"{cost.cores_by_role['worker']:.1f} cores in the workers, {cost.cores_lost} lost, and "
         f"{client_cores:.1f} in the clients; answers {'right' if outcome.is_right else 'WRONG'}"
     )
 

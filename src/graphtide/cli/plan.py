@@ -59,7 +59,7 @@ def plan(
         typer.echo(
             f"Projected: {_describe(copies)}. Any one can be lost.\n"
             f"Each of the others then: {copies.each.busy_cores:.1f} cores busy, and "
-            f"{copies.each.memory_gib:.1f} GiB, with {copies.each.reserve_gib:.1f} more in reserve.\n"
+            f"{copies.each.memory_gib:.1f} GiB, with a reserve of {copies.each.reserve_gib:.1f}.\n"
             f"Besides: 3 log machines. Give `init` or `up` --replicas {copies.number}.\n"
             f"That is at --speed {speed:g}, where {_SPEEDS}."
         )
