@@ -177,6 +177,16 @@ async def test_no_read_waits_for_a_replacement_that_does_not_answer_its_greeting
         assert set((await cluster.read(IDS, timeout=1.5)).stale) == {is_stale}
 
 
+@on_loop
+async def test_reads_are_refused_only_once_most_copies_are_overloaded():
+    async with fake_cluster(1, 3) as cluster:
+        replicas, waits_s = cluster.readers[0]._route.direct._partitions[0], []
+        for link in replicas.links.values():
+            link.backlog.wait_s = lambda _: 5.0
+            waits_s.append(replicas.wait_s(0.0))
+        assert waits_s == [0, 5, 5]
+
+
 def test_probation_grows_with_repeated_trouble_and_hiccups_earn_none():
     def share_after(stalls_s, rest_s):
         worker, now_s = probation.Probation(), 0.0

@@ -103,9 +103,9 @@ class Replicas:
         return max((link.position for link in self.links.values() if not link.slow), default=0)
 
     def wait_s(self, now_s: float) -> float:
-        """How long a new read of every slice would queue at overloaded workers."""
+        """How long a new read would queue. A lone overloaded worker only loses its slice."""
         links = (self._best(each, 0) for each in range(0, len(self._orders), self._ranges_in_slice))
-        return max(link.backlog.wait_s(now_s) if link else 0.0 for link in links)
+        return median_low(link.backlog.wait_s(now_s) if link else 0.0 for link in links)
 
     def note_use(self) -> None:
         """To be called after the parts of each lookup have been submitted."""
