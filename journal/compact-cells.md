@@ -25,7 +25,7 @@ We first sized that block for the cells before merging. Each round then left it 
 ## Attributes, and room for times
 
 Attributes were in a second pool with the same indexes. With two widths of cell that would waste a row for each wide one, and it was a second cache miss. They now follow their cell, as its *payload*.
-A time will be two more words of payload, only in graphs that keep times. What that must respect:
+A time [is now](expiry-by-blocks.md) two more words of payload, only in graphs that keep times. What we noted beforehand that it must respect:
 
 - The hash covers the payload, so that a million copies of one edge with different times spread over a hub's leaves. A removal that gives the time finds its leaf at once.
 - A removal of the oldest copy, and `clear_edges`, do not know the payload. They should search the shorter of the two ends' lists, which is nearly always a short one, and then remove exactly what they found from both.
