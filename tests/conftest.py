@@ -37,6 +37,14 @@ LONGEST_FIRST = (
 )
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    """Where several processes run the tests that judge time, each gets cores of its own."""
+    if config.option.markexpr == "alone" and (given := getattr(config, "workerinput", None)):
+        cpus, lane = sorted(os.sched_getaffinity(0)), int(given["workerid"].removeprefix("gw"))
+        cores = len(cpus) // given["workercount"]
+        os.sched_setaffinity(0, cpus[lane % given["workercount"] * cores :][:cores])
+
+
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     def rank(item: pytest.Item) -> int:
         name = item.nodeid.removeprefix("tests/")

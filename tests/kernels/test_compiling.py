@@ -120,6 +120,8 @@ def test_no_kernel_of_an_earlier_release_runs_where_the_cache_cannot_be_written(
         return subprocess.check_output(command, cwd=tmp_path, env=user, text=True).split()
 
     assert [run(1), run(2), run(2)] == [["1", "0"], ["2", "0"], ["2", str(int(is_kept))]]
+    caches.unlink()  # as when an image that was built with its kernels is given a volume
+    assert run(2) == ["2", str(int(is_kept))]
 
 
 LENDER = """
@@ -163,6 +165,18 @@ def test_a_kernel_is_compiled_again_after_any_edit_that_reaches_it_and_no_other(
     swap = '("a", int), ("b", int)', '("b", int), ("a", int)'
     edits = [(old, f"10{old}") for old in ("1, np", "2])", "3}", "4)", "5)", "6\n")]
     assert [run(*edit) for edit in (*edits, swap)] == [["121", "0"]] * 7
+
+
+def test_closures_that_two_processes_compiled_are_not_taken_for_each_other(tmp_path):
+    (tmp_path / "lender.py").write_text(f"{LENDER}\nother = adder(70)")
+
+    def run(expression):
+        imports = "from lender import *; from graphtide.kernels.compiling import kernel"
+        command = [sys.executable, "-c", f"{imports}; print(kernel(lambda n: {expression})(0))"]
+        user = os.environ | {"XDG_CACHE_HOME": str(tmp_path)}
+        return int(subprocess.check_output(command, cwd=tmp_path, env=user))
+
+    assert [run("add(n)"), run("other(n)"), run("add(other(n))")] == [4, 70, 74]
 
 
 def test_tests_leave_the_users_cache_alone(tmp_path):

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from graphtide.cli import bulk, cluster, fleet, plan, replay, replicas, verify, writers
+from graphtide.cli import bulk, cluster, compiling, fleet, plan, replay, replicas, verify, writers
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.errors import Error
 
@@ -49,6 +49,7 @@ app.command()(cluster.down)
 app.command()(replicas.resize)
 app.command()(replicas.rollout)
 app.command()(verify.verify)
+app.command()(compiling.compile)
 app.command()(cluster.rotate_tokens)
 app.add_typer(writers.app, name="writers")
 app.command(rich_help_panel=DATA)(bulk.ingest)

@@ -48,6 +48,7 @@ def replay(
     from graphtide.cluster.cores import allowed_cores
     from graphtide.connectors.replay import command
     from graphtide.model.files import load_model
+    from graphtide.node.compiler.on_demand import compiling_on_demand
 
     *more_events, target = files
     bulk.require_parquet_name(target, "the output")
@@ -59,5 +60,6 @@ def replay(
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
         content = checked_model(model, graph, feature_limit)
         loaded = load_model(content, feature_limit or DEFAULT_FEATURE_LIMIT)
-        count = command.replay(loaded, inputs, target, cores or allowed_cores(), report)
+        with compiling_on_demand(loaded, cores := cores or allowed_cores()):
+            count = command.replay(loaded, inputs, target, cores, report)
     typer.echo(f"Wrote {count:,} embeddings to {target} in {time.monotonic() - began_s:.1f} s.")

@@ -4,9 +4,6 @@ Each step may be repeated after an interruption.
 """
 
 import asyncio
-import subprocess
-import sys
-import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -17,8 +14,8 @@ from typing import TypeVar
 
 import msgspec
 
+from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.local.options import Options, read_model_file
-from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.connection import connected
 from graphtide.log.copies import create_streams
@@ -33,6 +30,7 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
+from graphtide.node.compiler.child import Compiler, Request
 from graphtide.node.worker.status import (
     SETTLING_S,
     WorkerStatus,
@@ -146,25 +144,16 @@ def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
 
 
 @contextmanager
-def compiling_kernels(report: Report) -> Iterator[Callable[[], bool]]:
+def compiling_kernels(
+    report: Report, model: bytes = b"", feature_limit: float | None = None
+) -> Iterator[Callable[[], bool]]:
     """Fill Numba's cache while the block runs, so that each worker need not compile for itself.
 
     Yields a function that tells whether that is done.
     """
-    code = "from graphtide.node.worker.warmup import compile_all; compile_all()"
-    with tempfile.TemporaryFile("w+") as output:
-        compiler = subprocess.Popen(
-            [sys.executable, "-c", code], stdout=output, stderr=output, env=server_environment()
-        )
-        try:
-            yield lambda: compiler.poll() == 0
-            report("compiling kernels", None)
-            if compiler.wait() != 0:
-                output.seek(0)
-                raise ClusterError(f"the kernels did not compile:\n{output.read()}")
-        finally:
-            compiler.kill()
-            compiler.wait()
+    with Compiler().running(Request(allowed_cores(), model, _limit(feature_limit))) as is_done:
+        yield is_done
+        report("compiling kernels", None)
 
 
 def initialise(

@@ -13,25 +13,27 @@ import shutil
 import stat
 import sys
 import tempfile
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from importlib.metadata import version
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import llvmlite
 import numba
 import numpy as np
 import xxhash
 from numba.core import caching, compiler, serialize
+from numba.core.compiler_lock import global_compiler_lock
 from numba.core.sigutils import normalize_signature
 
 from graphtide.kernels import fingerprints
 
 CACHED_VERSIONS = 16
-CACHED_KERNELS = 8192  # in each. Only those who edit the code come near that
+CACHED_KERNELS = 8192  # in each, with inline functions. Only those who edit the code come near that
 
+_BESIDE_THE_CODE = Path(__file__).parent / "__pycache__"
 _CHECKSUM_BYTES = 8
 _VERSION_PATTERN = "[0-9a-f]" * 16
 _UNTRUSTED = stat.S_IWGRP | stat.S_IWOTH | stat.S_ISVTX  # the last is set while it is being emptied
@@ -40,24 +42,32 @@ _UNTRUSTED = stat.S_IWGRP | stat.S_IWOTH | stat.S_ISVTX  # the last is set while
 class KernelCache(caching.NullCache):  # type: ignore[misc]
     """What cannot be loaded is compiled, and what cannot be saved runs all the same."""
 
+    on_miss: ClassVar[list[Callable[[], None]]] = []  # see `filled_on_demand`
+
     def __init__(self, function: Callable[..., Any], options: str) -> None:
         self._function, self._options, self._folder = function, options, cache_folder()
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         context.refresh()
-        path = self._path(signature, context.codegen())
-        try:
-            content = path.read_bytes()
-        except OSError:
-            return None
-        if _checksum(path, content[:-_CHECKSUM_BYTES]) != content[-_CHECKSUM_BYTES:]:
-            return None
-        return compiler.CompileResult._rebuild(context, *pickle.loads(content))
+        while not (content := self.read(signature, context)) and self.on_miss:
+            self.on_miss.pop()()
+        return compiler.CompileResult._rebuild(context, *pickle.loads(content)) if content else None
+
+    def read(self, signature: Any, context: Any) -> bytes | None:
+        """The kernel's file, if there is a sound one. An image has its own beside the code."""
+        own = self._path(signature, context.codegen())
+        for path in (own, _BESIDE_THE_CODE / self._folder.name / own.name):
+            with suppress(OSError):
+                content = path.read_bytes()
+                if _checksum(path, content[:-_CHECKSUM_BYTES]) == content[-_CHECKSUM_BYTES:]:
+                    return content
+        return None
 
     def save_overload(self, signature: Any, compiled: Any) -> None:
         if compiled.library.has_dynamic_globals:  # which are addresses in this process
             return
-        path, code = self._path(signature, compiled.codegen), serialize.dumps(compiled._reduce())
+        path = self._path(signature, compiled.codegen)
+        code = serialize.dumps(compiled._replace(type_annotation="")._reduce())  # slow to print
         draft = path.with_name(f"{secrets.token_hex(8)}.draft")
         with suppress(OSError):
             try:
@@ -79,6 +89,21 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
         return self._folder / f"{name}-{xxhash.xxh3_128_hexdigest(repr(parts).encode())}.kernel"
 
 
+@contextmanager
+def filled_on_demand(fill: Callable[[], None]) -> Iterator[None]:
+    """If any thread misses a kernel meanwhile, it calls `fill`, once, and looks again.
+
+    Numba holds its lock all that time, so no other thread begins to compile.
+    """
+    KernelCache.on_miss.append(fill)
+    try:
+        yield
+    finally:
+        with global_compiler_lock:
+            if fill in KernelCache.on_miss:
+                KernelCache.on_miss.remove(fill)
+
+
 def _checksum(path: Path, code: bytes) -> bytes:
     return xxhash.xxh3_64_digest(path.name.encode() + code)
 
@@ -98,14 +123,13 @@ def cache_folder() -> Path:
         digest.update(source.read_bytes())
     caches = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     folder = _made_private(caches / "graphtide") / digest.hexdigest()
-    beside_the_code = Path(__file__).parent / "__pycache__" / folder.name
-    folder = next(filter(_is_writable, (folder, beside_the_code)), folder)
+    folder = next(filter(is_writable, (folder, _BESIDE_THE_CODE / folder.name)), folder)
     with suppress(OSError):  # it may be read-only, or another process may be doing the same
         _evict_old_versions(folder)
     return folder
 
 
-def _is_writable(folder: Path) -> bool:
+def is_writable(folder: Path) -> bool:
     try:
         folder.parent.mkdir(mode=0o755, exist_ok=True)
         folder.mkdir(mode=0o755, exist_ok=True)

@@ -7,6 +7,9 @@ Numba compiles each global that a kernel reads into its code, and so into the ca
 later process finds it. So such a global can never be assigned again: that raises.
 """
 
+import itertools
+import os
+import secrets
 import sys
 from collections import defaultdict
 from collections.abc import Callable
@@ -16,6 +19,7 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy.ma  # noqa: F401 - or a kernel's first call would, and two threads may race for it
 from numba.core import codegen, compiler
+from numba.core.bytecode import FunctionIdentity
 from numba.core.ccallback import CFunc
 from numba.core.sigutils import normalize_signature
 
@@ -69,10 +73,10 @@ def c_function(function: Callable[..., Any], signature: Any) -> Any:
 
 
 def inline(function: _Function) -> _Function:
-    """Compile a function that only kernels call."""
-    _freeze_globals(function)
+    """Compile a function that only kernels call, and keep its IR on disk for all that do."""
     options = {"forceinline": True, "no_cpython_wrapper": True, "pipeline_class": _ForInlining}
-    return cast(_Function, _without_literals(numba.njit(**options, **_OPTIONS)(function)))
+    dispatcher = numba.njit(**options, **_OPTIONS)(function)
+    return cast(_Function, _without_literals(_cached(dispatcher, function)))
 
 
 def uncompiled(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -82,6 +86,9 @@ def uncompiled(function: Callable[..., Any]) -> Callable[..., Any]:
 
 class _LibraryForInlining(codegen.JITCodeLibrary):  # type: ignore[misc]
     """Callers take only its IR. Numba would make machine code of it too, which nothing runs."""
+
+    def _optimize_final_module(self) -> None:
+        """That is done once for the whole kernel, and not again at each level of inlining."""
 
     def _finalize_final_module(self) -> None:
         self._finalized = True
@@ -96,6 +103,7 @@ class _ForInlining(compiler.Compiler):  # type: ignore[misc]
     def compile_extra(self, function: Callable[..., Any]) -> Any:
         target = self.state.targetctx.codegen()
         self.state.library = _LibraryForInlining(target, function.__qualname__)
+        self.state.library.enable_object_caching()
         return super().compile_extra(function)
 
 
@@ -139,3 +147,13 @@ def _without_literals(dispatcher: Any) -> Any:
         tuple(map(numba.types.unliteral, args)), keywords
     )
     return dispatcher
+
+
+def _number_symbols_apart() -> None:
+    """Only a counter tells apart the symbols of two closures. A kernel links functions that other
+    processes compiled, so no two may count alike."""
+    FunctionIdentity._unique_ids = itertools.count(secrets.randbits(62))
+
+
+_number_symbols_apart()
+os.register_at_fork(after_in_child=_number_symbols_apart)

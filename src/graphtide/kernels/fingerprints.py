@@ -20,18 +20,25 @@ _LIBRARIES = {"numba", "llvmlite", "numpy", *sys.stdlib_module_names}  # known b
 
 
 def of_function(function: Callable[..., Any]) -> str:
-    reached, digests = [function], []
+    reached = reached_from(function)
+    parts = map(_own_part, reached)
+    return repr([(digest, list(map(reached.index, called))) for digest, called in parts])
+
+
+def reached_from(function: Callable[..., Any]) -> list[Callable[..., Any]]:
+    """The function, and all of ours that it names, directly or not."""
+    reached = [function]
     for each in reached:
-        digest, called = _own_part(each)
-        reached += [other for other in dict.fromkeys(called) if other not in reached]
-        digests.append((digest, list(map(reached.index, called))))
-    return repr(digests)
+        reached += [other for other in dict.fromkeys(_own_part(each)[1]) if other not in reached]
+    return reached
 
 
 def of_type(kind: Any) -> str:
     """Numba's own name for a named tuple leaves out its fields."""
     if isinstance(kind, types.CPointer):
         return f"{of_type(kind.dtype)}*"
+    if isinstance(kind, types.Dispatcher):
+        return of_function(kind.dispatcher.py_func)
     if isinstance(kind, types.BaseTuple):
         return repr((_describe(getattr(kind, "instance_class", tuple), []), *map(of_type, kind)))
     return str(kind)

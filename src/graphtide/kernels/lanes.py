@@ -53,15 +53,15 @@ def _aligned(make: Callable[..., Bytes], shape: tuple[int, ...], dtype: DTypeLik
     return raw[skip : skip + size].view(dtype).reshape(shape)
 
 
-class _LanesType(types.Type):  # type: ignore[misc]
+class LanesType(types.Type):  # type: ignore[misc]
     def __init__(self, dtype: Any) -> None:
         self.dtype = dtype
         super().__init__(f"lanes({dtype})")
 
 
-@register_model(_LanesType)
+@register_model(LanesType)
 class _LanesModel(models.PrimitiveModel):  # type: ignore[misc]
-    def __init__(self, manager: Any, lanes: _LanesType) -> None:
+    def __init__(self, manager: Any, lanes: LanesType) -> None:
         element = manager.lookup(lanes.dtype).get_value_type()
         super().__init__(manager, lanes, ir.VectorType(element, LANES))
 
@@ -121,7 +121,7 @@ def load(_: Any, rows: Any, row: Any, column: Any) -> Any:
         address = _address(context, builder, signature, args, 2)
         return builder.load(builder.bitcast(address, pointer), align=4)
 
-    return _LanesType(rows.dtype)(rows, types.int64, types.int64), emit
+    return LanesType(rows.dtype)(rows, types.int64, types.int64), emit
 
 
 @_intrinsic
@@ -132,7 +132,7 @@ def store(_: Any, rows: Any, row: Any, column: Any, lanes: Any) -> Any:
         address = _address(context, builder, signature, args, 2)
         builder.store(args[3], builder.bitcast(address, args[3].type.as_pointer()), align=4)
 
-    return types.void(rows, types.int64, types.int64, _LanesType(rows.dtype)), emit
+    return types.void(rows, types.int64, types.int64, LanesType(rows.dtype)), emit
 
 
 @inline
@@ -150,7 +150,7 @@ def load_at(_: Any, address: Any, column: Any, example: Any) -> Any:
         pointer = context.get_value_type(signature.return_type).as_pointer()
         return builder.load(builder.bitcast(builder.gep(row, [args[1]]), pointer), align=4)
 
-    return _LanesType(example)(types.int64, types.int64, example), emit
+    return LanesType(example)(types.int64, types.int64, example), emit
 
 
 @_intrinsic
@@ -163,7 +163,7 @@ def load_words(_: Any, words: Any, at: Any, mask: Any) -> Any:
         loaded = _call(builder, f"llvm.masked.load.v{LANES}i32.p0", narrow, given)
         return builder.zext(loaded, context.get_value_type(signature.return_type))
 
-    return _LanesType(types.int64)(words, types.int64, mask), emit
+    return LanesType(types.int64)(words, types.int64, mask), emit
 
 
 @_intrinsic
@@ -217,7 +217,7 @@ def lane(_: Any, lanes: Any, number: Any) -> Any:
 def lane_numbers(_: Any) -> Any:
     """0, 1, 2 and so on."""
     numbers = ir.VectorType(ir.IntType(64), LANES)(list(range(LANES)))
-    return _LanesType(types.int64)(), lambda context, builder, signature, args: numbers
+    return LanesType(types.int64)(), lambda context, builder, signature, args: numbers
 
 
 @inline
@@ -260,7 +260,7 @@ def splat(_: Any, number: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
         return _in_every_lane(builder, args[0])
 
-    return _LanesType(types.unliteral(number))(number), emit
+    return LanesType(types.unliteral(number))(number), emit
 
 
 @_intrinsic
@@ -271,7 +271,7 @@ def splat_like(_: Any, example: Any, number: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
         return _in_every_lane(builder, context.cast(builder, args[1], types.float64, dtype))
 
-    return _LanesType(dtype)(example, types.float64), emit
+    return LanesType(dtype)(example, types.float64), emit
 
 
 def _in_every_lane(builder: Any, number: Any, lanes: int = LANES) -> Any:
@@ -296,7 +296,7 @@ def convert(_: Any, lanes: Any, to: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
         return getattr(builder, instruction)(args[0], context.get_value_type(signature.return_type))
 
-    return _LanesType(to.dtype)(lanes, to), emit
+    return LanesType(to.dtype)(lanes, to), emit
 
 
 @_intrinsic
@@ -484,7 +484,7 @@ def load_fields(_: Any, data: Any, low: Any, high: Any, bits: Any, ranks: Any, m
         halves = [half(context, builder, args, which) for which in range(2)]
         return builder.shuffle_vector(*halves, ir.VectorType(_INT32, LANES)(list(range(LANES))))
 
-    return _LanesType(types.int32)(data, *[types.int64] * 3, ranks, types.int64), emit
+    return LanesType(types.int32)(data, *[types.int64] * 3, ranks, types.int64), emit
 
 
 @inline
@@ -540,10 +540,10 @@ def copy_row(source: Floats, source_row: int, target: Floats, target_row: int) -
 
 def _define(symbol: Any, emit: Callable[..., Any], result: Any = None) -> None:
     def infer(a: Any, b: Any) -> Any:
-        return (result or a) if isinstance(a, _LanesType) and a == b else None
+        return (result or a) if isinstance(a, LanesType) and a == b else None
 
     type_callable(symbol)(lambda context: infer)
-    lower_builtin(symbol, _LanesType, _LanesType)(
+    lower_builtin(symbol, LanesType, LanesType)(
         lambda context, builder, signature, args: emit(builder, signature.args[0].dtype, *args)
     )
 
@@ -574,7 +574,7 @@ _define(operator.or_, _arithmetic("or_"))
 _define(operator.xor, _arithmetic("xor"))
 _define(operator.lshift, _arithmetic("shl"))
 _define(operator.rshift, _arithmetic("ashr"))
-_define(operator.gt, _comparison(">"), _LanesType(types.boolean))
-_define(operator.ge, _comparison(">="), _LanesType(types.boolean))
-_define(operator.eq, _comparison("=="), _LanesType(types.boolean))
-_define(operator.ne, _comparison("!="), _LanesType(types.boolean))
+_define(operator.gt, _comparison(">"), LanesType(types.boolean))
+_define(operator.ge, _comparison(">="), LanesType(types.boolean))
+_define(operator.eq, _comparison("=="), LanesType(types.boolean))
+_define(operator.ne, _comparison("!="), LanesType(types.boolean))

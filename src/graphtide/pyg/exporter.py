@@ -9,11 +9,13 @@ from typing import NamedTuple, Unpack
 import numpy as np
 import torch
 
+from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.in_process import embed
 from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program
 from graphtide.model.weights import Model
+from graphtide.node.compiler.on_demand import compiling_on_demand
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT, KeepRule
@@ -110,7 +112,8 @@ def _served(
         t: np.arange(len(x)) | t << TYPE_SHIFT for t, x in enumerate(graph.features) if widths[t]
     }
     batches = list(batches_of(graph, model.schema, times))
-    served = embed(model, batches, np.concatenate([*ids.values()]))
+    with compiling_on_demand(model, allowed_cores()):
+        served = embed(model, batches, np.concatenate([*ids.values()]))
     parts = np.split(served, np.cumsum([*map(len, ids.values())]))
     return {type: rows[:, : widths[type]] for type, rows in zip(ids, parts, strict=False)}
 

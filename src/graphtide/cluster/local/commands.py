@@ -411,7 +411,9 @@ def _start(
     unchecked: bool | None,
     patience: bootstrap.Patience,
 ) -> None:
-    with bootstrap.compiling_kernels(patience.report) as compiled:
+    options = Options(unchecked=unchecked).over(_existing_options(folder, origin))
+    given = read_model_file(options.model) if options.model else b""  # only at the first start
+    with bootstrap.compiling_kernels(patience.report, given, options.feature_limit) as compiled:
 
         def keep_running() -> None:
             names = _names(config) if config.ray or compiled() else config.shape.log_names()
@@ -420,7 +422,6 @@ def _start(
         patience = patience.checking(keep_running)
         keep_running()
         if not origin.loaded:
-            options = Options(unchecked=unchecked).over(_existing_options(folder, origin))
             model = bootstrap.model_or_stand_in(options.model)
             if origin.loaders:
                 settings = f'log = "{",".join(config.urls)}"\ntoken = "{config.token}"\n'

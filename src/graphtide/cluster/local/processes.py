@@ -15,6 +15,7 @@ from graphtide.cluster.config import ClusterConfig
 from graphtide.cluster.cores import cores_of, cpus_of
 from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder, RunFolder
 from graphtide.cluster.locks import claimant, is_held, shared
+from graphtide.node.compiler.child import SERVER_VARIABLES
 from graphtide.protocol.errors import ClusterError
 
 POLL_S = 0.02
@@ -23,12 +24,8 @@ STOP_GRACE_S = 5.0
 
 
 def server_environment() -> dict[str, str]:
-    """This process's environment, for one that may have another working directory.
-
-    Servers use no BLAS, whose threads, one for each core, would spin while NumPy is imported.
-    Kernels are vectorised by hand, so optimising them harder only takes a third longer.
-    """
-    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1", "NUMBA_OPT": "2"}
+    """This process's environment, for one that may have another working directory."""
+    environment = os.environ | SERVER_VARIABLES
     if path := environment.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, path.split(os.pathsep)))
     return environment

@@ -97,7 +97,7 @@ class WorkerProcess:
         self._storage: Storage
         self._incarnation = secrets.token_hex(8)
         self._thread = DataflowThread(config.cores)
-        self._kernels = KernelLoader()
+        self._kernels = KernelLoader(config.cores)
         self._view = ServedView()
         self._rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         self._requests = ReplacementRequests()
