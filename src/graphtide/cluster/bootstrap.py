@@ -122,7 +122,8 @@ def checked_model(
     if graph is not None:
         if model is None and backup.is_backup(graph):
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
-        backup.clock_in(graph, is_mode_chosen=clock is not None)
+        if schema.has_times:
+            backup.clock_in(graph, is_mode_chosen=clock is not None)
         _agreed_schema(content, schema, graph)
     return content
 
