@@ -32,4 +32,5 @@ and one alone has all 4 MiB. The most that the log is asked for at once is there
 ## What was measured
 
 A real cluster of 17 workers lost a log reader and its disk under load. The survivor whose log we read replayed from memory, and all 107,140 rows that were checked were right.
-Other programs had its four cores for much of the time, so its times mean nothing. **The gain has not been measured,** since it shows only where the log is the bottleneck.
+In another, a spare replaced a paused worker during writes. All 16 survivors replayed from memory, and 20,000 embeddings had a lone worker's bits.
+Other programs had their four cores for much of the time, so the times mean nothing. **The gain has not been measured,** since it shows only where the log is the bottleneck.

@@ -42,6 +42,7 @@ from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
 from graphtide_lab.runners.simulator import replica
 from graphtide_lab.runners.simulator.trial import Trial, Violation
+from tests.dataflow.test_packing import WEAK_KEY
 from tests.dataflow.test_simulated import DELTAS_ONLY, shrink_pieces
 from tests.graph import layout
 
@@ -100,9 +101,9 @@ def free_a_slot_before_readers_have_moved_on(update, hubs, changed):
     return rehashed
 
 
-def take_a_reused_slot_for_a_published_one(publish, reader, position, view):
+def take_a_reused_slot_for_a_published_one(publish, reader, position, view, *clock):
     np.maximum(view.hubs.versions[1:], 1, out=view.hubs.versions[1:])
-    publish(reader, position, view)
+    publish(reader, position, view, *clock)
 
 
 def keep_the_embedding_of_a_demoted_hub(publish, outputs, given_up):
@@ -181,14 +182,14 @@ def set_the_gates_at_the_maxima(rescan, hubs, inputs, slots):
     return slots
 
 
-def keep_the_memo_of_the_last_edition(publish, reader, position, view):
-    publish(reader, position, view)
+def keep_the_memo_of_the_last_edition(publish, reader, position, view, *clock):
+    publish(reader, position, view, *clock)
     reader._view = reader._view._replace(edition=1)
 
 
-def keep_the_memo_when_editions_wrap_around(publish, reader, position, view):
+def keep_the_memo_when_editions_wrap_around(publish, reader, position, view, *clock):
     stamps = reader._memo.stamps.copy()
-    publish(reader, position, view)
+    publish(reader, position, view, *clock)
     reader._memo.stamps[:] = stamps
 
 
@@ -288,7 +289,6 @@ def test_the_trials_pass_without_a_bug(setup):
     ("owner", "method", "bug", "setup"),
     [
         (Index, "release", keep_the_cells_of_released_ids, DELTAS),
-        (Index, "release", leave_gaps_in_the_table, SWEPT),
         (Hubs, "_link", never_remove_a_link, DELTAS),
         (Hubs, "update", link_hubs_only_when_they_are_promoted, DELTAS),
         (Hubs, "update", free_a_slot_before_readers_have_moved_on, DELTAS),
@@ -325,6 +325,16 @@ def test_the_trials_pass_without_a_bug(setup):
 def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, setup):
     right = getattr(owner, method)
     monkeypatch.setattr(owner, method, lambda *given, **named: bug(right, *given, **named))
+    # A snapshot's own check could end the trial before the simulator has judged anything.
+    monkeypatch.setattr("graphtide.graph.snapshots._require_intact", bool)
     with pytest.raises(Violation):
         for seed in SEEDS:
             Trial(seed, setup).run()
+
+
+def test_a_gap_in_a_crowded_table_is_caught(monkeypatch):
+    """With a good key hardly any id passes a bucket, so the bug would hide none."""
+    rekey = Index.rekey
+    monkeypatch.setattr(Index, "rekey", lambda index, _: rekey(index, WEAK_KEY))
+    planted = Index, "release", leave_gaps_in_the_table, SWEPT
+    test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, *planted)

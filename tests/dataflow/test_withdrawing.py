@@ -65,17 +65,18 @@ def test_only_a_worker_with_a_share_of_the_reserve_has_such_a_budget(monkeypatch
 
 
 @pytest.mark.parametrize(
-    ("seed", "cores", "family"), [(0, 1, None), (1, 1, None), (2, 3, None), (3, 1, "gat")]
+    ("seed", "cores", "old_bytes", "family"),
+    [(0, 1, 0, None), (1, 1, 2000, None), (2, 3, 500, None), (3, 1, 0, "gat")],
 )
 def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes(
-    seed, cores, family, monkeypatch
+    seed, cores, old_bytes, family, monkeypatch
 ):
     shrink_pieces(monkeypatch)
     withdrawals, withdraw = [], Reader.withdraw
     monkeypatch.setattr(Reader, "withdraw", lambda it: withdrawals.append(withdraw(it)))
     setup = replace(Setup.draw(seed), workers=3, depth=3, vertices=40, batches=20, crashes=3)
     tuning = setup.tuning._replace(
-        hub_order=2, dense_fraction=1e9, giant_length=16, budget=Budget(old_bytes=seed % 3 * 2000)
+        hub_order=2, dense_fraction=1e9, giant_length=16, budget=Budget(old_bytes=old_bytes)
     )
     program = FAMILIES[family]() if family else None
     Trial(seed, replace(setup, tuning=tuning, cores=cores, program=program)).run()
