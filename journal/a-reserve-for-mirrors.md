@@ -13,7 +13,7 @@ with the worker's, so we moved the peers into another process. The worker, with 
 | **counted as used**, with a snapshot's queue and the log's batches | **3,758** | **3,000** |
 
 Such a node has 3,983 MiB, of which we expect about 3,500 to be left to the worker, and growth stops at 95% of that. So 0.3.0 would have refused every addition.
-Other work of this release has since added 30 MiB.
+Other work of this release has since added 40 MiB.
 
 ## Options
 

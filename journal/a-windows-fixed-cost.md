@@ -24,7 +24,7 @@ and system calls 7. So without Python it would take under 40 ms.
 | with 1 | 1 | 76 | 262 | 97 | 4,258 |
 | with 1 and 2, at 512 kB | 1, which others disturbed | 79 | 272 | 91 | |
 | with all three, at 512 kB | 4 | 56 to 70 | 271 to 283 | 26 to 29 | |
-| **and for only 2 ms while frames are large** | 1 | 63 | 268 | 46 | |
+| **and for only 2 ms while frames are large** | 2 | 63, 67 | 268, 269 | 46, 47 | |
 
 So the gain is the third's, and neither of the others showed by itself. With the second-last row's code, the almost empty window took 27 ms in place of 51, and one with a celebrity's new features 172 in place of 218.
 

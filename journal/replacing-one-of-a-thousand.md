@@ -13,7 +13,7 @@ Among 931 workers a spare had a lost machine's assignment after 17 s, and the re
 | noticing | The extra calls of a large cluster are only for a holder whose port still takes connections. Spares call 512 at a time, and not 128. | 9 to 13 s | 4 to 5 s, by arithmetic |
 | fetching | A snapshot of up to 192 MiB stays in memory between passes. A single pass held that much anyway. | a download for each of up to five passes | one, of about 150 MB |
 | restoring | Scrambled ids are sorted in place and unscrambled, in place of an `argsort`. | 7.7 s, and 3.9 in the quickest run | 6.3 s beside it, and 2.7 |
-| | The spare has touched its memory beforehand. | 5.7 to 7.1 s in six runs of eight. Two took 2.7 and 4.2, perhaps with pages that had just been freed | 3.2 and 4.4 s |
+| | The spare has touched its memory beforehand. | 5.7 to 7.1 s in six runs of eight. Two took 2.7 and 4.2, perhaps with pages that had just been freed | 2.2, 3.2 and 4.4 s |
 | replaying | [From the log readers' memory](replaying-from-memory.md) | | not measured |
 | sending mirrors | [Features in 28 bits](leaner-rows.md) | 1,011 MB in and 645 out, 4.6 to 5.0 s | 913 and 589 MB, 4.3 to 5.0 s, and mostly 4.3 |
 
