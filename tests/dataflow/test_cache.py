@@ -161,7 +161,8 @@ def test_trials_in_small_pieces_are_exact(monkeypatch, workers):
     shrink_pieces(monkeypatch)
     monkeypatch.setattr("graphtide.graph.partition.ARCS_IN_A_SLICE", 7)
     for seed in range(3):
-        Trial(seed, replace(EVICTING, workers=workers)).run()
+        tuning = EVICTING.tuning._replace(giant_length=16 if seed else None)
+        Trial(seed, replace(EVICTING, workers=workers, tuning=tuning, crashes=seed)).run()
 
 
 def never_remove_a_link(link, cached, arcs):

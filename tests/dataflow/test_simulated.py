@@ -124,8 +124,9 @@ def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
 
     monkeypatch.setattr(Layer, "compute_on", noting_compute_on)
     monkeypatch.setattr(HubUpdate, "next_task", noting_next_task)
-    for seed in range(200, 225):
-        run_trial(seed)
+    for seed in range(200, 225):  # cached vertices are not streamed, and have a test of their own
+        setup = Setup.draw(seed)
+        Trial(seed, replace(setup, tuning=setup.tuning._replace(cache=Tuning().cache))).run()
     assert reached == {"a streamed slice", "a slice before partials", "early deltas"}
 
 

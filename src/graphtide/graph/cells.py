@@ -38,6 +38,7 @@ GRAIN = 4  # words. A block begins at a multiple of this, and is a multiple long
 WIDE = 1 << 14
 CLASS_SHIFT = 15
 START_SHIFT = 23
+MOST_CELLS_IN_A_BLOCK = 4096  # in any family of lists
 
 HASHED = -1 << 63
 LEVEL_SHIFT = 29

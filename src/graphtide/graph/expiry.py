@@ -22,6 +22,7 @@ from graphtide.graph.cells import (
     LEAST_DIRECTORY_ORDER,
     LEVEL_SHIFT,
     MAX_LENGTH,
+    MOST_CELLS_IN_A_BLOCK,
     WIDE,
     Adjacency,
     attributes_at,
@@ -45,7 +46,6 @@ from graphtide.graph.deadlines import (
 from graphtide.graph.directories import leaf_cell
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, copy_attributes
 from graphtide.graph.lists import Lists
-from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK
 from graphtide.graph.records import kind_in
 from graphtide.graph.times import time_at, time_of
 from graphtide.kernels.atomics import peek

@@ -30,6 +30,7 @@ from graphtide.graph.cells import (
     LEVEL_SHIFT,
     MAX_DIRECTORY_CELLS,
     MAX_LENGTH,
+    MOST_CELLS_IN_A_BLOCK,
     WIDE,
     Adjacency,
     attributes_at,
@@ -65,7 +66,6 @@ from graphtide.graph.number_sets import (
     prefetch_member,
 )
 from graphtide.graph.pages import (
-    MOST_CELLS_IN_A_BLOCK,
     Heap,
     has_room,
     most_cells,

@@ -18,6 +18,7 @@ from graphtide.graph.cells import (
     CLASS_SHIFT,
     GRAIN,
     LEAST_DIRECTORY_ORDER,
+    MOST_CELLS_IN_A_BLOCK,
     START_SHIFT,
     Adjacency,
     start_of,
@@ -29,7 +30,6 @@ from graphtide.kernels.lanes import prefetch
 from graphtide.protocol.arrays import Int32s, Int64s
 
 CLASSES = 1 << START_SHIFT - CLASS_SHIFT
-MOST_CELLS_IN_A_BLOCK = 4096  # in any family of lists: see `most_cells`
 SPARE_PAGES = 8  # no change makes more blocks than this
 # Wide payloads make larger pages. Most of those are barely begun, unless the graph is very large,
 # so they take memory only as far as they have been written.

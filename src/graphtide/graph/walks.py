@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.graph.cells import (
+    MOST_CELLS_IN_A_BLOCK,
     Adjacency,
     count_blocks,
     directory_of,
@@ -16,7 +17,6 @@ from graphtide.graph.cells import (
     prefetch_block,
 )
 from graphtide.graph.number_sets import Members, is_member
-from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch

@@ -27,10 +27,9 @@ from graphtide.dataflow.operators.delta_queues import (
 from graphtide.dataflow.operators.receivers import Receivers, apply_queued
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.buckets import IdTable
-from graphtide.graph.cells import Adjacency
+from graphtide.graph.cells import MOST_CELLS_IN_A_BLOCK, Adjacency
 from graphtide.graph.columns import Column, Reservation
 from graphtide.graph.number_sets import Members
-from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK
 from graphtide.graph.partition import Partition
 from graphtide.graph.walks import (
     LISTS_AT_ONCE,

@@ -5,6 +5,7 @@ import numpy as np
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.graph.buckets import look_up
 from graphtide.graph.cells import (
+    MOST_CELLS_IN_A_BLOCK,
     WIDE,
     Adjacency,
     attributes_at,
@@ -14,7 +15,6 @@ from graphtide.graph.cells import (
     length_of,
 )
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, copy_attributes
-from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.times import time_at, times_in
