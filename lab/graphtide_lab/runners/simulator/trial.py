@@ -379,10 +379,11 @@ class Trial:
             self._images[index].append(image)
 
     def _check(self, worker: Worker) -> None:
-        if worker.published is None:
-            return
         owned = self._owners == worker.index
-        position, embeddings = worker.read(self._ids[owned])
+        with worker._withdrawing:  # or a helper thread might give up the view in between
+            if worker.published is None:
+                return
+            position, embeddings = worker.read(self._ids[owned])
         answers = self._references[position].embeddings.copy()
         answers[owned] = embeddings
         if (wrong := self._references[position].wrong(answers)).any():
