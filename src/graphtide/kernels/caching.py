@@ -15,12 +15,12 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache
+from functools import cache, partial
 from importlib.metadata import version
 from pathlib import Path
 from typing import Any, ClassVar
 
-import llvmlite
+import llvmlite.binding
 import numba
 import numpy as np
 import xxhash
@@ -51,7 +51,7 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
         context.refresh()
         while not (content := self.read(signature, context)) and self.on_miss:
             self.on_miss.pop()()
-        return compiler.CompileResult._rebuild(context, *pickle.loads(content)) if content else None
+        return _rebuilt(context, *pickle.loads(content)) if content else None
 
     def read(self, signature: Any, context: Any) -> bytes | None:
         """The kernel's file, if there is a sound one. An image has its own beside the code."""
@@ -102,6 +102,18 @@ def filled_on_demand(fill: Callable[[], None]) -> Iterator[None]:
         with global_compiler_lock:
             if fill in KernelCache.on_miss:
                 KernelCache.on_miss.remove(fill)
+
+
+def _rebuilt(context: Any, library: Any, function: Any, *others: Any) -> Any:
+    """As Numba does it, but the IR is parsed only if a caller is compiled, which is seldom."""
+    name, kind, (machine_code, ir) = library
+    empty = llvmlite.binding.parse_assembly("").as_bitcode()
+    symbols = context.codegen()._engine._defined_symbols  # which Numba would take from the IR
+    symbols |= {function.llvm_cpython_wrapper_name, function.llvm_cfunc_wrapper_name}
+    library = name, kind, (machine_code, empty)
+    compiled = compiler.CompileResult._rebuild(context, library, function, *others)
+    compiled.library._get_module_for_linking = cache(partial(llvmlite.binding.parse_bitcode, ir))
+    return compiled
 
 
 def _checksum(path: Path, code: bytes) -> bytes:
