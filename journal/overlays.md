@@ -53,12 +53,18 @@ So questions have connections of their own, on the event loop. All runs are `gra
 | totals are copied after visitors are let back in, and not before | 3, with the traffic of 8 | 2.9 | 39 |
 | a quick read keeps the interpreter lock through its kernels | the same | 2.3 | 17 |
 | the same code | 8 | 2.2 | 25 |
+| a client gathers overlapping questions for 3 ms, as it does reads | 8 | 5.6 | 61, with the client's own p99 of lateness at 27 |
+| the same code, on ten idle cores | 8 | 4.6 | 15 |
+| the same code, on shared cores, with 119 writes refused for our own cap on memory | 8 | 5.1 | 16 |
+
+The runs differ in their noise as much as in their code, so the gain of gathering is not established. One more run had all its writes refused by that cap, and a p99 of 9.
 
 We guessed that the tail came from reads which had to wait for a window. They were 0.2% of all, and another 0.6% came during a publication. The tail was a queue: each read gave up the
 interpreter lock five times, and beside a window it waited to get it back each time.
 
 Python on the event loop also slows the windows, whose thread needs that lock between kernels. Their mean was 14 ms without `assuming`, and 22 ms with the first version.
-In the fourth run above, when other work took five cores' time on the servers' cores, it was 108 ms.
+In the fourth run above, when other work took five cores' time on the servers' cores, it was 108 ms. On idle cores, with the final code, it was 48 ms, and writes showed after a median of 158 ms in place of 82.
+A window rests for twice its cost, and so the next is larger, which probably multiplies a small delay. We did not measure that. Answering on the read threads would remove the cause.
 
 The new kernels add 18 s to a cold compile, measured alone.
 

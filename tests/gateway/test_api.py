@@ -358,7 +358,7 @@ def test_a_fuzzer_finds_no_breach_of_the_document(rig: Rig, curl: Curl, tmp_path
     (tmp_path / "schemathesis.toml").write_text(FUZZING)
     pids = rig.node("gateway").pids
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{curl.url}/openapi.json"]
-    command += ["--header", f"Authorization: Bearer {curl.tokens[Role.WRITE]}", "--checks", "all"]
+    command += ["--header", f"Authorization: Bearer {curl.tokens[Role.ADMIN]}", "--checks", "all"]
     command += ["--seed", "1", "--max-examples", "100", "--phases", "coverage,fuzzing"]
     command += ["--generation-database", "none", "--suppress-health-check", "all"]
     command += ["--request-timeout", str(PATIENCE_S)]
