@@ -68,6 +68,8 @@ At 1M updates a second on 8 shares, in windows of 0.2 s, the last layer turned n
 - A worker with peers sent a cached vertex's row twice, once as computed and once in a streamed slice. The mirrors' check caught it.
 - Keeping all of a window's arcs tripled the memory of removing a giant. Beyond two slices they are now sifted.
 - That sifting looked new vertices up in sets that had no room for them yet, and crashed the worker. It was on the main branch for a quarter of an hour.
+- Cached vertices first shared the hubs' set of *sources*, whose lists are searched when their rows change, and which only grows. About 70 buyers a second would be admitted by mistake at full size.
+  So within hours all listings would have been sources, and each window would have walked nine times the arcs. Arithmetic found that, and no run. Each cache now has its own set, which a fruitless search shrinks.
 - Admitting in every window cost a dozen calls, mostly to turn buyers away. Nominees now wait for a batch.
 
 ## Limits

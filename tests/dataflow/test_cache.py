@@ -114,6 +114,20 @@ def test_a_large_window_may_bring_many_new_vertices(monkeypatch):
     market.run(1, LISTINGS)
 
 
+def test_an_evicted_vertexs_neighbours_are_searched_only_once_more():
+    market = Market()
+    market.run(1, LISTINGS)
+    market.run(12, LISTINGS[:1])
+    worker = market.replica.workers[0]
+    sources, numbers = (
+        worker.layers[-1].cache.members.sources,
+        worker.graph.numbers_of(BUYERS[:200]),
+    )
+    assert sources.has(numbers).sum() > 50
+    market.write(Op.SET_FEATURES, BUYERS[:200], 0, np.ones((200, 16)))
+    assert np.flatnonzero(sources.has(numbers)).tolist() == [0]
+
+
 def test_audits_and_dumps_are_no_evidence_of_use():
     market = Market()
     audit(market.replica)

@@ -4,6 +4,9 @@ Each *cached* vertex has a slot, apart from the hubs' slots. As with hubs, a cha
 the cached vertices that it reaches. A short list is searched for them, and `links` lists each hub's
 neighbours that are cached. Lists must be symmetric.
 
+Only the lists of `sources` are searched. Cached vertices come and go, so in time every vertex would
+be one. A search that finds nobody therefore takes its vertex out of them.
+
 The layer chooses who is cached: see `graphtide.dataflow.operators.cache`.
 """
 
@@ -25,6 +28,7 @@ class CachedVertices:
         self.index = Index(graph.pool)  # from a vertex's number to its slot
         self.numbers = NumberSet()
         self.keepers = NumberSet()  # those, and the owned hubs
+        self.sources = NumberSet()  # all their neighbours, and maybe others
         self.links = graph.hubs.empty_links()  # by the hub's slot
         self._linked = NumberSet()  # the cached vertices that may be in `links`
         self._graph = graph
@@ -43,7 +47,7 @@ class CachedVertices:
 
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
-        for by_vertex in (self.numbers, self.keepers, self._linked):
+        for by_vertex in (self.numbers, self.keepers, self.sources, self._linked):
             by_vertex.extend_to(len(self._graph.ids))
         self.links.extend_to(len(self._graph.hub_slots.vertices))
 
@@ -74,7 +78,7 @@ class CachedVertices:
             return
         hubs = self._graph.hubs
         for arcs in changes.arcs if len(self) else ():
-            self._link(hubs.note_sources(arcs, self.numbers.members).reversed())
+            self._link(hubs.note_sources(self.sources, arcs, self.numbers.members).reversed())
         if len(hubs.switched):
             self._follow_switch(hubs.switched)
 
@@ -101,7 +105,7 @@ class CachedVertices:
 
     def _connect(self, vertices: Int64s) -> None:
         self.keepers.add(vertices)
-        for from_hubs in self._graph.hubs.survey(vertices) if len(vertices) else ():
+        for from_hubs in self._graph.hubs.survey(self.sources, vertices) if len(vertices) else ():
             self._link(from_hubs.reversed())
 
     def _link(self, into_hubs: Arcs) -> None:

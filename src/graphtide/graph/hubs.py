@@ -77,13 +77,13 @@ class Hubs:
 
     def update(self, into_hubs: Arcs) -> Int64s:
         """Follow all changes since the last call. Returns the vertices that were rehashed."""
-        if len((links := self.note_sources(into_hubs)).copies):
+        if len((links := self.note_sources(self.sources, into_hubs)).copies):
             self._change_links(links)
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
             self._unlink(demoted)
         if len(promoted):
-            for new in self.survey(promoted):
+            for new in self.survey(self.sources, promoted):
                 from_older = new.select(~places_in(promoted, new.neighbours)[1])
                 self._link(Arcs.join(new, from_older.reversed()))
         return rehashed
@@ -93,7 +93,7 @@ class Hubs:
         self._switch()
         self.links = self.empty_links()
         self.sources.members.bits.fill(0)
-        for arcs in self.survey(self.vertices.array[self.vertices.array != 0]):
+        for arcs in self.survey(self.sources, self.vertices.array[self.vertices.array != 0]):
             self._link(arcs)
 
     def settle(self) -> None:
@@ -108,19 +108,19 @@ class Hubs:
         links.extend_to(len(self.vertices.array))
         return links
 
-    def note_sources(self, arcs: Arcs, into: Members = EVERY_LIST) -> Arcs:
+    def note_sources(self, sources: NumberSet, arcs: Arcs, into: Members = EVERY_LIST) -> Arcs:
         """Those of the arcs `into` some vertices. Returns the arcs among them from hubs."""
         are_links = np.empty(len(arcs.keys), np.bool_)
-        noting = (self._flags.array, arcs, into, self.sources.members, are_links)
+        noting = (self._flags.array, arcs, into, sources.members, are_links)
         if any(self._pool.share(len(are_links), _ARCS_AT_ONCE, _note_sources, *noting)):
             return arcs.select(are_links)
         return NO_ARCS
 
-    def survey(self, hubs: Int64s) -> Iterator[Arcs]:
+    def survey(self, sources: NumberSet, hubs: Int64s) -> Iterator[Arcs]:
         """Note these vertices' neighbours as sources. Returns the arcs into them from hubs."""
         walk, flags = walk_blocks(self._pool, self._lists.adjacency, hubs), self._flags.array
         are_linked = np.zeros(len(hubs), np.bool_)
-        noting = (_note_neighbours, walk, flags, self.sources.members, are_linked)
+        noting = (_note_neighbours, walk, flags, sources.members, are_linked)
         self._pool.share(walk.steps, walk.grain, *noting, per_thread=_BLOCKS_FOR_A_THREAD)
         if not are_linked.any():
             return iter(())

@@ -60,6 +60,16 @@ def include(members: Members, number: int) -> bool:
 
 
 @inline
+def exclude(members: Members, number: int) -> None:
+    """Remove a number. Any thread may."""
+    at, bit = number >> _WORD_SHIFT, 1 << (number & _BIT_MASK)
+    while True:
+        word = members.bits[np.uint64(at)]
+        if word & bit == 0 or compare_and_swap(members.bits, at, word, word ^ bit):
+            return
+
+
+@inline
 def include_in_shard(members: Members, number: int) -> None:
     """Quicker, while each thread adds only to its own `shard_of`, which has whole words."""
     members.bits[np.uint64(number >> _WORD_SHIFT)] |= 1 << (number & _BIT_MASK)

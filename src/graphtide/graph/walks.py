@@ -40,6 +40,7 @@ class Walk(NamedTuple):
     found: Int64s  # [threads, 3, grain]: working space
     steps: int
     grain: int
+    also: Members = EVERY_LIST  # lists that the first pass looks at besides `only`, if any
 
     @property
     def hashed(self) -> Int64s:
@@ -97,7 +98,9 @@ def _find_short(
     wanted = count = skipped = 0
     for place in steps:
         places[np.uint64(wanted)] = place
-        wanted += len(only.bits) == 0 or is_member(only, numbers[np.uint64(place)])
+        number = numbers[np.uint64(place)]
+        is_other = len(walk.also.bits) > 0 and is_member(walk.also, number)
+        wanted += (len(only.bits) == 0 or is_member(only, number)) | is_other
     for i in range(wanted):
         prefetch(heads, numbers[places[i]])
     for i in range(wanted):

@@ -17,10 +17,11 @@ from graphtide.graph.arcs import Arcs
 from graphtide.graph.buckets import IdTable, look_up_present
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of, stride_of
 from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT
-from graphtide.graph.number_sets import Members, is_member, prefetch_member
+from graphtide.graph.number_sets import Members, exclude, is_member, prefetch_member
 from graphtide.graph.rows import Versions
 from graphtide.graph.views import HubSet
 from graphtide.graph.walks import (
+    LISTS_AT_ONCE,
     Walk,
     find_blocks,
 )
@@ -57,7 +58,7 @@ class Outbox(NamedTuple):
     hubs: HubSet  # its members are all the targets
     table: IdTable
     sought: Int64s  # [threads, 3, `LOOKED_UP_AT_ONCE`]: working space
-    arcs: Int64s  # [threads, 4, cells]: likewise
+    arcs: Int64s  # [threads, 5, cells]: likewise
     owners: int  # of each kind
     shifts: tuple[int, int]  # for each kind, 2^this slots in a row have one owner
     sent: Int64s  # counters: see `RUN_SHIFT` and `PAIRS_TAKEN`
@@ -166,8 +167,11 @@ def _list_arcs(lists: Adjacency, block: int, sender: int, arcs: Int64s, filled: 
 
 
 @kernel
-def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int) -> int:
-    """Add to so many in the box the deltas of the listed arcs to targets. Returns the new count."""
+def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int, are_used: Int64s) -> int:
+    """Add to so many in the box the deltas of the listed arcs to targets. Returns the new count.
+
+    It sets `are_used` for their pairs, modulo `LISTS_AT_ONCE`.
+    """
     arcs, targets, kept = outbox.arcs[thread], outbox.hubs.members, 0
     box, width = outbox.queues.boxes[thread], outbox.queues.width
     entries, senders, attributes, places = arcs[0], arcs[1], arcs[2], arcs[3]
@@ -184,6 +188,7 @@ def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int) -> int:
         entry, sender = entries[place], senders[place]
         box[at] = sender & ~FIELD_MASK | entry >> NUMBER_SHIFT << SLOT_SHIFT | PUSHED
         box[at + np.uint64(1)] = sender << NUMBER_SHIFT | entry & _BELOW_NUMBER ^ _OTHER_SIDE
+        are_used[np.uint64(sender >> UNDO_SHIFT & LISTS_AT_ONCE - 1)] = True
         if width > 2:
             box[at + np.uint64(2)] = attributes[place]
     return count + kept
@@ -202,12 +207,14 @@ def queue_pushes(
 ) -> int:
     """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
     arcs, count, reached = outbox.arcs[work.thread], 0, 0
+    are_used = arcs[4, :LISTS_AT_ONCE]
     if _is_full(outbox):
         return 0
     for some in claims(work):
         steps, listed = range(first + some.start, first + some.stop), 0
         blocks, places = find_blocks(walk, work.thread, steps, sources)
         pair = fetch_add(outbox.sent, PAIRS_TAKEN, len(blocks)) if len(blocks) else 0
+        are_used[:] = False
         for place in places:
             prefetch_row(versions.rows, senders[place])
         for i, place in enumerate(places):
@@ -215,11 +222,14 @@ def queue_pushes(
             sender = pair + i << UNDO_SHIFT | senders[place]
             listed = _list_arcs(walk.lists, blocks[i], sender, arcs, listed)
             if listed >= ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
-                count, listed = _queue_listed(outbox, work.thread, listed, count), 0
+                count, listed = _queue_listed(outbox, work.thread, listed, count, are_used), 0
         for i, place in enumerate(places, pair):
-            old_rows, old = _old_row(versions, senders[place], place)
-            copy_row(old_rows, old, pairs, 2 * i)
-            copy_row(versions.rows, senders[place], pairs, 2 * i + 1)
+            if are_used[i & LISTS_AT_ONCE - 1]:
+                old_rows, old = _old_row(versions, senders[place], place)
+                copy_row(old_rows, old, pairs, 2 * i)
+                copy_row(versions.rows, senders[place], pairs, 2 * i + 1)
+            elif len(walk.also.bits):
+                exclude(walk.also, senders[place])
         reached = some.stop
         if _is_full(outbox) or count >= outbox.limit:
             break

@@ -32,6 +32,7 @@ from graphtide.graph.columns import Column, Reservation
 from graphtide.graph.number_sets import Members
 from graphtide.graph.partition import Partition
 from graphtide.graph.walks import (
+    EVERY_LIST,
     LISTS_AT_ONCE,
     Walk,
     most_cells_at_once,
@@ -65,6 +66,7 @@ class Targets(NamedTuple):
     members: Members  # of both
     table: IdTable  # the cached vertices' slots
     links: list[Adjacency]
+    sources: Members = EVERY_LIST  # of the cached vertices, if there are any
 
 
 class Deltas:
@@ -76,7 +78,7 @@ class Deltas:
         self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
         self._sought = np.empty((cores, 3, LOOKED_UP_AT_ONCE), np.int64)
         cells = ARCS_SIFTED_AT_ONCE + MOST_CELLS_IN_A_BLOCK + LANES
-        self._arcs = np.empty((cores, 4, cells), np.int64)
+        self._arcs = np.empty((cores, 5, cells), np.int64)
         self._pairs = Column(np.uint8, reserved=Reservation(0, is_dense=cores > 1))
 
     def size_bytes(self, deltas: int, row_bytes: int) -> int:
@@ -104,7 +106,7 @@ class Deltas:
             walk = walk_short_lists(pool, view.links, changed, len(changed))
         else:
             walk = walk_short_lists(pool, view.lists, changed, len(targets.hubs.hubs.vertices))
-        self._push_along(targets, walk, changed, view.sources)
+        self._push_along(targets, walk._replace(also=targets.sources), changed, view.sources)
         for links in targets.links if len(hubs := walk.hashed) else ():
             places = hubs if view.counted else view.slots[hubs].astype(np.int64)
             self._push_along(targets, walk_blocks(pool, links, places), hubs, view.sources)

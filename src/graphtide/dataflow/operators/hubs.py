@@ -106,6 +106,7 @@ class HubUpdate:
             self._targets = self._targets._replace(
                 cached=Receivers(members, cache.aggregates.state, marks, *senders, *costs),
                 members=cached.keepers.members,
+                sources=cached.sources.members,
                 links=links + [cached.links.adjacency] * bool(cached.links.copies),
             )
 
@@ -200,17 +201,28 @@ class HubUpdate:
             self._group.deltas.apply_arcs(self._targets, into_hubs, are_by_slot=True)
 
     def _foretell_cost(self, changed: Int64s) -> float:
-        """Of these rows' deltas, in scans. It goes by the share of the hubs' sources among them."""
+        """Of these rows' deltas, in scans. It goes by the share of the sources among them."""
         step = 1 + len(changed) // _SAMPLED
-        pushing = step * _count_members(self._graph.neighbours.sources, changed, step)
+        pushing = step * sum(_count_members(each, changed, step) for each in self._source_sets)
         return float(pushing / max(1, self._density.fraction * self._sources)) if pushing else 0.0
+
+    @property
+    def _source_sets(self) -> list[Members]:
+        return [self._graph.neighbours.sources] + [self._targets.sources] * bool(
+            self._targets.cached
+        )
 
     @cached_property
     def _sources(self) -> int:
-        """About how many there are. Where a sample misses them all, it errs towards deltas."""
-        bits = self._graph.neighbours.sources.bits
-        step = 1 + len(bits) // _SAMPLED
-        return int(np.bitwise_count(bits[::step].view(np.uint64)).sum()) * step + 64 * (step - 1)
+        return sum(map(_estimate_size, self._source_sets))
+
+
+def _estimate_size(members: Members) -> int:
+    """Where a sample misses them all, it errs towards deltas."""
+    step = 1 + len(members.bits) // _SAMPLED
+    return int(np.bitwise_count(members.bits[::step].view(np.uint64)).sum()) * step + 64 * (
+        step - 1
+    )
 
 
 @brief_kernel
