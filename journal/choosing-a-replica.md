@@ -1,5 +1,7 @@
 # Which replica a client reads from
 
+Since 0.4.0 clients [read each replica for a slice of the ids](reads-in-slices.md), and no longer follow the one that trails. `b777268c` is the last release that did.
+
 ## The problem
 
 Two replicas give the same bits at the same position, but they do not publish the same positions at
