@@ -59,15 +59,15 @@ def reserve_for(worker: Worker) -> Reserve:
     of_caches = sum(layer.cache.room * layer.cache.slot_bytes for layer in worker.layers)
     mirrors = _mirrors_reserved_for(worker)
     of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
-    optional_bytes = int(share * old_bytes) * (share < 1)
+    of_old = int(share * old_bytes)
+    if share < 1:  # the share of the undo logs that is resident already needs no reserve
+        claimed_bytes = sum(layer.rows.claimed_bytes for layer in worker.layers)
+        of_old = max(of_old - claimed_bytes, _ALWAYS_RESERVED_BYTES)
+    optional_bytes = of_old * (share < 1)
     if mirrors < graph.vertex_count - graph.owned_count:
         optional_bytes = of_mirrors + _CHANGED_BYTES * mirrors
     return Reserve(
-        int(share * old_bytes)
-        + of_mirrors
-        + of_caches
-        + (dump.unused_bytes if dump else 0)
-        + unreserved_bytes(),
+        of_old + of_mirrors + of_caches + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
         saving_bytes(graph),
         _working_bytes(worker, stored.hub_lengths, share, mirrors) + stored.longest_list_bytes(),
         stored.doublings(keeps_old=share == 1),

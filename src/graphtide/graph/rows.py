@@ -37,7 +37,6 @@ SLOTS_AT_ONCE = 64  # that a thread takes, so that threads seldom meet at the co
 _ROWS_AT_ONCE = 1 << 14
 _WRITES_FOR_THREADS = 1 << 11
 _FORGOTTEN_AT_ONCE = 1 << 12
-_USUALLY_CHANGED = 1 / 32  # of the rows, in one window
 KEPT_UNDO_BYTES = 32 << 20  # for each core. Beyond this, the memory of a large window is given back
 
 
@@ -119,7 +118,7 @@ class Rows:
         none, cursors = np.zeros((0, len(blank)), blank.dtype), np.zeros((1 + pool.cores, 8), int)
         slots, changed = np.zeros(0, np.int32), np.zeros(0, np.int64)
         self.versions = Versions(none, none, slots, changed, cursors, False)
-        self._capacity = self._most_logged = 0
+        self._capacity = self._most_logged = self._claimed = 0
         self._to_settle, self._published = changed, none
 
     @property
@@ -131,6 +130,10 @@ class Rows:
     def changed(self) -> Int64s:
         """The vertices whose rows have changed since `publish`, in no order, and some zeros."""
         return self.versions.changed[: self.versions.cursors[0, 0]]
+
+    @property
+    def claimed_bytes(self) -> int:
+        return self._claimed * (self._blank.nbytes + self.versions.changed.itemsize)
 
     def undo_bytes(self, changing: int) -> int:
         """The new memory that the undo log takes if so many rows change. Any thread may ask."""
@@ -158,14 +161,14 @@ class Rows:
         if len(new):
             self._pool.map(len(new), _ROWS_AT_ONCE, lambda some: np.copyto(new[some], self._blank))
 
-    def claim_memory(self) -> None:
-        """Touch the start of the undo log, so that the first windows wait for no fresh page."""
-        undo = self.versions.undo[len(self.changed) : int(self._length * _USUALLY_CHANGED)]
+    def claim_memory(self, share: float) -> None:
+        """Touch and keep the undo log of so many rows, so that windows wait for no fresh page."""
+        undo = self.versions.undo[len(self.changed) : int(self._length * share)]
         self._pool.map(len(undo), _ROWS_AT_ONCE, lambda some: undo[some].fill(0))
         slots = self.versions.slots  # the first window writes to every page of it
         self._pool.map(self._length, 64 * _ROWS_AT_ONCE, lambda at: np.add(slots[at], 0, slots[at]))
         self.versions.changed[: len(undo)] |= 0
-        self._most_logged = max(self._most_logged, len(undo))
+        self._claimed, self._most_logged = len(undo), max(self._most_logged, len(undo))
 
     def write(self, vertices: Int64s, rows: Floats) -> None:
         """Set these rows, on all threads. Where a vertex repeats, its last row stays."""
@@ -196,7 +199,8 @@ class Rows:
         """Empty the undo log. Reads may run, since they look at it only while `has_undo`."""
         changed = self._to_settle
         self._pool.share(len(changed), _FORGOTTEN_AT_ONCE, _forget, changed, self.versions.slots)
-        kept = max(len(changed), KEPT_UNDO_BYTES * self._pool.cores // self._blank.nbytes)
+        for_cores = KEPT_UNDO_BYTES * self._pool.cores // self._blank.nbytes
+        kept = max(len(changed), for_cores, self._claimed)
         if self._most_logged > kept + kept // 2:
             for log in (self.versions.undo, self.versions.changed):
                 give_back(log[kept : self._most_logged])

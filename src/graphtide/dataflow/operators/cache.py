@@ -49,7 +49,7 @@ _LEAST_SLOTS = 16
 _BATCH, _MOST_WAITED = 1 / 24, 8
 _UNREAD_DEBT = 1.5  # folds, of a vertex with which the last layer begins
 _SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and the marks
-_LAST_LAYERS_PART = 0.46  # of the memory, if there are other layers
+_LAST_LAYERS_PART = 0.52  # of the memory, if there are other layers
 # In a hidden layer every use brings a delta, so it saves less than a read does.
 _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
 _NEIGHBOURS_SAMPLED = 32
@@ -63,7 +63,7 @@ _NONE = np.zeros(0, np.int64)
 class CacheTuning(NamedTuple):
     """Tests set these so that a tiny graph has cached vertices too."""
 
-    share: float = 0.09  # of the memory of the lists and rows, for all layers together
+    share: float = 0.08  # of the memory of the lists and rows, for all layers together
     least_length: int = 16  # what computing an output costs, so a shorter list cannot gain
     delta_cost: int = 4
     long_length: int = 256  # there is always room for as many as have longer lists

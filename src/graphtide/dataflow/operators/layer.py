@@ -48,6 +48,8 @@ FLOODED_LENGTH = 1 << 12  # a hub with more arcs is scanned once it has changed 
 
 _VERTICES_AT_ONCE = 256
 _VERTICES_IN_A_SLICE = 1 << 16  # for each core, when all are computed
+_USUALLY_CHANGED, _CHANGED_BY_A_GIANT = 1 / 32, 1 / 9  # of the rows, in one window
+_VAST = 1 << 26  # vertices. Among so many, fresh pages would add much to a giant's window
 _MOSTLY = 0.25  # with this share of the rows changed, nearly every vertex is reached
 _NONE = np.zeros(0, np.int64)
 
@@ -125,7 +127,8 @@ class Layer:
         """Touch what a busy window will need."""
         self.extend()
         if self._upstream:
-            self.rows.claim_memory()
+            is_vast = self._graph.owned_count > _VAST
+            self.rows.claim_memory(_CHANGED_BY_A_GIANT if is_vast else _USUALLY_CHANGED)
 
     def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
