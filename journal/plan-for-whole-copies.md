@@ -16,7 +16,7 @@ We measured ten lone workers with `graphtide-lab windows`, and six sharded ones 
 | `--speed` keeps its scale and its default, 1 | It is the safe end. The Zen 5 is taken as 4, from the yardstick's times on both machines. Where a copy does not fit, `plan` says whether it would at 4. |
 | With no size given, `plan` chooses one | Any fixed default is wrong for most graphs. |
 
-For Kestrelmart at speed 4 it gives 4 copies of 32 cores, or 11 of 24. The steepness is real: the stream takes 14 cores in every copy, and only what is left serves reads.
+For Kestrelmart at speed 4 it gives 4 copies of 32 cores, or 11 of 24. The steepness is real: the stream takes 17 cores in every copy, and only what is left serves reads.
 
 ## Left
 

@@ -48,6 +48,7 @@ and the earlier entry measured p99s of 80 to 169 ms over 3 to 4 s in three runs 
 | cut from the log | 3 | the same | 21 / 38 | 7 |
 | cut off | all on four cores | 5k, 100k | 39 / 76 | 12 |
 | delayed | likewise | 3k, 60k | 27 / 36 | 13 |
+| killed, in one of two replicas of two workers | likewise | 2k, 30k | 56 / 101 | 22 |
 | cut from the log | likewise | 3k, 60k | **346** / 488 | 298 |
 | paused | likewise, beside a test suite | 20k, 60k | **891** / 939 | 814 |
 
