@@ -7,7 +7,7 @@ Two checkouts of the same code could not share it either, since Numba's files ar
 | option | |
 |---|---|
 | a hash of the modules that a kernel's module imports | Not built. Nearly every kernel imports `cells.py` or `updates.py`, which change often. |
-| compiling in several processes | Not built here. It needs the signatures ahead of time, and saves no CPU. |
+| compiling in several processes | [Built later](compiling-in-parallel.md). It needs the signatures ahead of time, and saves no CPU. |
 | **a hash of all that the kernel can reach** | Bytecode, constants, arrays, defaults, closures, enums and the fields of named tuples, through every function that it names. It takes 75 ms for all 117. |
 
 The folder is still named by the release, the libraries' versions and `kernels/*.py`, which changes Numba's lowering in ways that no kernel names. So no user ever runs a kernel of another release, even if the walk missed something.
