@@ -1,7 +1,7 @@
 """The connections on which a worker or a relay takes questions. They are served on its event loop.
 
 Connections take turns, one question at a time, and together get at most half of the loop's time.
-Memory is bounded too: for each connection's unread and unsent bytes, and for all open questions.
+Memory is bounded too, for each connection and for all together.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from graphtide.protocol.reads import ANSWER, Answer
 from graphtide.protocol.times import NO_TIME
 
 BEAT_S = 0.2
-MAX_HELD_BYTES = 64 << 20  # of open questions, and as much again of large ones that are arriving
+MAX_HELD_BYTES = 64 << 20  # each: of open questions, large ones that are arriving, unsent replies
 SHARE_OF_TIME = 0.5
 
 _BUFFER_BYTES = 1 << 16
@@ -39,6 +39,13 @@ class Wire(Protocol):
     def abort(self) -> None: ...
 
 
+class Waiter(Protocol):
+    """A connection, or a handler with questions that it has put off."""
+
+    def take_question(self) -> bool:
+        """Says whether another may be there."""
+
+
 class QuestionDesk:
     """Make it on the loop that is to run it."""
 
@@ -46,18 +53,24 @@ class QuestionDesk:
         self.connections: set[QuestionConnection] = set()
         self.open_bytes = self.arriving_bytes = 0
         self._loop = asyncio.get_running_loop()
-        self._ready: dict[QuestionConnection, None] = {}  # in the order of their turns
+        self._ready: dict[Waiter, None] = {}  # in the order of their turns
         self._paid_s = 0.0  # when the time that it has taken will have been made up for
 
     def close(self) -> None:
         for connection in list(self.connections):
             connection.hang_up()
 
-    def queue(self, connection: "QuestionConnection") -> None:
+    def queue(self, waiter: Waiter) -> None:
         """It may have a question that can be taken."""
         if not self._ready:
             self._plan_turn()
-        self._ready[connection] = None
+        self._ready[waiter] = None
+
+    def limit_unsent_replies(self) -> None:
+        """A question that was put off gets its reply whether or not its caller is reading."""
+        unsent = {each: each.buffered_bytes for each in self.connections}
+        if sum(unsent.values()) > MAX_HELD_BYTES:
+            max(unsent, key=unsent.__getitem__).hang_up()
 
     def _plan_turn(self) -> None:
         if (wait_s := self._paid_s - _BURST_S - time.monotonic()) > 0:
@@ -68,11 +81,11 @@ class QuestionDesk:
     def _take_turns(self) -> None:
         began_s, cpu_s = time.monotonic(), time.thread_time()
         while self._ready and time.monotonic() - began_s < _TURN_S:
-            connection = next(iter(self._ready))
-            has_more = connection.take_question()
-            del self._ready[connection]
+            waiter = next(iter(self._ready))
+            has_more = waiter.take_question()
+            del self._ready[waiter]
             if has_more:
-                self._ready[connection] = None
+                self._ready[waiter] = None
         self._paid_s = max(self._paid_s, began_s) + (time.thread_time() - cpu_s) / SHARE_OF_TIME
         if self._ready:
             self._plan_turn()
@@ -88,6 +101,11 @@ class QuestionConnection(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._open = self._arriving_bytes = 0
         self._is_reading = True
+
+    @property
+    def buffered_bytes(self) -> int:
+        """Of replies that its socket has not taken yet."""
+        return self._wire.get_write_buffer_size() if self._wire else 0
 
     def begin(self, wire: Wire) -> None:
         self._wire = wire
@@ -115,7 +133,7 @@ class QuestionConnection(asyncio.Protocol):
         self._desk.queue(self)
 
     def take_question(self) -> bool:
-        """Says whether another may be there."""
+        """See `Waiter`."""
         received, desk = self._received, self._desk
         if not self._wire or len(received) < HEADER.size:
             return False
@@ -126,7 +144,7 @@ class QuestionConnection(asyncio.Protocol):
         ):
             self.hang_up()
             return False
-        if len(received) < HEADER.size + size or self._unsent_bytes(self._wire) > _BUFFER_BYTES:
+        if len(received) < HEADER.size + size or self._unsent_bytes() > _BUFFER_BYTES:
             return False
         question = Question._make(
             [*fields, bytes(received[HEADER.size : HEADER.size + size]), id_range]
@@ -142,8 +160,8 @@ class QuestionConnection(asyncio.Protocol):
             self._handle(question, reply)
         return bool(received)
 
-    def _unsent_bytes(self, wire: Wire) -> int:
-        return wire.get_write_buffer_size() + sum(map(len, self._unsent))
+    def _unsent_bytes(self) -> int:
+        return self.buffered_bytes + sum(map(len, self._unsent))
 
     def _expect(self, size_bytes: int) -> None:
         """A question of this size is arriving, which takes more than the usual buffer."""
@@ -165,7 +183,7 @@ class QuestionConnection(asyncio.Protocol):
     def _beat(self) -> None:
         if self._wire:
             self._loop.call_later(BEAT_S, self._beat)
-            if (self._open or self._received) and not self._wire.get_write_buffer_size():
+            if (self._open or self._received) and not self.buffered_bytes:
                 self._send(Answer.STATUS)
 
     def _send(self, kind: Answer, ticket: int = 0, body: bytes = b"") -> None:
@@ -177,8 +195,8 @@ class QuestionConnection(asyncio.Protocol):
     def _flush(self) -> None:
         """One system call for all the replies of a turn."""
         frames, self._unsent = self._unsent, []
-        if self._wire and self._wire.get_write_buffer_size() > MAX_HELD_BYTES:
-            self.hang_up()
+        if self.buffered_bytes > _BUFFER_BYTES:
+            self._desk.limit_unsent_replies()
         if self._wire and not self._wire.is_closing():
             self._wire.write(b"".join(frames))
             if self._received:

@@ -103,7 +103,7 @@ class ReadServer:
         self._clients: dict[int, _Connection] = {}  # by descriptor
         self._pause_s = self._announced_s = 0.0
         self._refusals = 0
-        self._desk = QuestionDesk()
+        self.desk = QuestionDesk()
         self.on_question: Handler = lambda _, reply: reply(_LOADING)
         self.on_publication: Callable[[], None] = lambda: None
         self.threads = ReadThreads(
@@ -136,7 +136,7 @@ class ReadServer:
         if self._next_beat is not None:
             self._next_beat.cancel()
         self.threads.close()
-        self._desk.close()
+        self.desk.close()
         while self._clients:
             self._clients.popitem()[1].close()
 
@@ -151,7 +151,7 @@ class ReadServer:
             if objection := self._objection(greeting, connection):
                 self._refuse(connection, objection)
             elif asks := GREETING.unpack(greeting)[2] >= ASKS:
-                asker = QuestionConnection(self._desk, self._take_question, connection.close)
+                asker = QuestionConnection(self.desk, self._take_question, connection.close)
                 asker.begin(StreamWire(connection.stream, asker))
             else:
                 session = connection.session.address if connection.session else 0

@@ -9,6 +9,7 @@ import asyncio
 import hmac
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
@@ -19,6 +20,7 @@ from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.worker import Worker
 from graphtide.model.weights import Model
+from graphtide.node.reads.desk import QuestionDesk
 from graphtide.node.startup import crash
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.view import ServedView
@@ -46,12 +48,15 @@ class _Job(NamedTuple):
 class Answerer:
     """Make it on the event loop, and give it questions there."""
 
-    def __init__(self, worker: Worker, model: Model, view: ServedView, token: str) -> None:
+    def __init__(
+        self, worker: Worker, model: Model, view: ServedView, token: str, desk: QuestionDesk
+    ) -> None:
         self._publication, self._graph, self._view = worker.publication, worker.graph, view
         self._proof = questions.admin_proof(token)
-        self._loop = asyncio.get_running_loop()
+        self._loop, self._desk = asyncio.get_running_loop(), desk
         self._of_loop, self._of_thread = Assumer(model), Assumer(model)
         self._early: list[_Job] = []  # for a position that is not published yet
+        self._resumed: deque[_Job] = deque()  # those that wait for a turn at the desk
         self._review: asyncio.TimerHandle | None = None
         self._slow: SimpleQueue[tuple[_Job, int, _Compute]] = SimpleQueue()
         threading.Thread(target=self._run, name="questions", daemon=True).start()
@@ -64,9 +69,15 @@ class Answerer:
         """Look again at the questions that wait for a position."""
         if self._review:
             self._review.cancel()
-        early, self._early, self._review = self._early, [], None
-        for job in early:
-            self._begin(job)
+        self._resumed += self._early
+        self._early, self._review = [], None
+        if self._resumed:
+            self._desk.queue(self)
+
+    def take_question(self) -> bool:
+        """Thousands may have waited for one position, so they too take turns."""
+        self._begin(self._resumed.popleft())
+        return bool(self._resumed)
 
     def _begin(self, job: _Job) -> None:
         position, needed = self._view.published, job.question.at_least

@@ -180,7 +180,7 @@ class WorkerProcess:
         self._view.show(worker)
         worker.is_compared = self._is_compared
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
-        answerer = Answerer(worker, model, self._view, config.token)
+        answerer = Answerer(worker, model, self._view, config.token, server.desk)
         server.on_question, server.on_publication = answerer.handle, answerer.review
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
         feed = self._open_feed(assignment.partition, workers, tasks)
