@@ -162,6 +162,12 @@ def test_a_manual_clock_gives_default_times_and_never_goes_back():
         assert sums(client)[0] == 0
 
 
+def test_a_manual_clock_starts_no_earlier_than_a_clusters():
+    data, keep = example((1, 0, -5), (2, 0, -15)), Keep(within=10 * SECOND)
+    with graphtide.serve(adding(), data, keep=keep, clock="manual") as client:
+        assert sums(client)[0] == 10 and client.read([0]).clocks[0] == at(0)
+
+
 def test_a_real_clock_expires_edges_while_nobody_writes(monkeypatch):
     now, keep = [100_000], Keep(within=60 * SECOND)
     monkeypatch.setattr(serving, "_real_time", lambda: now[0])

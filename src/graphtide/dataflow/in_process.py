@@ -1,7 +1,10 @@
 """Running the dataflow inside one process, with no log and no sockets."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from itertools import zip_longest
+
+import numpy as np
 
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import Audit, Offer
@@ -9,35 +12,77 @@ from graphtide.dataflow.worker import Worker
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.batches import Batches
+from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Batch
 
 
-class OneAtATime:
-    """A feed that offers one batch at a time, and has an audit after the last. Its clock is 0."""
+class MemoryFeed:
+    """A `Feed` of whatever its owner appends. It gives out the positions."""
 
-    def __init__(self, batches: list[Batch]) -> None:
-        self._batches = batches
-        self._position = 0
+    def __init__(self) -> None:
+        self.end = self._position = 0
+        self._runs: list[Batches] = []
+        self._clocks = [NO_TIME]  # at the last positions
+
+    @property
+    def clock(self) -> int:
+        """At the end."""
+        return self._clocks[-1]
+
+    def append(self, batch: Batch | None, clock: int) -> None:
+        """One more position. The clock there is this one, unless that would take it back."""
+        clock = max(self.clock, clock)
+        if batch is None:
+            self.end += 1
+            self._clocks.append(clock)
+        else:
+            one = Batches.of([(0, batch)])
+            self.extend(one if clock == NO_TIME else one.at(clock))
+
+    def extend(self, batches: Batches) -> None:
+        """If edges have times, these have their clocks."""
+        self._runs.append(replace(batches, positions=self.end + 1 + np.arange(len(batches))))
+        self._clocks += batches.clocks.tolist()
+        self.end += len(batches)
+
+    def forget(self) -> None:
+        """All has been published, so no batch will be asked for again."""
+        self._runs, self._clocks = [], [self.clock]
 
     def seek(self, position: int) -> None:
         self._position = position
 
     def offer(self) -> Offer:
-        return Offer(min(self._position + 1, len(self._batches)), behind=False)
+        return Offer(self.end, behind=False)
 
     def marks(self) -> list[Audit]:
-        return [Audit(len(self._batches), 0, 1)]
+        return []
 
     def peek(self, position: int) -> list[Batches]:
-        held = enumerate(self._batches[self._position : position], self._position + 1)
-        return [Batches.of([each]).at(0) for each in held]
+        return [run for each in self._runs if (run := each.between(self._position, position))]
 
     def take(self, position: int) -> list[Batches]:
-        batches, self._position = self.peek(position), position
-        return batches
+        runs, self._position = self.peek(position), position
+        return runs
 
     def clock_at(self, position: int) -> int:
-        return 0
+        behind = self.end - position
+        return self._clocks[~behind] if behind < len(self._clocks) else NO_TIME
+
+
+class OneAtATime(MemoryFeed):
+    """A feed that offers one batch at a time, and has an audit after the last. Its clock is 0."""
+
+    def __init__(self, batches: list[Batch]) -> None:
+        super().__init__()
+        for batch in batches:
+            self.append(batch, 0)
+
+    def offer(self) -> Offer:
+        return Offer(min(self._position + 1, self.end), behind=False)
+
+    def marks(self) -> list[Audit]:
+        return [Audit(self.end, 0, 1)]
 
 
 def run_together(workers: Sequence[Iterator[Round]]) -> None:

@@ -26,17 +26,15 @@ from graphtide.client.read.inspection import EdgesResult, FeaturesResult, edges_
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import shielded
-from graphtide.dataflow.in_process import run_together
+from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.overlays.publication import Base
-from graphtide.dataflow.ports import Audit, Offer
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.worker import Worker
 from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
-from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
@@ -85,7 +83,7 @@ def _real_time() -> int:
 def _first_clock(graph: list[Batch], mode: ClockMode | None) -> int:
     latest = max((int(batch.time.max(initial=NO_TIME)) for batch in graph), default=NO_TIME)
     if mode != "real":
-        return 0 if mode and latest == NO_TIME else latest
+        return max(0, latest) if mode else NO_TIME
     if latest > (now := _real_time()) + MOST_AHEAD_MS:
         raise InvalidInput(
             f"the example has an edge_time of {time_text(latest)}, which is over a day ahead. It "
@@ -93,47 +91,6 @@ def _first_clock(graph: list[Batch], mode: ClockMode | None) -> int:
             'merges, unless it is given reduce="max"'
         )
     return now
-
-
-class _Feed:
-    """The batches that the worker has yet to publish. The example's come first."""
-
-    def __init__(self, batches: list[Batch], clock: int) -> None:
-        self.end = self._position = 0
-        self.clock = clock  # at the end
-        self._clocks, self._unpublished = dict[int, int](), list[Batches]()
-        for batch in (*batches, None):
-            self.append(batch, clock)
-
-    def append(self, batch: Batch | None, clock: int) -> None:
-        """One more position. The clock there is this one, unless that would take it back."""
-        self.end, self.clock = self.end + 1, max(self.clock, clock)
-        self._clocks[self.end] = self.clock
-        if batch is not None:
-            one = Batches.of([(self.end, batch)])
-            self._unpublished.append(one if self.clock == NO_TIME else one.at(self.clock))
-
-    def forget_published(self) -> None:
-        self._clocks, self._unpublished = {self.end: self.clock}, []
-
-    def seek(self, position: int) -> None:
-        self._position = position
-
-    def offer(self) -> Offer:
-        return Offer(self.end, behind=False)
-
-    def marks(self) -> list[Audit]:
-        return []
-
-    def peek(self, position: int) -> list[Batches]:
-        return [one for one in self._unpublished if self._position < one.positions[0] <= position]
-
-    def take(self, position: int) -> list[Batches]:
-        batches, self._position = self.peek(position), position
-        return batches
-
-    def clock_at(self, position: int) -> int:
-        return self._clocks.get(position, NO_TIME)
 
 
 @dataclass
@@ -154,7 +111,9 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         self.backlog = Backlog()
         self._model, self._model_name = exported.model, model_name(exported.content)
         self._worker: Worker | None = Worker(exported.model, 0, 1, None)
-        self._feed = _Feed(graph, _first_clock(graph, self._clock_mode))
+        self._feed, first_clock = MemoryFeed(), _first_clock(graph, self._clock_mode)
+        for batch in (*graph, None):
+            self._feed.append(batch, first_clock)
         self._start = self._feed.end  # which is position 0
         self._writers: dict[str, dict[int, int]] = {}  # each one's positions, by sequence
         self._seen = MinPositions(1)
@@ -304,7 +263,7 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             self._needs_join = True
             run_together([worker.window(feed)])
             self._needs_join = False
-        feed.forget_published()
+        feed.forget()
 
     def _end(self, reason: str) -> None:
         with self._lock:

@@ -4,11 +4,9 @@ import dataclasses
 
 import numpy as np
 
-from graphtide.connectors.replay.history import Steps
-from graphtide.dataflow.in_process import run_together
+from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.model.files import load_model, save_program, stand_in
-from graphtide.protocol.batches import Batches
 from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Updates, check, type_tables
@@ -56,13 +54,14 @@ def draw(random, schema, count, vertices, shares=(8, 0, 2, 0, 0), at=START):
 
 class Lone:
     def __init__(self, model, tuning=SMALL_HUBS):
-        self.worker, self._feed = Worker(model, 0, 1, None, tuning), Steps()
+        self.worker, self._feed = Worker(model, 0, 1, None, tuning), MemoryFeed()
         self._has_times = model.schema.has_times
         run_together([self.worker.join(self._feed)])
 
     def write(self, batch, clock=START):
-        batches = Batches.of([(0, batch)])
-        self._feed.put(*((batches.at(clock), clock) if self._has_times else (batches, NO_TIME)))
+        self._feed.forget()
+        for each in (batch, None):
+            self._feed.append(each, clock if self._has_times else NO_TIME)
         run_together([self.worker.window(self._feed)])
 
     def read(self, ids):

@@ -13,14 +13,13 @@ from functools import partial
 
 import numpy as np
 
-from graphtide.dataflow.in_process import run_together
+from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.overlays.evaluation import Evaluator
 from graphtide.dataflow.overlays.events import EventEncoder, Events
 from graphtide.dataflow.overlays.overlay import NEVER, add_events, empty_overlay, spread
 from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
-from graphtide.dataflow.ports import Audit, Offer
 from graphtide.dataflow.worker import Start, Tuning, Worker, hub_order_for
 from graphtide.graph.arcs import NO_ARCS, Arcs
 from graphtide.graph.records import Undirected
@@ -44,41 +43,6 @@ _ADJUSTMENT = 1.25
 _ADDITIONS = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
 
 
-class Steps:
-    """A `Feed` of some events, and then of a position that only moves the clock."""
-
-    def __init__(self) -> None:
-        self.end, self._position = 0, 0
-        self._runs: list[Batches] = []
-        self._clocks = np.array([NO_TIME])  # at the last positions
-
-    def put(self, events: Batches, clock: int) -> None:
-        self._runs, self._clocks = [], np.append(events.clocks, clock)
-        if events:
-            self._runs = [replace(events, positions=self.end + 1 + np.arange(len(events)))]
-        self.end += 1 + len(events)
-
-    def seek(self, position: int) -> None:
-        self._position = position
-
-    def offer(self) -> Offer:
-        return Offer(self.end, behind=False)
-
-    def marks(self) -> list[Audit]:
-        return []
-
-    def peek(self, position: int) -> list[Batches]:
-        return [run for each in self._runs if (run := each.between(self._position, position))]
-
-    def take(self, position: int) -> list[Batches]:
-        runs, self._position = self.peek(position), position
-        return runs
-
-    def clock_at(self, position: int) -> int:
-        behind = self.end - position
-        return int(self._clocks[~behind]) if behind < len(self._clocks) else NO_TIME
-
-
 class History:
     """A graph as of `clock`, and its `events`. Each is a batch of its own, with its own clock.
 
@@ -98,7 +62,7 @@ class History:
         self._model, self._first_clock, self._unread, self._pool = model, clock, events, pool
         # An overlay starts from the totals of hubs alone, so it wants as many as a shard has.
         tuning = tuning or Tuning(hub_order_for(model, is_whole=False))
-        self._worker, self._feed = Worker(model, 0, 1, start, tuning, pool=pool), Steps()
+        self._worker, self._feed = Worker(model, 0, 1, start, tuning, pool=pool), MemoryFeed()
         nothing = check(Updates([], []), model.schema)
         self._held = Batches.singly(nothing, 1, NO_TIMES, model.schema)  # read, and not applied
         self._block = float(4 * LEAST_BLOCK)
@@ -164,13 +128,11 @@ class History:
                 self._held = self._held.between(int(events.positions[-1]), NEVER)
             elif worker.published is not None and not (has_times and worker.clock < clock):
                 return
-            events = self._as_logged(events)
-            if not has_times:
-                self._feed.put(events, NO_TIME)
-            else:
-                self._feed.put(events, clock if is_done else int(events.clocks[-1]))
+            self._feed.extend(self._as_logged(events))
+            self._feed.append(None, clock if has_times and is_done else NO_TIME)
             while worker.published != self._feed.end:
                 run_together([worker.window(self._feed)])
+            self._feed.forget()
 
     def _as_logged(self, events: Batches) -> Batches:
         if not self._model.schema.has_times:
