@@ -26,6 +26,7 @@ from graphtide.log.messages import Claim, Commit, Enquiry, Identity, Location, W
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
+from graphtide.log.sequencer.timekeeping import Timekeeper
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.reads.connections import ReadConnection, Server
 from graphtide.node.reads.openssl import OpenSslFunctions
@@ -39,7 +40,7 @@ from graphtide.protocol.datagrams import SignedDatagrams
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Update, updates_from_objects
 from graphtide.protocol.partition import UNKEYED
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import MAX_TIME, Schema
 from graphtide.protocol.tokens import Role, narrow, password, role_granted
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob, StorageError
@@ -71,7 +72,7 @@ def record_batch() -> Target:
 
 
 def sequencer_request() -> Target:
-    """Only a commit that names the stored record batch exactly may get a position."""
+    """Only the clock, or a commit that names the stored record batch exactly, gets a position."""
     stored, identity = Location(0, 1, 77, 100), Identity("a", 1)
 
     def attempt(data: bytes) -> bool:
@@ -79,14 +80,17 @@ def sequencer_request() -> Target:
         request = messages.decode_request(messages.WRITERS_SUBJECT, sealed)
         if request is None:
             return False
-        leader = Leader("s", SequencerState([0, 0]), Admission(1 << 30), 5.0, 0.0)
+        (keeper := Timekeeper()).start("manual", 0)
+        leader = Leader("s", SequencerState([0, 0]), Admission(1 << 30), 5, 0, timekeeper=keeper)
         leader.has_all_bookmarks = True
         leader.note_stored(stored, 0.0)
         leader.receive(messages.ReplyTo("reply", b""), request, 0.0)
         cut, answers = leader.propose(1.0)
         msgspec.msgpack.encode(answers)
         assert messages.decode_cut(messages.encode_cut(cut), cut.index) == cut
-        assert cut.end == cut.start or (isinstance(request, Commit) and request.location == stored)
+        is_commit = isinstance(request, Commit) and request.location == stored
+        assert is_commit or cut.end == cut.start + isinstance(request, messages.Advance)
+        assert cut.end == cut.start or 0 <= cut.time_ms <= MAX_TIME
         assert all(len(set(each.slots)) == len(each.slots) for each in cut.placements)
         leader.confirm(cut, 1.0)
         return True
@@ -97,6 +101,7 @@ def sequencer_request() -> Target:
         Commit(stored, claims[:1], 0),
         Withdraw([identity]),
         Enquiry(),
+        messages.Advance(1 << 40),
         messages.MoveBookmark("a", b"", b"new"),
     ]
     return Target([messages.encode_request(each)[8:] for each in valid], attempt)
@@ -297,7 +302,7 @@ def seen_token() -> Target:
     return Target([min_positions.encode().encode()], attempt)
 
 
-def _is_a_batch(make: Callable[[], Any], schema: Schema = SCHEMA) -> bool:
+def is_a_batch(make: Callable[[], Any], schema: Schema = SCHEMA) -> bool:
     """What a gateway accepts, every worker must."""
     try:
         record = updates.encode(updates.check(make(), schema))
@@ -311,7 +316,7 @@ def json_body() -> Target:
     rows = [Update("12", "add_edge", 7, 2), Update(3, 2, features=[0.5] * 8), Update(9, 3)]
     return Target(
         [msgspec.json.encode(rows)],
-        lambda data: _is_a_batch(
+        lambda data: is_a_batch(
             lambda: updates_from_objects(requests.json(data, list[Update], max_values=1000), SCHEMA)
         ),
     )
@@ -325,7 +330,7 @@ def arrow_body() -> Target:
     ]
     return Target(
         [arrow_streams.encode(pa.table(each)) for each in tables],
-        lambda data: _is_a_batch(
+        lambda data: is_a_batch(
             lambda: updates_from_table(arrow_streams.decode(data, 1000), SCHEMA)
         ),
     )
@@ -343,7 +348,7 @@ def typed_arrow_body() -> Target:
     }
     return Target(
         [arrow_streams.encode(pa.table(columns))],
-        lambda data: _is_a_batch(
+        lambda data: is_a_batch(
             lambda: updates_from_table(arrow_streams.decode(data, 1000), TYPED), TYPED
         ),
     )

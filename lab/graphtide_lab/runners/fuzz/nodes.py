@@ -168,7 +168,7 @@ def snapshot() -> Target:
     def attempt(data: bytes) -> bool:
         graph = samples.partition()
         try:
-            restore(graph, codec.decode(InMemory(_resealed(data)), listed))
+            restore(graph, codec.decode(InMemory(resealed(data)), listed))
         except (UnknownFormat, Outdated):
             assert graph.lists.copies == 0
             return False
@@ -194,7 +194,7 @@ def _old_snapshot() -> bytes:
     return header + integers.tobytes() + np.ones(2 * SCHEMA.width, np.float32).tobytes()
 
 
-def _resealed(data: bytes) -> memoryview:
+def resealed(data: bytes) -> memoryview:
     """With the right checksum on each piece, if it is made of those."""
     content, at = _array(data), 0
     while data[6:7] == bytes([SNAPSHOT_FORMAT]) and at + PIECE.size <= len(data):

@@ -10,10 +10,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from graphtide_lab.runners.fuzz import clients, nodes
+from graphtide_lab.runners.fuzz import clients, nodes, times
 from graphtide_lab.runners.fuzz.mutation import mutants
 
-TARGETS = {make.__name__: make for make in clients.TARGETS + nodes.TARGETS}
+TARGETS = {make.__name__: make for make in clients.TARGETS + nodes.TARGETS + times.TARGETS}
 
 _HANG_S = 60
 _INPUTS_PER_LIFE = 500  # of a target's state
