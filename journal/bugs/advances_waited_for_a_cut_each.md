@@ -7,4 +7,4 @@
 **Cause.** The sequencer took one such request for each cut, so they could come faster than it answered. Callers then repeated them, which lengthened the queue.
 The first attempt moved the clock, and the caller heard the position of a much later one. That is allowed, but the oracle had taken it for the position of the move.
 
-**Fix.** All that wait share the next cut. `tests/log/test_clock.py` sends 200 at once. The oracle now also accepts the time of a later move, if the rows themselves have it.
+**Fix.** All that wait share the next cut. `tests/log/test_clock.py` sends 200 at once. The oracle now also accepts the time of a later move, if the rows themselves have it, and are beyond every write that was acknowledged before that move began.

@@ -336,5 +336,6 @@ def test_a_gap_in_a_crowded_table_is_caught(monkeypatch):
     """With a good key hardly any id passes a bucket, so the bug would hide none."""
     rekey = Index.rekey
     monkeypatch.setattr(Index, "rekey", lambda index, _: rekey(index, WEAK_KEY))
+    test_the_trials_pass_without_a_bug(SWEPT)
     planted = Index, "release", leave_gaps_in_the_table, SWEPT
     test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, *planted)

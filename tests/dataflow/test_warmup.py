@@ -20,11 +20,11 @@ from tests.programs import FAMILIES
 compile_kernels()
 compiled = 0
 programs = {26: FAMILIES["gat with attributes"](), 27: FAMILIES["weighted graphconv"]()}
-trials = [(seed, programs.get(seed)) for seed in range(29)]
+trials = [(seed, programs.get(seed)) for seed in range(31)]
 trials[:0] = enumerate([FAMILIES["gcn"]()] * 5)  # the first to warm up float64 rows
 for seed, program in trials:
     setup = replace(Setup.draw(seed), any_model=20 <= seed < 28, unsplits=seed % 2 == 1)
-    keep = Keep(latest=3) if seed in (18, 19) else None
+    keep = Keep(latest=3) if seed > 28 else None
     keep = Keep(timedelta(milliseconds=12)) if seed == 28 else keep
     trial = Trial(seed, replace(setup, program=program, keep=keep))
     compile_for(trial.replica._model)

@@ -14,12 +14,16 @@ def saved(writes: Table) -> Table:
     return np.asarray(writes[writes["position"] != NOT_SAVED])
 
 
-def owed_positions(writes: Table, reads: Table) -> Int64s:
-    """For each read, the highest position acknowledged more than 2 s before it began."""
+def acknowledged_before(writes: Table, moments: Float64s) -> Int64s:
+    """For each moment, the highest position that had been acknowledged."""
     acks = np.sort(saved(writes), order="ended")
     highest = np.append(0, np.maximum.accumulate(acks["position"]))
-    earlier = np.searchsorted(acks["ended"], reads["began"] - FRESH_SECONDS, side="left")
-    return np.asarray(highest[earlier])
+    return np.asarray(highest[np.searchsorted(acks["ended"], moments, side="left")])
+
+
+def owed_positions(writes: Table, reads: Table) -> Int64s:
+    """For each read, the highest position acknowledged more than 2 s before it began."""
+    return acknowledged_before(writes, reads["began"] - FRESH_SECONDS)
 
 
 def has_stale_row(writes: Table, reads: Table) -> Bools:

@@ -20,7 +20,7 @@ from graphtide import Op
 from graphtide.model.files import read_program
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s
 from graphtide_lab.checkers.chain_reference import TOLERANCE
-from graphtide_lab.checkers.freshness import saved
+from graphtide_lab.checkers.freshness import acknowledged_before, saved
 from graphtide_lab.checkers.large_oracle import LargeOracle
 from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
@@ -78,6 +78,7 @@ class Replay:
         moves: Table,
     ) -> None:
         self._moves = moves  # of the clock
+        self._moved_after = acknowledged_before(np.append(log, moves), moves["began"])
         self._ticks = ticks  # of each writer's batches
         self._scenario = scenario
         self._oracle = oracle
@@ -131,11 +132,12 @@ class Replay:
         """No stream that expires removes edges, so it does not matter when before now they went.
 
         A move of the clock that was retried may have taken effect before the position that it was
-        told. So the rows may have the time of a later move, but of none that is earlier.
+        told. But it came after every write that had been acknowledged when it began.
         """
         assert isinstance(self._oracle, LargeOracle)
         times = (1000 * self._moves["due"]).round().astype(np.int64)
-        have_happened = (self._moves["position"] <= position) | np.isin(times, rows.clocks)
+        have_happened = np.isin(times, rows.clocks) & (self._moved_after < position)
+        have_happened |= self._moves["position"] <= position
         if have_happened.any():
             self._oracle.expire(times[have_happened].max() - self._scenario.market.history_ms)
 

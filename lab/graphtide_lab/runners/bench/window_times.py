@@ -3,7 +3,6 @@
 import asyncio
 import threading
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -11,6 +10,7 @@ from graphtide.cluster.config import load_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.log.connection import connected
 from graphtide.node.worker.status import gather_status
+from graphtide_lab.faults.background import in_background
 
 _ASK_EVERY_S = 0.5  # a status has the last 32 windows, so those under 16 ms are only sampled
 
@@ -19,9 +19,8 @@ _ASK_EVERY_S = 0.5  # a status has the last 32 windows, so those under 16 ms are
 def collecting_windows(folder: Path) -> Iterator[list[float]]:
     """Once the block has ended, the list has the seconds that each window took in it."""
     windows_s: list[float] = []
-    has_ended = threading.Event()
 
-    async def collect() -> None:
+    async def collect(has_ended: threading.Event) -> None:
         seen = None
         async with connected(load_config(ClusterFolder.at(folder).config_file).access) as log:
             while not has_ended.is_set():
@@ -31,10 +30,5 @@ def collecting_windows(folder: Path) -> Iterator[list[float]]:
                     seen = worker.counters.windows
                 await asyncio.sleep(_ASK_EVERY_S)
 
-    with ThreadPoolExecutor(1) as background:
-        collecting = background.submit(asyncio.run, collect())
-        try:
-            yield windows_s
-        finally:
-            has_ended.set()
-    collecting.result()
+    with in_background(lambda has_ended: asyncio.run(collect(has_ended))):
+        yield windows_s

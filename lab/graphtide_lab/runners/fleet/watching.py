@@ -7,7 +7,6 @@ import asyncio
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import groupby, pairwise
 
@@ -17,6 +16,7 @@ from graphtide.log.connection import connected
 from graphtide.node.worker.phases import REST
 from graphtide.node.worker.status import WorkerStatus, gather_status
 from graphtide.protocol.access import Access
+from graphtide_lab.faults.background import in_background
 
 _STATUSES_PER_SECOND = 250  # as a gateway asks for them
 _LEAST_INTERVAL_S = 1.0
@@ -50,10 +50,9 @@ class Round(msgspec.Struct, array_like=True):
 def watching(cluster: Access, workers: int, is_asker: bool) -> Iterator[list[Round]]:
     """The list grows until the block ends, on the one machine that asks for all."""
     rounds: list[Round] = []
-    has_ended = threading.Event()
     interval_s = max(_LEAST_INTERVAL_S, workers / _STATUSES_PER_SECOND)
 
-    async def keep_asking() -> None:
+    async def keep_asking(has_ended: threading.Event) -> None:
         async with connected(cluster) as log:
             while not has_ended.is_set():
                 asked, answers = time.time(), await gather_status(log, None, interval_s)
@@ -63,13 +62,8 @@ def watching(cluster: Access, workers: int, is_asker: bool) -> Iterator[list[Rou
     if not is_asker:
         yield rounds
         return
-    with ThreadPoolExecutor(1) as background:
-        asking = background.submit(asyncio.run, keep_asking())
-        try:
-            yield rounds
-        finally:
-            has_ended.set()
-    asking.result()
+    with in_background(lambda has_ended: asyncio.run(keep_asking(has_ended))):
+        yield rounds
 
 
 def worker_histories(rounds: list[Round], began: float) -> Iterator[tuple[str, str]]:
