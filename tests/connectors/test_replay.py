@@ -4,6 +4,7 @@ import json
 from datetime import timedelta
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -105,3 +106,39 @@ def test_input_that_could_leak_is_refused_and_nothing_is_written(tmp_path, given
     with pytest.raises(InvalidInput, match=reason):
         replay(tmp_path, KEEPS[1], **given)
     assert not list(tmp_path.glob("*out*"))
+
+
+@pytest.fixture
+def again(tmp_path, monkeypatch):
+    """Runs the command with other words, where it has been run once."""
+    replay(tmp_path, KEEPS[1])
+    monkeypatch.chdir(tmp_path)
+
+    def run(words):
+        CliRunner().invoke(app, f"replay --model model {words}", catch_exceptions=False)
+        return pd.read_parquet("out.parquet")
+
+    return run
+
+
+def test_a_slip_on_the_command_line_neither_replaces_nor_doubles_events(again):
+    pq.write_table(events := pq.read_table("events-0.parquet"), "last.parquet")
+    with pytest.raises(InvalidInput, match=r"last\.parquet would be replaced"):
+        again("--events events-0.parquet last.parquet --queries queries.parquet")
+    assert pq.read_table("last.parquet") == events
+    with pytest.raises(InvalidInput, match="twice"):
+        again("--events last.parquet ./last.parquet --queries queries.parquet out.parquet")
+
+
+def test_the_queries_own_columns_come_out_as_they_went_in(again, tmp_path, monkeypatch):
+    monkeypatch.setattr("graphtide.connectors.replay.queries._ROWS_AT_ONCE", 1)
+    first = {"id": 1, "time": day(4), "amount": 1, "note": None}
+    second = first | {"id": "2", "amount": 1.5, "note": "2026-01-04T01:00:00+01:00"}
+    save(tmp_path / "q.jsonl", [first, second])
+    found = again("--events events-0.parquet --queries q.jsonl out.parquet")
+    assert list(found) == [*first, "embedding"]
+    assert (list(found.id), list(found.amount), found.note[1]) == ([1, 2], [1, 1.5], second["note"])
+
+    pd.DataFrame({"time": [day(4)] * 2}).rename_axis("id").to_parquet("q.parquet")
+    found = again("--events events-0.parquet --queries q.parquet out.parquet")
+    assert list(found.sort_values("id").id) == [0, 1]

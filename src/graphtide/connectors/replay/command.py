@@ -4,18 +4,22 @@ Memory holds the graph, and 40 bytes for each query. Embeddings wait in a file b
 """
 
 import os
+from collections import Counter
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from graphtide.cluster.bootstrap import Report
 from graphtide.connectors.files import refuse_mirrored
 from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.graph import first_clock, starting_graph
 from graphtide.connectors.replay.history import History
-from graphtide.connectors.replay.queries import read_queries, widths_of, write_answers
+from graphtide.connectors.replay.queries import EMBEDDING, read_queries, widths_of, write_answers
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s
@@ -35,8 +39,7 @@ class Inputs(NamedTuple):
 
 def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Report) -> int:
     """Returns how many queries there were. The target appears only once it is whole and right."""
-    if target.resolve() in [each.resolve() for each in (*inputs.events, inputs.queries)]:
-        raise InvalidInput(f"{target} is one of the inputs: give another name for the output")
+    _check_names(inputs, target)
     try:
         with draft_folder(target) as draft:
             count = _replay(model, inputs, draft / target.name, Pool(cores), report)
@@ -45,6 +48,21 @@ def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Repor
     except OSError as error:
         raise InvalidInput(f"cannot write {target}: {error}") from error
     return count
+
+
+def _check_names(inputs: Inputs, target: Path) -> None:
+    events = Counter(each.resolve() for each in inputs.events)
+    if repeated := [path for path, count in events.items() if count > 1]:
+        raise InvalidInput(f"{repeated[0]} is among the events twice, which would double its edges")
+    if target.resolve() in (*events, inputs.queries.resolve()):
+        raise InvalidInput(f"{target} is one of the inputs: give another name for the output")
+    # After `--events *.parquet`, a command that lacks its output ends with a file of events.
+    with suppress(OSError, pa.ArrowException):
+        if target.is_file() and pq.read_schema(target).names[-1:] != [EMBEDDING]:
+            raise InvalidInput(
+                f"{target} would be replaced, but it is not the output of an earlier replay. "
+                "End the command with the name of a new file"
+            )
 
 
 def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Report) -> int:

@@ -3,14 +3,16 @@
 It is read twice, a part at a time: first for its ids and times, and at the end for all its columns.
 """
 
+import io
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.json
 import pyarrow.parquet as pq
 
 from graphtide.connectors.files import is_json
@@ -28,6 +30,7 @@ from graphtide.protocol.updates import Op, Updates, check
 EMBEDDING = "embedding"
 
 _ROWS_AT_ONCE = 1 << 16
+_NO_QUERIES = pa.schema({"id": pa.string(), "time": pa.string()})
 
 
 class Queries(NamedTuple):
@@ -121,15 +124,27 @@ def _tables(path: Path) -> Iterator[pa.Table]:
     if head == MAGIC:
         yield from _parquet_tables(path)
     elif is_json(head, path):
-        # Or else whole seconds in the first rows would settle the unit.
-        options = pyarrow.json.ParseOptions(explicit_schema=pa.schema([("time", pa.string())]))
-        with text_tables.open_bytes(path) as file:
-            yield from map(pa.table, pyarrow.json.open_json(file, parse_options=options))
+        # A column may be null or whole in the first rows, so its type is settled by all of them.
+        parts = [pa.schema(pa.array(rows).type) for rows in _json_rows(path)]
+        columns = pa.unify_schemas(parts or [_NO_QUERIES], promote_options="permissive")
+        for rows in _json_rows(path) if parts else [[]]:
+            yield pa.Table.from_pylist(rows, columns)
     else:
         layout = text_tables.layout_of(path, {"id", "time"})
         yield (empty := pa.schema((name, pa.string()) for name in layout.names).empty_table())
         for table in text_tables.read_text(path, layout, layout.names):
             yield table.cast(empty.schema)
+
+
+def _json_rows(path: Path) -> Iterator[list[dict[str, Any]]]:
+    """Arrow's own reader would make a timestamp of any text that looks like one."""
+    decode = msgspec.json.Decoder(dict[str, Any]).decode
+    with io.TextIOWrapper(text_tables.open_bytes(path), "utf-8-sig") as lines:
+        while rows := [*map(decode, islice(filter(str.strip, lines), _ROWS_AT_ONCE))]:
+            for row in rows:
+                if isinstance(row.get("id"), int):  # others may be strings
+                    row["id"] = str(row["id"])
+            yield rows
 
 
 def _parquet_tables(path: Path) -> Iterator[pa.Table]:
@@ -141,7 +156,8 @@ def _parquet_tables(path: Path) -> Iterator[pa.Table]:
             rows = slice(first, first := first + len(table))
             for name, numbers in indexes.items():
                 table = table.append_column(name, pa.array(numbers[rows], pa.int64()))
-            yield table
+            # Or else pandas would read that name as both a column and the index.
+            yield table.replace_schema_metadata() if indexes else table
 
 
 @contextmanager
@@ -150,5 +166,5 @@ def _naming(path: Path) -> Iterator[None]:
         yield
     except InvalidInput as error:
         raise InvalidInput(f"{path}: {error}") from error
-    except (OSError, pa.ArrowException) as error:
+    except (OSError, OverflowError, UnicodeError, msgspec.DecodeError, pa.ArrowException) as error:
         raise InvalidInput(f"cannot read {path}: {error}") from error
