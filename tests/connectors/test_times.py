@@ -59,27 +59,29 @@ def test_records_of_every_form_have_times_and_a_bad_one_adds_nothing():
     add(MappingEntry(), src=1, dst=2, op="clear_edges", time=NOON_TEXT)
     add(MappingEntry(), src=1, dst=2, time=NOON_TEXT)
     first = out.length()
-    add(MappingEntry(format="arrow"), src=1, dst=2, op=1, time="2026-01-31T12:00:01")
+    add(MappingEntry(format="arrow"), src=1, dst=2, op=1, time="2026-01-31T12:00:00.5")
     add(EDGES, a=1, b=2, at=None)
     add(replace(EDGES, time_unit="s", format="arrow"), a=1, b=2, at=1769860800.123)
     with pytest.raises(InvalidInput, match="give its time_unit"):
         add(EDGES, a=1, b=2, at=NOON)
     for form in None, "arrow":
         with pytest.raises(InvalidInput, match="over a day ahead"):
+            add(MappingEntry(format=form), src=1, dst=2, op=1, time="2030-01-01")
+        with pytest.raises(InvalidInput, match="over a day ahead"):
             add(replace(EDGES, format=form), a=1, b=2, at="2030-01-01")
     assert decode(out.take(first), TIMED).time.tolist() == [NO_TIME, NOON]
-    assert taken(out) == [(1, NOON + 1000), (0, NO_TIME), (0, NOON + 123)]
+    assert taken(out) == [(1, NOON + 500), (0, NO_TIME), (0, NOON + 123)]
 
 
 def test_debezium_removes_an_edge_with_the_time_that_it_was_added_with():
     decoder, out = DebeziumDecoder([CHANGES], 1), BatchBuilder(TIMED, lambda time: time < NOON)
     state, problems = None, []
-    for at in 5999, 7000, None, NOON * 1000:
+    for at in 5999, "7e+03", None, NOON * 1000, 9000:
         row = {"a": 1, "b": 2, "at": at}
         state, found = decoder.replace_edges(state, row, out)
         assert state == decoder.replace_edges(None, row, BatchBuilder(TIMED))[0]  # when rebuilt
         problems += found
-    assert taken(out) == [(0, 5), (1, 5), (0, 7), (1, 7)]
+    assert taken(out) == [(0, 5), (1, 5), (0, 7), (1, 7), (0, 9)]
     assert [str(each)[:10] for each in problems] == ["at is null", "the time 2"]
 
 

@@ -132,8 +132,10 @@ def test_a_real_clock_follows_real_time_through_wrong_clocks_and_failovers(seque
             write = LogWriter(log).write
             with pytest.raises(InvalidInput, match=r"row 1: the time .* over a day ahead"):
                 await write(edges(None, now_ms() + DAY_MS + 60_000), "early", 1, 60)
-            await write(edges(now_ms() + 2 * DAY_MS, op=1), None, None, 60)
+            with pytest.raises(InvalidInput, match="over a day ahead"):
+                await write(edges(now_ms() + 2 * DAY_MS, op=1), None, None, 60)
             soon_ms = now_ms() + DAY_MS - 60_000
+            await write(edges(soon_ms, op=1), None, None, 60)
             last = await write(edges(soon_ms), "early", 1, 60)
             clocks, times = await replay(log, end, last)
             assert (len(times), times[last]) == (2, soon_ms)

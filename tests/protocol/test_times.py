@@ -47,6 +47,8 @@ def times_of(time, op=0):
         ([date(1970, 1, 2), datetime(1969, 12, 31, 23, 59, 59, 999_999, UTC)], [86_400_000, -1]),
         (["2026-01-31 13:00:00.0029+01", "2026-01-31 12:00:00 UTC"], [NOON + 2, NOON]),
         (pd.Series(pd.to_datetime([NOON_TEXT + "-05:00", None])), [NOON + 18_000_000, NO_TIME]),
+        (["2026-01-31 04:00:00.002 -0800", "2026-01-31t12:00:00z"], [NOON + 2, NOON]),
+        (pd.Series(["", None], dtype="string"), [NO_TIME, NO_TIME]),
         ([pd.Timestamp(NOON_TEXT), pd.NaT], [NOON, NO_TIME]),
         (pa.array([NOON, None], pa.timestamp("ms", "Asia/Tokyo")), [NOON, NO_TIME]),
     ],
@@ -62,6 +64,8 @@ def test_times_are_utc_and_round_down(given, times):
         (np.array([1.5, 2.5]), "unit is unknown"),
         ([np.datetime64(NOON_TEXT), 5], "row 1: .*unit is unknown"),
         (["20260131", None], "unit is unknown"),
+        ("2026-01-31+01:00", "ISO 8601"),
+        ("2026-01-31 12.30", "ISO 8601"),
         ([None, "yesterday"], "row 1: .*ISO 8601"),
         (np.array([0, NOON], "M8[s]"), "row 1: .*years 1 to 9999"),
         (np.array([0, 2**64 // 1000 + 1], "M8[s]"), "row 1: .*years 1 to 9999"),
@@ -91,8 +95,9 @@ def test_a_tables_times_are_used_only_with_keep():
     assert checked(PLAIN, time=[1, 2], timestamp=[1, 2]) == []
     with pytest.raises(InvalidInput, match=r"row 1: .*unit is unknown"):
         checked(TIMED, time=[None, NOON])
-    with pytest.raises(InvalidInput, match=r"timestamp looks meant .* name it time"):
-        checked(TIMED, timestamp=[NOON_TEXT, None])
+    for name in "timestamp", "created_at":
+        with pytest.raises(InvalidInput, match=f"{name} looks meant .* name it time"):
+            checked(TIMED, **{name: [NOON_TEXT, None]})
 
 
 def test_batches_keep_their_times_and_additions_get_the_clock_of_their_position():

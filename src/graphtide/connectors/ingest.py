@@ -187,7 +187,7 @@ class Ingester:
     async def _require_near_times(self, source: InputBuffer, part: _Part) -> None:
         """Once a batch is bookmarked, its rows can no longer be corrected."""
         if self._schema.has_times:
-            times = np.where(part.batch.op == Op.ADD_EDGE, part.batch.time, NO_TIME)
+            times = part.batch.time
             if not await self._sender.accepts_time(int(times.max(initial=NO_TIME))):
                 bad = too_far_ahead(times)
                 raise source.complaint(bad.row, bad.reason)

@@ -54,7 +54,7 @@ class BatchBuilder:
         self, schema: Schema, accepts_time: Callable[[int], bool] = lambda _: True
     ) -> None:
         self.schema = schema
-        self._accepts_time = accepts_time
+        self.accepts_time = accepts_time
         self._times = array("q")  # of the updates up to the last that has one
         self._cells: list[int] = []
         self._numbers = array("f")  # features and attributes, in the order of their updates
@@ -103,7 +103,7 @@ class BatchBuilder:
         if is_weighted and rounded[0] < 0:
             raise InvalidInput(f"the model takes no edge weight below 0, such as {attributes[0]}")
         if time != NO_TIME:
-            self._add_times([time], time if op == _ADD_EDGE else NO_TIME)
+            self._add_times([time])
         self._cells += op, src | src_bits, dst | dst_bits, kind
         self._numbers += rounded
 
@@ -124,8 +124,7 @@ class BatchBuilder:
 
     def extend(self, batch: Batch) -> None:
         if len(batch.time):
-            latest = batch.time.max(initial=NO_TIME, where=batch.op == _ADD_EDGE)
-            self._add_times(batch.time.tolist(), int(latest))
+            self._add_times(batch.time.tolist())
         numbers = batch.features.reshape(-1)
         if len(batch.attributes):
             is_attribute = self._are_attributes(batch)
@@ -154,10 +153,10 @@ class BatchBuilder:
         decode(record, self.schema)  # the log's readers would pass over a batch that they refuse
         return record
 
-    def _add_times(self, times: list[int], latest_added: int) -> None:
+    def _add_times(self, times: list[int]) -> None:
         """For the updates that are about to be added."""
-        if not self._accepts_time(latest_added):
-            raise TooFarAhead(too_far_ahead(np.array([latest_added])).reason)
+        if not self.accepts_time(max(times)):
+            raise TooFarAhead(too_far_ahead(np.array(times)).reason)
         self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
 
     def _take_times(self, updates: int) -> Int64s:
@@ -249,7 +248,10 @@ def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
         kind = row[entry.kind_column] if entry.kind_column else entry.kind or 0
         attributes = numbers_in(row, entry.attributes) if entry.attributes else ()
         time = _time_of(entry, entry.time, row[entry.time]) if entry.time else NO_TIME
-        out.add_edge_update(_ADD_EDGE if is_new else _REMOVE_EDGE, src, dst, kind, attributes, time)
+        if is_new:
+            out.add_edge_update(_ADD_EDGE, src, dst, kind, attributes, time)
+        elif out.accepts_time(time):  # or else it was never added
+            out.add_edge_update(_REMOVE_EDGE, src, dst, kind, attributes, time)
 
 
 def _time_of(entry: Edges, column: str, cell: Any) -> int:

@@ -58,7 +58,7 @@ from graphtide.protocol.errors import (
 )
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.times import too_far_ahead
-from graphtide.protocol.updates import added_times, count_additions
+from graphtide.protocol.updates import count_additions, times_in
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
 MAX_PENDING_BYTES = 256 << 20
@@ -456,7 +456,7 @@ class LogWriter:
             elif outcome.verdict is Verdict.NO_ROOM:
                 return await self._refuse(write, Overloaded(TOO_MANY_NAMES))
             elif outcome.verdict is Verdict.AHEAD:
-                return await self._refuse(write, too_far_ahead(added_times(write.record)))
+                return await self._refuse(write, too_far_ahead(times_in(write.record)))
             elif outcome.verdict is Verdict.WITHDRAWN:
                 if write.has_met_a_refusal:
                     return await self._refuse(write, Overloaded(_ALREADY_REFUSED))

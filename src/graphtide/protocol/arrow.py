@@ -33,7 +33,16 @@ _MISNAMED = {
     "weight": "attributes",
     "edge_type": "kind",
 }
-_MISNAMED_TIMES = ("edge_time", "timestamp")
+_MISNAMED_TIMES = (
+    "edge_time",
+    "timestamp",
+    "ts",
+    "datetime",
+    "date",
+    "event_time",
+    "event_timestamp",
+    "created_at",
+)
 COLUMNS = tuple(name for name in FIELDS if name != "time")  # that every model may use
 OPTIONAL_COLUMNS = ("op", "kind", "type", *_MISNAMED)  # whose absence may raise no error
 

@@ -6,6 +6,7 @@ unknown. NaT or None stands for the default.
 
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from fractions import Fraction
 from typing import Any, Literal
@@ -35,7 +36,13 @@ Times = Time | Sequence[Time | None] | ArrayLike
 Unit = Literal["s", "ms", "us", "ns"]
 
 _NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
-_NUMBER = re.compile(r"[-+]?\d{1,25}(\.\d{0,25})?")
+_NUMBER = re.compile(r"[-+]?\d{1,25}(\.\d{0,25})?([eE][-+]?\d\d?)?")
+# Python alone would take any character for the T, and read 2026-01-31+01:00 as one o'clock.
+# Snowflake puts a space before the zone, and BigQuery writes UTC.
+_TEXT = re.compile(
+    r"(\d{4}-?\d\d-?\d\d)"
+    r"(?:([T ]\d\d(?::?\d\d(?::?\d\d(?:[.,]\d+)?)?)?)(?: ?(Z|[-+][\d:]+))?(?: UTC)?)?"
+)
 _OUT_OF_RANGE = " is not in the years 1 to 9999: check its unit"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MILLISECOND = timedelta(milliseconds=1)
@@ -149,8 +156,8 @@ def _of_objects(name: str, column: NDArray[Any]) -> Int64s:
 
 def _of_object(name: str, value: object) -> int:
     if isinstance(value, str):
-        value = _parse(name, value.strip())
-    if value is None or (isinstance(value, date | float) and value != value):  # pandas' nulls
+        value = _parse(name, value.strip()) if value.strip() else None
+    if _is_null(value):
         return NO_TIME
     if isinstance(value, datetime):
         aware = value if value.utcoffset() is not None else value.replace(tzinfo=UTC)
@@ -164,6 +171,12 @@ def _of_object(name: str, value: object) -> int:
     raise InvalidInput(f"{name} must be a datetime64 or a datetime, not {type(value).__name__}")
 
 
+def _is_null(value: object) -> bool:
+    """None, or pandas' NA, NaT or NaN. The client does not import pandas."""
+    is_nan = isinstance(value, date | float) and value != value
+    return value is None or is_nan or type(value).__name__ == "NAType"
+
+
 def _counted(name: str, cell: object, unit: Unit) -> int:
     """By its decimal text, since 0.123 as a float may be just below that."""
     if not isinstance(cell, int | float | str) or not _NUMBER.fullmatch(text := str(cell)):
@@ -175,9 +188,9 @@ def _counted(name: str, cell: object, unit: Unit) -> int:
 def _parse(name: str, text: str) -> datetime:
     if _NUMBER.fullmatch(text):  # some would pass for dates
         raise NoUnit(_no_unit(name))
-    try:
-        return datetime.fromisoformat(text.removesuffix(" UTC"))  # as BigQuery exports it
-    except ValueError:
-        raise InvalidInput(
-            f"{name} is {text[:40]!r}, not a time in ISO 8601, such as '2026-01-31T12:00:00Z'"
-        ) from None
+    if parts := _TEXT.fullmatch(text.upper()):
+        with suppress(ValueError):
+            return datetime.fromisoformat("".join(parts.groups("")))
+    raise InvalidInput(
+        f"{name} is {text[:40]!r}, not a time in ISO 8601, such as '2026-01-31T12:00:00Z'"
+    )

@@ -363,18 +363,17 @@ def vertices_set_or_removed(*records: bytes) -> list[int]:
     return ids
 
 
-def added_times(record: bytes) -> Int64s:
-    """By update of an encoded batch, the time of the edge that it adds, or else `NO_TIME`.
+def times_in(record: bytes) -> Int64s:
+    """By update of an encoded batch, the time that it was given, or else `NO_TIME`.
 
     It is empty if the batch has no times. It checks nothing either.
     """
     if not record.startswith(_TIMED):
         return NO_TIMES
-    ops = np.frombuffer(_ops_in(record), np.uint8)
-    if len(record) < encoded_size(len(ops), 0, has_times=True):
+    count = len(_ops_in(record))
+    if len(record) < encoded_size(count, 0, has_times=True):
         return NO_TIMES
-    times = np.frombuffer(record, np.int64, len(ops), _HEADER.size + 16 * len(ops))
-    return np.where(ops == _ADD_EDGE, times, NO_TIME)
+    return np.frombuffer(record, np.int64, count, _HEADER.size + 16 * count)
 
 
 def _ops_in(record: bytes) -> bytes:

@@ -70,7 +70,7 @@ from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
-from graphtide.protocol.updates import added_times, count_additions
+from graphtide.protocol.updates import count_additions, times_in
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
 
@@ -231,7 +231,7 @@ class Sequencer:
         batches, reach = unpack(record), self._outline.reach
         suspects = batches if reach(*batches) > GIANT_ARCS else []
         giants = [slot for slot, batch in enumerate(suspects) if reach(batch) > GIANT_ARCS]
-        times = enumerate(map(added_times, batches))
+        times = enumerate(map(times_in, batches))
         latest = {slot: int(each.max()) for slot, each in times if len(each)}
         additions = list(map(count_additions, batches))
         leader.note_stored(location, self._now(), additions, giants, latest)
