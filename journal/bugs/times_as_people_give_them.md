@@ -10,10 +10,9 @@
 | `2026-01-31 04:00:00.000 -0800`, or a lower-case `t` and `z` | refused | read |
 | microseconds in a `double precision` column, which PostgreSQL prints as `1.8e+15` | a bad record | read |
 | a removal whose time is over a day ahead of a real clock | `serve` refused it. A cluster acknowledged it and removed nothing, which hid a wrong unit. | Both refuse it. A connector passes over the deletion of such a row, since its edge was never added. |
-| an example whose times are all before 1970, with a manual clock | `serve` crashed, while `up` started the clock in 1970. | Both start it in 1970. |
 
-**What failed.** We first let the clock start before 1970. But a snapshot marks its clock by the sign, so no worker could load the graph. Edges may still be that old.
+**What failed.** We also tried to let a manual clock start before 1970, for a graph that is all older. But a snapshot marks its clock by the sign, so no worker could load the graph. Edges may still be that old.
 
 **Left as it is.** A row of a followed table whose time is null stays a bad record. With the default time, its deletion would take the oldest copy, which may be another row's.
 
-**Tests.** `tests/protocol/test_times.py`, `tests/connectors/test_times.py`, `tests/log/test_clock.py`, and `test_an_example_from_before_1970_is_served_with_the_clock_at_1970` in `tests/pyg/test_keep.py`.
+**Tests.** `tests/protocol/test_times.py`, `tests/connectors/test_times.py` and `tests/log/test_clock.py`.

@@ -65,12 +65,12 @@ def timed_batch() -> Target:
     copy = _Copy()
 
     def attempt(data: bytes) -> bool:
-        added, _ = updates.added_times(data), updates.vertices_set_or_removed(data, data)
+        times, _ = updates.times_in(data), updates.vertices_set_or_removed(data, data)
         try:
             batch = updates.decode(data, _SCHEMA)
         except InvalidInput:
             return False
-        assert np.array_equal(added, np.where(batch.op == 0, batch.time, NO_TIME))
+        assert np.array_equal(times, np.where(batch.op <= 1, batch.time, NO_TIME))
         copy.write(batch)
         return True
 
