@@ -12,7 +12,7 @@ from graphtide.graph import lists
 from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.reads import UNPUBLISHED
-from graphtide.protocol.updates import Op
+from graphtide.protocol.updates import Op, Updates, check
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import Setup, Trial
 from tests.dataflow.test_reserve import MODEL, Lone, batch, ring
@@ -64,13 +64,8 @@ def test_only_a_worker_with_a_share_of_the_reserve_has_such_a_budget(monkeypatch
     assert 1 << 29 < budgets[1] < 1 << 30
 
 
-@pytest.mark.parametrize(
-    ("seed", "cores", "old_bytes", "family"),
-    [(0, 1, 0, None), (1, 1, 2000, None), (2, 3, 500, None), (3, 1, 0, "gat")],
-)
-def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes(
-    seed, cores, old_bytes, family, monkeypatch
-):
+def short_of_room(monkeypatch, seed, cores, old_bytes, family=None):
+    """Run a trial. Returns its replica, and a list that gains an item at each withdrawal."""
     shrink_pieces(monkeypatch)
     withdrawals, withdraw = [], Reader.withdraw
     monkeypatch.setattr(Reader, "withdraw", lambda it: withdrawals.append(withdraw(it)))
@@ -79,8 +74,33 @@ def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes
         hub_order=2, dense_fraction=1e9, giant_length=16, budget=Budget(old_bytes=old_bytes)
     )
     program = FAMILIES[family]() if family else None
-    Trial(seed, replace(setup, tuning=tuning, cores=cores, program=program)).run()
-    assert len(withdrawals) > 3
+    (trial := Trial(seed, replace(setup, tuning=tuning, cores=cores, program=program))).run()
+    return trial.replica, withdrawals
+
+
+@pytest.mark.parametrize("given", [(0, 1, 0), (1, 1, 2000), (3, 1, 0, "gat")])
+def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes(
+    given, monkeypatch
+):
+    assert len(short_of_room(monkeypatch, *given)[1]) > 3
+
+
+def test_and_so_do_those_whose_helper_threads_find_that_out(monkeypatch):
+    """Real threads change the schedule, and a trial may have few windows. So more are forced."""
+    replica, withdrawals = short_of_room(monkeypatch, seed=2, cores=3, old_bytes=500)
+    lone, schema = Replica(replica._model, 1, 0), replica._model.schema
+    lone.log.batches, ids, random = replica.log.batches, IDS[:200], np.random.default_rng(0)
+    owners = replica.workers[0].graph.partitioner.owners(ids, 3)
+    lone.log.batches.append(check(Updates(Op.ADD_EDGE, *ring(len(ids), [1, 2])), schema))
+    for _ in range(4):
+        withdrawals.clear()
+        features = random.normal(size=(len(ids), schema.width))
+        lone.log.batches.append(check(Updates(Op.SET_FEATURES, ids, features=features), schema))
+        replica.run_until_quiet(), lone.run_until_quiet()
+        assert len(withdrawals) >= 3
+        for worker in replica.workers:
+            own = ids[owners == worker.index]
+            assert worker.read(own)[1].tobytes() == lone.workers[0].read(own)[1].tobytes()
 
 
 def test_only_a_worker_with_very_many_mirrors_reserves_for_a_share_of_them(monkeypatch):
