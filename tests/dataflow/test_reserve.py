@@ -91,8 +91,8 @@ def test_removed_vertices_features_are_cleared_in_slices(monkeypatch):
 class Lone:
     """One worker that has applied and published whatever it was given."""
 
-    def __init__(self, model=MODEL):
-        self._replica = Replica(model, 1, 0, Tuning(hub_order_for(model, is_whole=False)))
+    def __init__(self, model=MODEL, is_whole=False):
+        self._replica = Replica(model, 1, 0, Tuning(hub_order_for(model, is_whole=is_whole)))
 
     @property
     def worker(self):
@@ -159,8 +159,9 @@ def with_many_relations():
     return load_model(save_program(sketch.plain(sketch.linear(sketch.concatenate(*by_kind), 4))))
 
 
-def test_an_audit_of_hubs_takes_little_more_than_is_reserved_for_their_totals():
-    lone = Lone(with_many_relations())
+@pytest.mark.parametrize("is_whole", [False, True], ids=["hubs", "cached"])
+def test_an_audit_takes_little_more_than_is_reserved_for_the_totals(is_whole):
+    lone = Lone(with_many_relations(), is_whole)
     lone.write(Op.ADD_EDGE, *ring(200, np.arange(1, 66)))
     worker = lone.worker
     tracemalloc.start()

@@ -25,7 +25,8 @@ from graphtide.graph.queries import degrees_of
 from graphtide.graph.views import HUB, OWNED
 from graphtide.protocol.arrays import Float32s, Floats, Int64s
 
-_CACHED_BYTES_AT_ONCE = 1 << 22
+CACHED_BYTES_AT_ONCE = 1 << 22
+
 _DIGESTED_AT_ONCE = 1 << 13
 _HUBS_COMPARED = 32  # at once, since the reserve has only one copy of their totals
 
@@ -77,7 +78,7 @@ def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s)
     of_hubs = layer.hubs, embeddings, np.append(owned, parts)
     wrong = _check_kept(layer, *of_hubs, lambda: layer.compute_hubs(owned))
     cached = cache.members.index.find(vertices[cache.members.numbers.has(vertices)])
-    size = 1 + _CACHED_BYTES_AT_ONCE // cache.slot_bytes
+    size = 1 + CACHED_BYTES_AT_ONCE // cache.slot_bytes
     for slots in (cached[first : first + size] for first in range(0, len(cached), size)):
         of_cached = cache.aggregates, cache.outputs, slots
         wrong += _check_kept(layer, *of_cached, partial(layer.compute_cached, slots))

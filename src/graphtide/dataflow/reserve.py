@@ -19,6 +19,7 @@ read during a window may be off by that window's changes.
 
 from typing import NamedTuple
 
+from graphtide.dataflow.audit import CACHED_BYTES_AT_ONCE
 from graphtide.dataflow.exchange.rounds import HELD_BYTES
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.columns import unreserved_bytes
@@ -33,6 +34,7 @@ _LEAST_SHARE_OF_MIRRORS = 1 / 8  # the largest of the marketplace's vertices rea
 _ALWAYS_FOR_MIRRORS_BYTES = 128 << 20
 _TOUCHED_BYTES = 8  # for each vertex whose list changes
 _CHANGED_BYTES = 24  # for each row that changes: waiting to be pushed, joined, and sifted
+_COPIES_IN_AN_AUDIT = 4  # of the slice of a cache that it is comparing
 _EXCHANGE_STAGES = 2  # sending and taking in, each with its own chunks. Carrying is a third
 _COPIES_OF_A_HUB = 2  # its totals, and as much again to audit them
 _SENDING_BYTES = 48  # for each owned vertex: listed as reached, sorted, and ordered to be sent
@@ -108,7 +110,9 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: i
     stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0
     of_exchange = stages * HELD_BYTES * graph.pool.cores
     of_vertices += _CHANGED_BYTES * (graph.owned_count + mirrors)
-    return of_hubs + int(share * of_vertices) + of_exchange
+    cached_bytes = max(len(layer.cache.members) * layer.cache.slot_bytes for layer in worker.layers)
+    of_audit = _COPIES_IN_AN_AUDIT * min(cached_bytes, CACHED_BYTES_AT_ONCE)
+    return of_hubs + int(share * of_vertices) + of_exchange + of_audit
 
 
 def _hub_bytes(worker: Worker) -> tuple[int, float]:
