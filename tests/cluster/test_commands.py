@@ -1,6 +1,7 @@
 """`up`, `status` and `down`, run as an operator would run them."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -43,6 +44,7 @@ def refusal(*words: object) -> str:
     process = start(*words)
     _, errors = process.communicate()
     assert process.returncode == 1
+    errors = re.sub(r"\A(?:[a-z][^:\n]* (?:\(\d+%\))?\n)*", "", errors)  # progress, if it took long
     assert errors.startswith("error: ") and errors.count("\n") == 1, errors
     return errors
 

@@ -96,7 +96,7 @@ def test_the_asyncio_client_has_many_calls_in_flight(rig: Rig) -> None:
         Updates([0, 2], IDS[:2], IDS[2:4], [0, 0], np.full((2, WIDTH), 1e5)),
         Updates([0, 2], IDS[:2], IDS[2:4], [0, 0], np.ones((2, WIDTH + 1))),
         Updates([0, 0], [IDS[0], -1], IDS[2:4], [0, 0]),
-        Updates([0, 4], IDS[:2], IDS[2:4], [0, 0]),
+        Updates([0, 5], IDS[:2], IDS[2:4], [0, 0]),
         Updates([0, 0], IDS[:2], IDS[2:3], [0, 0]),
         Updates(*np.zeros((4, 2_000_000), np.int64)),
     ],

@@ -9,8 +9,8 @@ if "graphtide.node.worker" in sys.orig_argv:
 
     fetch, gate = Snapshots.fetch, os.environ["FETCH_GATE"]
 
-    async def slow_fetch(*arguments):
-        image = await fetch(*arguments)
+    async def slow_fetch(*arguments, **options):
+        image = await fetch(*arguments, **options)
         while await asyncio.to_thread(os.path.exists, gate):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         return image

@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from graphtide import OutcomeUnknown, Overloaded, ReadResult, Unavailable
+from graphtide.client.read.slices import Slices
 from graphtide.protocol.schema import Schema
 from graphtide_lab.checkers.freshness import saved
 from graphtide_lab.runners.bench.board import Board
@@ -61,7 +62,7 @@ def test_the_record_of_writes_is_enough_to_make_the_log_again():
 class ScriptedWorkers:
     """Gives the next of its answers: positions, and which rows are marked."""
 
-    schema = Schema(16)
+    schema, slices = Schema(16), Slices(1, 1)
 
     def __init__(self, *answers):
         self._answers = iter(answers)
