@@ -16,6 +16,7 @@ from graphtide.gateway import arrow_streams, read_room
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import DataEndpoints
 from graphtide.gateway.messages import ARROW, JSON, MAX_JSON_IDS
+from graphtide.gateway.positions import SharedPositions
 from graphtide.protocol.errors import Unavailable
 from tests.client.fakes import until
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
@@ -30,8 +31,10 @@ def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
 
 
 @asynccontextmanager
-async def open_backend(rig: Rig) -> AsyncIterator[Backend]:
-    backend = Backend(resolve(rig.folder, None))
+async def open_backend(
+    rig: Rig, positions: SharedPositions | None = None
+) -> AsyncIterator[Backend]:
+    backend = Backend(resolve(rig.folder, None), positions=positions)
     running = asyncio.create_task(backend.run())
     try:
         await backend.read(IDS, 0, None, PATIENCE_S)

@@ -21,7 +21,9 @@ from graphtide import Updates
 from graphtide.cluster.local import commands as local
 from graphtide.gateway.app import make_app
 from graphtide.gateway.backend import Backend
+from graphtide.gateway.channel import nearby
 from graphtide.gateway.monitor import Sample
+from graphtide.gateway.watching import Watching
 from graphtide.node.worker.phases import SLOW_S
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role
@@ -172,7 +174,7 @@ class LargeCluster:
 
 @contextmanager
 def serving_a_large_cluster(token: str) -> Iterator[str]:
-    app = make_app(Backend(Access([], token)), LargeCluster(), token)
+    app = make_app(Backend(Access([], token)), nearby(Watching(LargeCluster()).offers), token)
     server = uvicorn.Server(uvicorn.Config(app, log_config=None, lifespan="off"))
     with socket.create_server(("127.0.0.1", 0)) as listener:
         thread = threading.Thread(target=server.run, args=([listener],))

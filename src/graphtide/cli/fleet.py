@@ -96,6 +96,8 @@ def node(
     access = shared.as_admin(log, token)
     if role is NodeRole.LOG:
         name, port = find_log_node(access, host)
+    if role is NodeRole.GATEWAY:
+        cores = cores or fleet.default_gateway_cores()
     settings = NodeSettings(
         role=role,
         name=name or _default_name(role, host, port),

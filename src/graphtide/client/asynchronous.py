@@ -21,6 +21,7 @@ from graphtide.client.read.directory import ReadDirectory
 from graphtide.client.read.follower import ReplicaSetFollower
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
+from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.questions import Questions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.read.slices import Slices
@@ -172,11 +173,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
 
     def seen(self) -> str:
         """What this client has read so far, as a token for another client to `adopt`."""
-        return self._session.follower.reader.min_positions.encode(self.partitioner.fingerprint)
+        return self.min_positions.encode(self.partitioner.fingerprint)
 
     def adopt(self, seen: str) -> None:
         """From now on, never read anything older than the client that gave `seen` had read."""
-        self._session.follower.reader.min_positions.adopt(seen, self.partitioner.fingerprint)
+        self.min_positions.adopt(seen, self.partitioner.fingerprint)
 
     async def close(self) -> None:
         """Fail the reads in flight, let the writes in flight end, and disconnect.
@@ -199,6 +200,18 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         """For gateways: raise `AnotherCluster` once another has taken the place of its own."""
         await self._session.is_replaced.wait()
         raise AnotherCluster
+
+    @property
+    def min_positions(self) -> MinPositions:
+        """For gateways: what `seen` encodes. It is another object after a resize or a rollout."""
+        return self._session.follower.reader.min_positions
+
+    def stop_lingering(self) -> None:
+        """For gateways: let no read wait for others, unless a server asks for a pause.
+
+        Their requests take long enough to parse that many come in one turn of a busy loop anyway.
+        """
+        self._session.follower.stop_lingering()
 
     def forward(
         self,

@@ -17,6 +17,7 @@ from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.locks import claim
 from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.metadata.description import Loaded
+from graphtide.node.memory import MemoryGauge
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import require_strong
 
@@ -25,6 +26,11 @@ def default_cores(access: Access, host: str, memory_limit_bytes: int | None) -> 
     """For the only worker of a machine."""
     has_log = any(each == host for each, _ in log_addresses(access))
     return affordable_cores(divide_cores(allowed_cores(), 1, has_log), memory_limit_bytes)
+
+
+def default_gateway_cores() -> int:
+    """A container may be limited in memory alone, and still see all the cores of a large host."""
+    return affordable_cores(allowed_cores(), MemoryGauge().read().limit_bytes)
 
 
 def require_tls(access: Access, *own_hosts: str) -> None:

@@ -98,6 +98,7 @@ def _gateway(node: NodeSettings) -> GatewayConfig:
         token=node.access.token,
         host=node.host,
         port=node.port or DEFAULT_PORT,
+        cores=node.cores,
         certificate=node.certificate,
     )
 

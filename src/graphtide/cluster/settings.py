@@ -41,7 +41,7 @@ class NodeSettings:
     host: str = LOOPBACK  # bound, and advertised
     machine: str = ""  # that it shares with other nodes, where their kernels would not show it
     port: int = 0  # the first of its ports; a worker may leave the choice to the kernel
-    cores: int = 1  # that a worker uses
+    cores: int = 1  # that a worker or a gateway uses
     assignment: tuple[int, int] | None = None  # a worker's first (replica, partition)
     replica: int | None = None  # the only one in which a worker without an assignment may take one
     is_spare: bool = False  # every assignment is meant for some other node

@@ -1,24 +1,27 @@
 """Which requests there are, who may make each, and how errors are sent back."""
 
+import time
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
-from starlette.applications import Starlette
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
 from starlette.responses import Response
-from starlette.routing import Route
+from starlette.routing import Route, Router
+from starlette.types import ASGIApp, Receive, Scope, Send
 
 from graphtide.gateway import messages
 from graphtide.gateway.backend import Backend
+from graphtide.gateway.channel import Hold
 from graphtide.gateway.data import DataEndpoints, json_response
 from graphtide.gateway.messages import ErrorName, Failure
-from graphtide.gateway.monitor import Monitor
 from graphtide.gateway.openapi import Operation, document
 from graphtide.gateway.operations import PAGE_FILES, OperationsEndpoints
 from graphtide.gateway.overview import Overview
 from graphtide.gateway.requests import authorize
 from graphtide.protocol.access import LOG_PATH, LogLocation
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
+from graphtide.protocol.histogram import Histogram
 from graphtide.protocol.tokens import Role
 
 Endpoint = Callable[[Request], Awaitable[Response]]
@@ -38,35 +41,61 @@ _REFUSALS: dict[int, ErrorName] = {
 }
 
 
-def make_app(backend: Backend, monitor: Monitor, token: str) -> Starlette:
-    watching = OperationsEndpoints(backend, monitor)
-    operations = [*_data_operations(DataEndpoints(backend)), *_watching_operations(watching)]
+def make_app(backend: Backend, front: Hold, token: str) -> ASGIApp:
+    """Starlette's router by itself. Its layers of middleware would add a tenth to a small read."""
+    watching, data = OperationsEndpoints(backend, front), DataEndpoints(backend)
+    operations = [*_data_operations(data), *_watching_operations(watching)]
+    reads, writes = backend.durations["read"], backend.durations["write"]
+    timed: dict[Endpoint, Histogram] = {data.read: reads, data.vertex: reads, data.write: writes}
     described = document(operations)
 
     async def describe(_: Request) -> Response:
         return json_response(described)
 
     def route(method: str, path: str, endpoint: Endpoint, role: Role | None) -> Route:
-        async def guarded(request: Request) -> Response:
-            if role is not None:
-                authorize(request, token, role)
-                return await endpoint(request)
-            response = await endpoint(request)
-            # A prober shows no token, so a connection that it kept would be dropped under it.
-            response.headers["Connection"] = "close"
-            return response
-
-        return Route(path, guarded, methods=[method])
+        return Route(path, _Handler(endpoint, role, token, timed.get(endpoint)), methods=[method])
 
     routes = [
         *(route(each.method, each.path, each.endpoint, each.role) for each in operations),
         *(route("GET", path, watching.page, Role.READ) for path in PAGE_FILES),
         route("GET", "/openapi.json", describe, Role.READ),
     ]
-    app = Starlette(routes=routes, exception_handlers=dict.fromkeys(_ERRORS, _on_error))
-    app.add_exception_handler(HTTPException, _on_refusal)
-    app.router.redirect_slashes = False
+    router = Router(routes, redirect_slashes=False)
+
+    async def app(scope: Scope, receive: Receive, send: Send) -> None:
+        scope["app"] = router  # which makes it raise its refusals, and not answer in plain text
+        try:
+            await router.app(scope, receive, send)
+        except HTTPException as refusal:
+            await _refusal(refusal)(scope, receive, send)
+
     return app
+
+
+@dataclass(frozen=True)
+class _Handler:
+    endpoint: Endpoint
+    role: Role | None
+    token: str
+    durations: Histogram | None  # failures count too, or the slowest requests would be left out
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        request, began_s = Request(scope, receive), None
+        try:
+            if self.role is not None:
+                await authorize(request, self.token, self.role)
+            began_s = time.monotonic()
+            response = await self.endpoint(request)
+        except HTTPException as refusal:
+            response = _refusal(refusal)
+        except tuple(_ERRORS) as error:
+            response = _failure(error)
+        if self.durations and began_s:
+            self.durations.observe(time.monotonic() - began_s)
+        if self.role is None:
+            # A prober shows no token, so a connection that it kept would be dropped under it.
+            response.headers["Connection"] = "close"
+        await response(scope, receive, send)
 
 
 def _data_operations(data: DataEndpoints) -> list[Operation]:
@@ -134,7 +163,7 @@ def _watching_operations(watch: OperationsEndpoints) -> list[Operation]:
     ]
 
 
-async def _on_error(_: Request, error: Exception) -> Response:
+def _failure(error: Exception) -> Response:
     status, name = next(found for kind, found in _ERRORS.items() if isinstance(error, kind))
     failure = Failure(name, str(error)[:_MAX_MESSAGE_LENGTH].encode(errors="replace").decode())
     if isinstance(error, OutcomeUnknown):
@@ -145,8 +174,7 @@ async def _on_error(_: Request, error: Exception) -> Response:
     return response
 
 
-async def _on_refusal(_: Request, error: Exception) -> Response:
-    assert isinstance(error, HTTPException)
+def _refusal(error: HTTPException) -> Response:
     name = _REFUSALS.get(error.status_code, "InvalidInput")
     response = json_response(Failure(name, error.detail), error.status_code)
     response.headers.update(error.headers or {})

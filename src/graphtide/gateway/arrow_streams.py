@@ -23,10 +23,10 @@ def decode(body: bytes, max_rows: int, has_times: bool = False) -> pa.Table:
     return table
 
 
-def encode(table: pa.Table) -> bytes:
+def encode(table: pa.Table | pa.RecordBatch) -> bytes:
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write_table(table)
+        writer.write(table)
     return bytes(sink.getvalue())
 
 

@@ -1,4 +1,4 @@
-"""The one client that all of a gateway's callers share, and how each keeps its own promises.
+"""The one client that all callers of a process share, and how each keeps its own promises.
 
 A caller's token of what it has seen binds only its own read. Were the shared client to adopt it,
 one made-up token would hold up everybody for ever.
@@ -7,7 +7,9 @@ one made-up token would hold up everybody for ever.
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable
 from dataclasses import replace
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -16,12 +18,15 @@ from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.slices import Slices
-from graphtide.gateway.read_room import Rooms
+from graphtide.gateway.channel import Hold, nearby
+from graphtide.gateway.positions import SharedPositions
+from graphtide.gateway.read_room import Budgets, Rooms
 from graphtide.gateway.sharing import Shared
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.formats import NotUpgraded
+from graphtide.protocol.histogram import Histogram
 from graphtide.protocol.type_names import vertex_type_number
 from graphtide.protocol.updates import Updates, check_ids
 
@@ -29,6 +34,8 @@ RANGES = 64  # of the scrambled ids, in a token: it stays short, whatever the nu
 READY_WITHIN_S = 1.0
 
 _PROBED_IDS = np.arange(64)
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -43,8 +50,13 @@ def _ranges_in_a_token(slices: Slices) -> int:
 class Backend:
     """Keep `run` running, on the loop that serves the requests."""
 
-    def __init__(self, access: Access) -> None:
-        self.rooms = Rooms()
+    def __init__(
+        self, access: Access, front: Hold | None = None, positions: SharedPositions | None = None
+    ) -> None:
+        """Without the last two, it shares nothing with other processes."""
+        self.rooms = Rooms(front or nearby(Budgets().offers))
+        self.durations = {"read": Histogram(), "write": Histogram()}  # of requests
+        self._positions = positions or SharedPositions(1)
         self._access = access
         self._client: AsyncClient
         self._connected = asyncio.Event()
@@ -67,6 +79,7 @@ class Backend:
         while not self._connected.is_set():
             try:
                 self._client = await connect_async(self._access.urls, token=self._access.token)
+                self._client.stop_lingering()
                 self._connected.set()
             except (Unavailable, NotUpgraded) as error:
                 logger.info("still connecting: %s", error)
@@ -78,6 +91,13 @@ class Backend:
         if not self._connected.is_set() and not await happens_within(self._connected, timeout_s):
             raise Unavailable("this gateway has not reached the cluster yet, and did nothing")
         return self._client
+
+    async def in_order(self, reading: Awaitable[T]) -> T:
+        """Await a read of the client's, which then goes behind no earlier one of any process."""
+        self._positions.adopt(self._client.min_positions)
+        result = await reading
+        self._positions.publish(self._client.min_positions)
+        return result
 
     async def read(
         self,
@@ -100,10 +120,10 @@ class Backend:
         wanted = min_positions.of(ranges)
         while True:
             left_s = max(0.0, deadline_s - time.monotonic())
-            result = await client.read(
-                ids, type=type, at_least=at_least, timeout=left_s, assuming=assuming
+            result = await self.in_order(
+                client.read(ids, type=type, at_least=at_least, timeout=left_s, assuming=assuming)
             )
-            if not (is_behind := result.positions < wanted).any():
+            if seen is None or not (is_behind := result.positions < wanted).any():
                 min_positions.lift_each(ranges, result.positions)
                 return result, min_positions.encode(cluster)
             at_least = int(wanted[is_behind].max())

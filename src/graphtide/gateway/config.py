@@ -20,4 +20,5 @@ class GatewayConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     token: str
     host: str
     port: int
+    cores: int = 1  # it runs a process for each
     certificate: Certificate | None = None  # by default the cluster's own, if it encrypts

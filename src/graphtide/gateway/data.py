@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from contextlib import closing
+from contextlib import aclosing
 from functools import partial
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -18,7 +18,7 @@ from graphtide.client.read.bundle import ReadResult
 from graphtide.gateway import arrow_streams, requests
 from graphtide.gateway.arrivals import DOUBT_S
 from graphtide.gateway.backend import Backend
-from graphtide.gateway.json_rows import JsonRows, as_texts
+from graphtide.gateway.json_rows import JsonRows, as_numbers, as_texts
 from graphtide.gateway.messages import (
     ARROW,
     JSON,
@@ -68,8 +68,10 @@ def json_response(message: object, status: int = 200) -> Response:
 class DataEndpoints:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        # Apart, so that writes which wait for the log hold up no read.
-        self._write_bodies, self._read_bodies = requests.Bodies(), requests.Bodies()
+        self._write_bodies, self._read_bodies = (
+            requests.Bodies(partial(backend.rooms.hold, "room", room, 1))
+            for room in ("write bodies", "read bodies")
+        )
         self._json_rows = JsonRows()
 
     async def write(self, request: Request) -> Response:
@@ -86,13 +88,14 @@ class DataEndpoints:
             time = requests.json(body, ClockRequest, max_values=10).time
         client = await self._backend.client(deadline.left_s)
         advancing = client.advance_clock(time, timeout=deadline.left_s)
-        return json_response(Written(str(await requests.while_connected(request, advancing))))
+        position = await requests.while_connected(request, advancing, watch_after_s=0)
+        return json_response(Written(str(position)))
 
     async def read(self, request: Request) -> Response:
         query, is_arrow = requests.query(request, ReadQuery), requests.is_arrow(request)
         deadline = Deadline.of(request, query.timeout)
         asked, room = await self._receive_read(request, is_arrow, deadline)
-        with closing(room):
+        async with aclosing(room):
             reading = partial(self._read, asked, query, deadline)
             answering = self._answer(asked.ids, room, reading, is_arrow)
             return await requests.while_connected(request, answering)
@@ -112,7 +115,7 @@ class DataEndpoints:
         asking = client.edges(
             vertex, asked, query.limit, at_least=query.at_least, timeout=deadline.left_s
         )
-        found = await requests.while_connected(request, asking)
+        found = await requests.while_connected(request, self._backend.in_order(asking))
         ends = (map(str, each.tolist()) for each in (found.src, found.dst))
         attributes = (row.tolist() or None for row in found.attributes)
         times = as_texts(found.time) or repeat(None)
@@ -130,8 +133,8 @@ class DataEndpoints:
         asking = client.features(
             ids, _vertex_type(query), at_least=query.at_least, timeout=deadline.left_s
         )
-        features, positions = await requests.while_connected(request, asking)
-        return json_response(Features(list(map(str, positions.tolist())), features.tolist()))
+        rows, positions = await requests.while_connected(request, self._backend.in_order(asking))
+        return json_response(Features(list(map(str, positions.tolist())), as_numbers(rows)))
 
     async def log(self, _: Request) -> Response:
         return json_response(LogLocation(self._backend.log_urls))
@@ -145,7 +148,7 @@ class DataEndpoints:
         async with self._write_bodies.receive(request, deadline) as body:
             batch = check(_updates(body, is_arrow, client.schema), client.schema)
             saving = client.forward(batch, writer, sequence, deadline.left_s, deadline.arrived_s)
-            return await requests.while_connected(request, saving)
+            return await requests.while_connected(request, saving, watch_after_s=0)
 
     async def _receive_read(
         self, request: Request, is_arrow: bool, deadline: Deadline
@@ -215,8 +218,9 @@ def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
     }
     if not np.isnat(found.clocks).all():
         columns["clock"] = pa.array(found.clocks, pa.timestamp("ms", "UTC"))
-    table = pa.table(columns, metadata={SEEN_KEY: seen, MODEL_KEY: found.model})
-    return Response(arrow_streams.encode(table), media_type=ARROW)
+    about = {SEEN_KEY: seen, MODEL_KEY: found.model}
+    batch = pa.RecordBatch.from_arrays(list(columns.values()), list(columns), metadata=about)
+    return Response(arrow_streams.encode(batch), media_type=ARROW)
 
 
 def _updates(body: bytes, is_arrow: bool, schema: Schema) -> Updates:

@@ -10,13 +10,15 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import orjson
 from numpy.typing import NDArray
 
 from graphtide.client.read.bundle import ReadResult
 from graphtide.gateway.messages import Rows
+from graphtide.protocol.arrays import Float32s
 
-FEW_VALUES = 1 << 11  # which take no longer than the rest of their request
-VALUES_IN_A_TURN = 1 << 15  # a few milliseconds
+FEW_VALUES = 1 << 13  # which take no longer than the rest of their request
+VALUES_IN_A_TURN = 1 << 16  # a millisecond or two
 
 
 @dataclass
@@ -29,12 +31,12 @@ class JsonRows:
     async def encode(self, found: ReadResult, seen: str) -> bytes:
         embeddings = found.embeddings
         if embeddings.size <= FEW_VALUES:
-            return _encode(found, embeddings.tolist(), seen)
+            return _encode(found, as_numbers(embeddings), seen)
         count, pieces = max(1, VALUES_IN_A_TURN // embeddings.shape[1]), []
         async with self._long if len(embeddings) > count else self._short:
             for first in range(0, len(embeddings), count):
                 await asyncio.sleep(0)
-                pieces.append(msgspec.json.encode(embeddings[first : first + count].tolist())[1:-1])
+                pieces.append(memoryview(as_numbers(embeddings[first : first + count]))[1:-1])
             return _encode(found, msgspec.Raw(b"[%b]" % b",".join(pieces)), seen)
 
 
@@ -42,6 +44,15 @@ def _encode(found: ReadResult, embeddings: Any, seen: str) -> bytes:
     positions = list(map(str, found.positions.tolist()))
     about = found.model, seen, as_texts(found.clocks)
     return msgspec.json.encode(Rows(positions, found.stale.tolist(), embeddings, *about))
+
+
+def as_numbers(rows: Float32s) -> Any:
+    """Encoded, to stand for their lists in a message.
+
+    Each has all the digits of its float64. Fewer would give callers who parse doubles other values.
+    """
+    widened = np.ascontiguousarray(rows, np.float64)
+    return msgspec.Raw(orjson.dumps(widened, option=orjson.OPT_SERIALIZE_NUMPY))
 
 
 def as_texts(times: NDArray[np.datetime64]) -> list[str] | None:

@@ -7,11 +7,18 @@ Each worker's are apart, for whoever wants to pay for them.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import accumulate
 from operator import attrgetter
 from typing import Any, NamedTuple, get_args
 
+import msgspec
 from prometheus_client import generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from graphtide.client.asynchronous import Backlog
@@ -21,6 +28,7 @@ from graphtide.log.copies import REGISTRY_NAME
 from graphtide.node.listener import Connections, Port
 from graphtide.node.worker.status import WorkerStatus, highest_fullness, shared_machines
 from graphtide.node.worker.stragglers.diagnosis import Cause
+from graphtide.protocol.histogram import BOUNDS_S, Histogram
 from graphtide.snapshots.copies import oldest_age_s
 
 UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, and that are gone
@@ -99,9 +107,17 @@ _ENDED_CONNECTIONS = (
 _Counts = dict[tuple[str, ...], float]  # by the measure's name, and the phase if it has one
 
 
+class Activity(msgspec.Struct):
+    """What one process of a gateway is doing and has done, or all of them."""
+
+    backlog: Backlog = msgspec.field(default_factory=Backlog)
+    durations: dict[str, Histogram] = {}  # of its requests that read, and that write
+
+
 class _Reading(NamedTuple):
     incarnation: str
     counters: _Counts
+    lags: Histogram
 
 
 class ReplicaTotals:
@@ -109,6 +125,7 @@ class ReplicaTotals:
 
     def __init__(self) -> None:
         self.by_replica: dict[int, _Counts] = {}
+        self.lags: dict[int, Histogram] = defaultdict(Histogram)  # by replica
         self._last: dict[int, dict[str, _Reading]] = {}  # by replica and node
 
     def add(self, sample: Sample) -> None:
@@ -118,16 +135,17 @@ class ReplicaTotals:
             now = _counts(worker)
             last, reading = (
                 self._last.setdefault(worker.assignment.replica, {}),
-                _Reading(worker.incarnation, now),
+                _Reading(worker.incarnation, now, worker.lags),
             )
-            incarnation, before = last.get(worker.node, reading)
+            incarnation, before, lags = last.get(worker.node, reading)
             totals = self.by_replica.setdefault(worker.assignment.replica, defaultdict(float))
             is_same = incarnation == worker.incarnation
             for key, value in now.items():
                 totals[key] += value - (before.get(key, 0) if is_same else 0)
+            self.lags[worker.assignment.replica].add(worker.lags, since=lags if is_same else None)
             last[worker.node] = reading
         for replica in list(filter(sample.topology.has_retired, self.by_replica)):
-            del self.by_replica[replica], self._last[replica]
+            del self.by_replica[replica], self.lags[replica], self._last[replica]
 
 
 def _counts(worker: WorkerStatus) -> _Counts:
@@ -171,6 +189,16 @@ def connection_metrics(sample: Sample, own: Connections, backlog: Backlog) -> by
             _gauge("overloaded_relays", "Relays that are short of CPU for reads.", busy_relays),
             _gauge("gateway_write_bytes", "This gateway's writes in flight.", backlog.write_bytes),
             _gauge("gateway_reads", "This gateway's reads in flight.", backlog.reads),
+        ]
+    )
+
+
+def request_metrics(durations: dict[str, Histogram]) -> bytes:
+    about = "How long this gateway took over each {}, whatever its outcome."
+    return _render(
+        [
+            _histogram(f"gateway_{kind}_seconds", about.format(kind), (), [((), counted)])
+            for kind, counted in durations.items()
         ]
     )
 
@@ -302,6 +330,9 @@ def _of_totals(sample: Sample, totals: ReplicaTotals) -> Iterator[Metric]:
                 if key[0] == name
             ]
             yield _family(CounterMetricFamily, name, about, labels, series)
+    lags = [((number,), totals.lags[number]) for number, _ in kept]
+    about = "Age of each worker's rows, sampled four times a second. Stale from 2."
+    yield _histogram("freshness_seconds", about, ("replica",), lags)
 
 
 def _lag(lag_s: float | None) -> float:
@@ -324,6 +355,19 @@ def _family(
     )
     for values, value in series:
         family.add_metric(list(map(str, values)), value)
+    return family
+
+
+def _histogram(
+    name: str,
+    about: str,
+    labels: tuple[str, ...],
+    series: Iterable[tuple[tuple[object, ...], Histogram]],
+) -> Metric:
+    family = HistogramMetricFamily(f"graphtide_{name}", about, labels=labels)
+    for values, counted in series:
+        buckets = zip([*map(str, BOUNDS_S), "+Inf"], accumulate(counted.counts), strict=True)
+        family.add_metric(list(map(str, values)), list(buckets), counted.sum_s)
     return family
 
 

@@ -7,11 +7,13 @@ take too much.
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine
-from dataclasses import dataclass, field
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import AsyncExitStack, asynccontextmanager
+from dataclasses import dataclass
 from typing import TypeVar
 
-from graphtide.gateway.requests import BUSY, Deadline
+from graphtide.gateway.channel import Hold, Offers
+from graphtide.gateway.requests import BUSY, LARGE_BODIES, Deadline
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import Unavailable
 
@@ -23,16 +25,41 @@ PROMPT_S = 0.5
 T = TypeVar("T")
 
 
-@dataclass
-class ReadRoom:
-    budget: ByteBudget = field(default_factory=lambda: ByteBudget(ROOM_BYTES))
-    slow_bytes: int = 0  # of the budget, held by reads that have taken over `PROMPT_S`
+class Budgets:
+    """The rooms of a whole gateway, which its front keeps."""
+
+    def __init__(self) -> None:
+        sizes = {"medium": ROOM_BYTES, "large": ROOM_BYTES}
+        self._slow_bytes = dict.fromkeys(sizes, 0)  # held by reads that have taken over `PROMPT_S`
+        # Each body counts as 1. They are apart, so that writes which wait for the log stop no read.
+        sizes |= {"read bodies": LARGE_BODIES, "write bodies": LARGE_BODIES}
+        self._budgets = {room: ByteBudget(size) for room, size in sizes.items()}
+        self.offers: Offers = {"room": self._take, "slow_room": self._stay}
+
+    @asynccontextmanager
+    async def _take(self, room: str, size: int) -> AsyncIterator[None]:
+        await self._budgets[room].acquire(size)
+        try:
+            yield
+        finally:
+            self._budgets[room].release(size)
+
+    @asynccontextmanager
+    async def _stay(self, room: str, size_bytes: int) -> AsyncIterator[bool]:
+        """Gives whether one more slow read may keep its room."""
+        may_stay = self._slow_bytes[room] + size_bytes <= self._budgets[room].limit_bytes // 2
+        self._slow_bytes[room] += size_bytes * may_stay
+        try:
+            yield may_stay
+        finally:
+            self._slow_bytes[room] -= size_bytes * may_stay
 
 
 @dataclass
 class Rooms:
-    medium: ReadRoom = field(default_factory=ReadRoom)
-    large: ReadRoom = field(default_factory=ReadRoom)
+    """One process's way to the `Budgets`."""
+
+    hold: Hold
     paused_reads: int = 0  # that have dropped their rows, and are to begin again
 
 
@@ -42,8 +69,8 @@ class Reservation:
     def __init__(self, rooms: Rooms, size_bytes: int, deadline: Deadline) -> None:
         self._rooms, self._size_bytes, self._deadline = rooms, size_bytes, deadline
         self._is_large = size_bytes > MEDIUM_READ_BYTES
-        self._room = rooms.large if self._is_large else rooms.medium
-        self._held_bytes = self._slow_bytes = 0
+        self._share = "large" if self._is_large else "medium", size_bytes
+        self._held = AsyncExitStack()
 
     async def make_room_for_ids(self) -> None:
         """Call it while the request's body still counts against the bound on bodies."""
@@ -61,7 +88,7 @@ class Reservation:
             reading = asyncio.create_task(read())
             try:
                 await asyncio.wait([reading], timeout=PROMPT_S)
-                if reading.done() or self._may_stay():
+                if reading.done() or await self._may_stay() or reading.done():
                     return await reading
             finally:
                 reading.cancel()
@@ -71,26 +98,20 @@ class Reservation:
             await self._step_out(pause_s)
             pause_s *= 2
 
-    def close(self) -> None:
-        self._room.budget.release(self._held_bytes)
-        self._room.slow_bytes -= self._slow_bytes
-        self._held_bytes = self._slow_bytes = 0
+    async def aclose(self) -> None:
+        await self._held.aclose()
 
     async def _enter(self, after_s: float = 0.0) -> None:
         async with self._deadline.for_room():
             await asyncio.sleep(after_s)
-            await self._room.budget.acquire(self._size_bytes)
-        self._held_bytes = self._size_bytes
+            await self._held.enter_async_context(self._rooms.hold("room", *self._share))
 
-    def _may_stay(self) -> bool:
-        if self._room.slow_bytes + self._size_bytes > self._room.budget.limit_bytes // 2:
-            return False
-        self._slow_bytes = self._size_bytes
-        self._room.slow_bytes += self._size_bytes
-        return True
+    async def _may_stay(self) -> bool:
+        staying = self._rooms.hold("slow_room", *self._share)
+        return bool(await self._held.enter_async_context(staying))
 
     async def _step_out(self, pause_s: float) -> None:
-        self.close()
+        await self.aclose()
         self._rooms.paused_reads += 1
         try:
             await self._enter(pause_s)

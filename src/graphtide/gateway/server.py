@@ -1,113 +1,116 @@
-"""The gateway process: `python -m graphtide.gateway.server CONFIG.json`.
+"""The gateway: `python -m graphtide.gateway.server CONFIG.json`.
 
 It listens at once, whether or not the cluster is there. It holds nothing that anyone relies on,
-so it may be killed at any moment.
+so it may be killed at any moment. It has a process for each core, and if one ends, all do.
 """
 
 import asyncio
-import math
+import os
+import signal
 import socket
-import ssl
+from contextlib import ExitStack
+from functools import partial
+from typing import NamedTuple
 
-import uvicorn
+import msgspec
+import pyarrow as pa
 import uvloop
-from uvicorn.protocols.http.h11_impl import H11Protocol
 
-from graphtide.gateway.app import make_app
-from graphtide.gateway.arrivals import Arrivals
-from graphtide.gateway.backend import Backend
+from graphtide.gateway.channel import Channel, Offers, nearby
 from graphtide.gateway.config import Certificate, GatewayConfig
+from graphtide.gateway.front import Fork, Front
 from graphtide.gateway.monitor import Monitor
+from graphtide.gateway.positions import SharedPositions
+from graphtide.gateway.process import Process
 from graphtide.log.connection import Log
 from graphtide.metadata.description import end_with_cluster
-from graphtide.node.listener import Caller, Listener
-from graphtide.node.logs import log_as_json
+from graphtide.node.linux import die_with
+from graphtide.node.listener import Listener, raise_descriptor_limit
+from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.startup import read_config
+from graphtide.node.tuning import exempt_from_collection
 from graphtide.protocol import tls
-from graphtide.protocol.access import Access
 from graphtide.protocol.certificates import host_identity
 
-STOP_GRACE_S = 2
+_STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 
 
-class _Connection(H11Protocol):
-    """Uvicorn's faster parser puts no limit on the size of a stranger's headers."""
+class _Ends(NamedTuple):
+    """One side's sockets, between the first process and a fork."""
 
-    arrivals: Arrivals
-    unread_since_s = math.inf  # of the bytes that came before the loop watched this connection
-
-    def data_received(self, data: bytes) -> None:
-        self.app_state["arrived_s"] = min(self.arrivals.earliest_s, self.unread_since_s)
-        self.unread_since_s = math.inf
-        super().data_received(data)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.app_state["caller"].release()
-        super().connection_lost(exc)
+    calls: socket.socket
+    handover: socket.socket
 
 
-class _Server(uvicorn.Server):
-    """Takes its connections from our listener. Uvicorn's own keeps any number, for ever."""
-
-    def __init__(self, settings: uvicorn.Config, listener: Listener, arrivals: Arrivals) -> None:
-        super().__init__(settings)
-        self._listener = listener
-        self._arrivals = arrivals
-
-    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
-        await super().startup(sockets)
-        self._listener.start(self._attend)
-
-    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
-        self._listener.close()
-        await super().shutdown(sockets)
-
-    async def _attend(self, caller: Caller) -> None:
-        state = {"caller": caller}  # which each request gets
-        connection = _Connection(self.config, self.server_state, state)
-        connection.arrivals = self._arrivals
-        if not self.config.ssl:  # or the request comes only after a handshake
-            connection.unread_since_s = self._arrivals.of_unwatched(caller.socket)
-        await caller.attach(connection, self.config.ssl)
-
-
-async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
-    backend = Backend(Access(config.log_urls, config.token))
-    log = Log(config.log_urls, config.token)
-    monitor = Monitor(log)
-    settings = uvicorn.Config(
-        make_app(backend, monitor, config.token),
-        ws="none",
-        lifespan="off",
-        log_config=None,
-        access_log=False,
-        proxy_headers=False,
-        server_header=False,
-        timeout_graceful_shutdown=STOP_GRACE_S,
-        ssl_certfile=certificate.chain_file if certificate else None,
-        ssl_keyfile=certificate.key_file if certificate else None,
-    )
-    settings.load()
-    if settings.ssl and tls.is_encrypted(config.token):
-        settings.ssl.minimum_version = ssl.TLSVersion.TLSv1_3
-    listener, arrivals = Listener.at("http", config.host, config.port), Arrivals()
+async def _run_first(config: GatewayConfig, positions: SharedPositions, ends: list[_Ends]) -> None:
+    log, stopping = Log(config.log_urls, config.token), asyncio.Event()
+    for number in _STOP_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+    channels = {await Channel.over(each.calls): each.handover for each in ends}
+    of_front: Offers = {}
+    process = Process(config, nearby(of_front), positions)
+    forks = (Fork(channel.hold, handover) for channel, handover in channels.items())
+    front = Front(Monitor(log), forks, nearby(process.offers))
+    of_front |= front.offers
+    listener = Listener.at("http", config.host, config.port)
     async with asyncio.TaskGroup() as tasks:
-        endless = backend.run(), arrivals.run(), end_with_cluster(log)
-        chores = [tasks.create_task(each) for each in endless]
-        await _Server(settings, listener, arrivals).serve(sockets=[])
-        for chore in chores:
-            chore.cancel()
+        for chore in process.run(), end_with_cluster(log), *(c.serve(of_front) for c in channels):
+            tasks.create_task(chore)
+        listener.start(partial(front.attend, process.serve))
+        await stopping.wait()
+        listener.close()
+        await asyncio.gather(process.stop(), front.stop_forks())
+        exit_at_once(0)
+
+
+async def _run_fork(config: GatewayConfig, positions: SharedPositions, ends: _Ends) -> None:
+    for number in _STOP_SIGNALS:  # which a terminal sends to all. The first passes them on
+        signal.signal(number, signal.SIG_IGN)
+    channel = await Channel.over(ends.calls)
+    process = Process(config, channel.hold, positions, ends.handover)
+    await asyncio.gather(process.run(), channel.serve(process.offers))
+
+
+def _fork(cores: int) -> tuple[int, list[_Ends]]:
+    """Returns in each process: its number, and its ends. Forks share all that was imported."""
+    first, ends = os.getpid(), list[_Ends]()
+    for number in range(1, cores):
+        pairs = socket.socketpair(), socket.socketpair(type=socket.SOCK_SEQPACKET)
+        near, far = map(_Ends, *pairs)
+        near.handover.setblocking(False)
+        ends.append(near)
+        if not os.fork():
+            die_with(first)
+            _close(*ends)
+            return number, [far]
+        _close(far)
+    return 0, ends
+
+
+def _close(*ends: _Ends) -> None:
+    for each in ends:
+        each.calls.close()
+        each.handover.close()
 
 
 def main() -> None:
     config = read_config(GatewayConfig)
-    log_as_json(config.node, "gateway")
-    if config.certificate is None and tls.is_encrypted(config.token):
-        with tls.in_memory(host_identity(config.token, config.host)) as descriptor:
-            path = f"/dev/fd/{descriptor}"
-            uvloop.run(_run(config, Certificate(path, path)))
-    else:
-        uvloop.run(_run(config, config.certificate))
+    with ExitStack() as files:
+        if config.certificate is None and tls.is_encrypted(config.token):
+            identity = tls.in_memory(host_identity(config.token, config.host))
+            path = f"/dev/fd/{files.enter_context(identity)}"
+            config = msgspec.structs.replace(config, certificate=Certificate(path, path))
+        raise_descriptor_limit()
+        if config.cores > 1:  # PyArrow's first array imports any pandas, which forks can then share
+            pa.array([0])
+        exempt_from_collection()
+        positions = SharedPositions(config.cores)
+        positions.own, ends = _fork(config.cores)
+        log_as_json(config.node, "gateway")  # only now, since a fork would lose its thread
+        if positions.own:
+            uvloop.run(_run_fork(config, positions, *ends))
+        else:
+            uvloop.run(_run_first(config, positions, ends))
 
 
 if __name__ == "__main__":

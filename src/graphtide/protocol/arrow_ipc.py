@@ -66,6 +66,8 @@ def read_stream(
 
 def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
     is_wanted = [name in columns or name.strip().lower() in columns for name in table.column_names]
+    if is_wanted and all(is_wanted):
+        return table
     others = watched(table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist()))
     table = table.select(np.flatnonzero(is_wanted).tolist())
     return pa.Table.from_arrays(

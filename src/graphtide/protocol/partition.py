@@ -48,7 +48,7 @@ class Partitioner(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         words = np.frombuffer(hashlib.sha256(b"multipliers " + self.key).digest(), "<u8")
         return tuple(map(np.uint64, words[:3] | 1 if self.key else _UNKEYED_MULTIPLIERS))
 
-    @property
+    @cached_property
     def fingerprint(self) -> str:
         """Tells keys apart, and gives none away. It is empty if there is no key."""
         return hashlib.sha256(b"fingerprint " + self.key).hexdigest()[:16] if self.key else ""

@@ -44,6 +44,7 @@ class ReplicaSetFollower:
         self.counters = counters
         self._directory = directory
         self._token = token
+        self._lingers = True
         self._following = asyncio.create_task(self._follow())
         self._following.add_done_callback(_report_failure)
 
@@ -100,6 +101,11 @@ class ReplicaSetFollower:
             except _HandedOver:
                 continue
 
+    def stop_lingering(self) -> None:
+        """That of the reader, and of each later one."""
+        self._lingers = False
+        self.reader.stop_lingering()
+
     def close(self) -> None:
         """Fail the reads in flight, and hang up."""
         self._following.cancel()
@@ -118,6 +124,8 @@ class ReplicaSetFollower:
             if directory.replica_sets["serving"] != self.reader.replica_set:
                 successor = await _ready_reader(directory, self._token, self.counters)
                 successor.min_positions.adopt(self.reader.min_positions.encode())
+                if not self._lingers:
+                    successor.stop_lingering()
                 self.reader.close(_HandedOver)
                 self.reader = successor
 

@@ -15,8 +15,9 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.partition import overlapping
 
+MAX_RANGES = 1 << 17
+
 _FORMAT = b"GTs2"
-_MAX_UNPACKED_BYTES = 1 << 20
 
 
 class MinPositions:
@@ -24,7 +25,7 @@ class MinPositions:
 
     def __init__(self, ranges: int) -> None:
         self._positions = array("q", [0] * ranges)  # quick to use one at a time
-        self._column = np.frombuffer(self._positions, np.int64)  # the same memory
+        self.column = np.frombuffer(self._positions, np.int64)  # the same memory
 
     def __getitem__(self, range_: int) -> int:
         return self._positions[range_]
@@ -42,11 +43,11 @@ class MinPositions:
 
     def of(self, ranges: Int64s) -> Int64s:
         """The minimum position of each of the ranges, int64 [n]."""
-        return self._column[ranges]
+        return self.column[ranges]
 
     def lift_each(self, ranges: Int64s, positions: Int64s) -> None:
         """`lift` for two columns, int64 [n]."""
-        np.maximum.at(self._column, ranges, positions)
+        np.maximum.at(self.column, ranges, positions)
 
     def encode(self, cluster: str = "") -> str:
         """The minimum positions as text that is safe in a URL, a header or JSON.
@@ -54,7 +55,7 @@ class MinPositions:
         Partitions publish the same few positions, so a thousand minimum positions compress well.
         `cluster` tells the cluster whose positions they are from others.
         """
-        packed = zlib.compress(self._column.astype("<i8").tobytes())
+        packed = zlib.compress(self.column.astype("<i8").tobytes())
         seen = base64.urlsafe_b64encode(_FORMAT + packed).decode()
         return f"{seen}.{cluster}" if cluster else seen
 
@@ -63,11 +64,15 @@ class MinPositions:
         theirs, origin = _decode(seen)
         if cluster and origin and origin != cluster:
             raise InvalidInput("this was seen in another cluster, as before a restore: drop it")
+        self.rise_to(theirs)
+
+    def rise_to(self, theirs: list[int] | Int64s) -> None:
+        """Rise to the `column` of others, of any length."""
         ranges = len(self._positions)
         if len(theirs) != ranges:
             overlaps = [overlapping(each, ranges, len(theirs)) for each in range(ranges)]
             theirs = [max(theirs[each.start : each.stop]) for each in overlaps]
-        np.maximum(self._column, theirs, out=self._column)
+        np.maximum(self.column, theirs, out=self.column)
 
 
 def _decode(seen: str) -> tuple[list[int], str]:
@@ -76,7 +81,7 @@ def _decode(seen: str) -> tuple[list[int], str]:
     try:
         encoded, _, cluster = str.partition(seen, ".")
         packed = base64.urlsafe_b64decode(encoded)
-        unpacked = unpacker.decompress(packed[len(_FORMAT) :], _MAX_UNPACKED_BYTES)
+        unpacked = unpacker.decompress(packed[len(_FORMAT) :], 8 * MAX_RANGES)
         positions: list[int] = np.frombuffer(unpacked, "<i8").tolist()
     except (ValueError, TypeError, zlib.error) as error:
         raise InvalidInput(complaint) from error

@@ -26,8 +26,8 @@ class Pacer:
         """`slices` counts those of one partition."""
         self.pause_ms = 0
         self.busy_s = -math.inf  # when a server last said that reads queue for it
+        self.linger_s = max(LINGER_S, LINGER_S_PER_SLICE * slices)
         self._depart = depart
-        self._linger_s = max(LINGER_S, LINGER_S_PER_SLICE * slices)
         self._loop = asyncio.get_running_loop()
         self._departure: asyncio.Handle | None = None
         self._departed_s = 0.0
@@ -43,7 +43,7 @@ class Pacer:
         """Arrange a departure for a read that has just come, unless one is arranged already."""
         if self._departure is None:
             quiet_s = time.monotonic() - self._departed_s
-            linger_s = min(self._linger_s, QUIET_LINGERS * self._linger_s - quiet_s) * overlapping
+            linger_s = min(self.linger_s, QUIET_LINGERS * self.linger_s - quiet_s) * overlapping
             wait_s = max(self.pause_ms / 1000 - quiet_s, linger_s)
             if wait_s > 0:
                 self._departure = self._loop.call_later(wait_s, self._go)

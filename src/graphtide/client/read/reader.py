@@ -80,6 +80,10 @@ class ReplicaSetReader:
         self._route.set_relays(relays, placement)
         self.questions.asker.set_servers(workers, relays)
 
+    def stop_lingering(self) -> None:
+        """From now on, only the reads of one turn of the loop leave together."""
+        self._pacer.linger_s = 0.0
+
     async def meet_workers(self) -> None:
         """Get ready for a first read, where that is cheap."""
         began_s = time.monotonic()

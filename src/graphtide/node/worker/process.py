@@ -183,6 +183,7 @@ class WorkerProcess:
         answerer = Answerer(worker, model, self._view, config.token, server.desk)
         server.on_question, server.on_publication = answerer.handle, answerer.review
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
+        tasks.create_task(self._view.keep_sampling_lag())
         feed = self._open_feed(assignment.partition, workers, tasks)
         if isinstance(feed, LogFeed):
             feed.count_replaying = lambda: worker.replaying_readers
@@ -347,6 +348,7 @@ class _Running(NamedTuple):
         status.recovering = worker.recovering
         status.stale, status.withheld = lag_s > FRESH_FOR_S, view.is_withheld
         status.lag_s = lag_s if math.isfinite(lag_s) else None
+        status.lags = view.sampled_lags
         status.fault = self.watch.verdict.fault
         status.counters = worker.counters
         status.traffic = self.driver.traffic

@@ -22,6 +22,7 @@ from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.phases import PhaseRecord
 from graphtide.node.worker.stragglers.diagnosis import Fault
 from graphtide.protocol.access import is_loopback
+from graphtide.protocol.histogram import Histogram
 
 STATUS_SUBJECT = "workers.status"
 MOST_NAMED = 8
@@ -57,6 +58,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     withheld: bool = False  # it gives no rows, since another replica disagrees with it
     fault: Fault | None = None  # why it holds up its replica, if it does
     lag_s: float | None = None  # how long ago the published rows provably lacked nothing
+    lags: Histogram = msgspec.field(default_factory=Histogram)  # `lag_s`, at even intervals
     counters: Counters = msgspec.field(default_factory=Counters)
     traffic: Traffic = msgspec.field(default_factory=Traffic)
     timings: Timings = msgspec.field(default_factory=Timings)

@@ -1,10 +1,14 @@
 """What a worker shows to readers: the dataflow's published rows, and how fresh they are."""
 
+import asyncio
 import math
 
 from graphtide.dataflow.worker import Worker
 from graphtide.log.rollback import RolledBack
 from graphtide.node.worker.freshness import Freshness, Lags, boot_time_s
+from graphtide.protocol.histogram import Histogram
+
+LAG_SAMPLE_INTERVAL_S = 0.25
 
 
 class ServedView:
@@ -18,6 +22,7 @@ class ServedView:
         self.worker: Worker | None = None  # set once its snapshot is loaded
         self.is_withheld = False
         self.spare_bytes = 0  # that a dear read with `assuming` may take
+        self.sampled_lags = Histogram()
         self._seen = 0  # the newest position that it knew of before it last asked
         self._freshness = Freshness()
         self.fresh_until_s = self._freshness.fresh_until_s  # follows each call here
@@ -43,6 +48,12 @@ class ServedView:
         """How long ago the published rows provably lacked nothing; infinite if there are none."""
         position = self.published
         return math.inf if position is None else self._freshness.lag_s(position, boot_time_s())
+
+    async def keep_sampling_lag(self) -> None:
+        """For the metrics. Time without any rows counts as an infinite lag."""
+        while True:
+            await asyncio.sleep(LAG_SAMPLE_INTERVAL_S)
+            self.sampled_lags.observe(self.lag_s())
 
     def lags(self, fetched: int) -> Lags:
         """`fetched` is the position up to which the worker has its share of the log."""
