@@ -18,6 +18,9 @@ from graphtide.protocol.errors import Unavailable
 
 ATTEMPTS = 3
 POLL_S = 0.25
+FIRST_POLL_S = 0.01  # after a mark, and `POLL_S_PER_WORKER` more. Later ones are ever longer
+POLL_S_PER_WORKER = 0.001
+POLL_GROWTH = 1.2
 VERTICES_IN_A_STRIPE = 5_000  # for each core, which checks them in about 50 ms
 
 logger = logging.getLogger(__name__)
@@ -93,9 +96,11 @@ async def _audit(log: Log, mark: Mark, timeout_s: float) -> Verification:
     }
     position = await LogWriter(log).mark_audit(mark.stripe, mark.stripes, timeout_s)
     reports: dict[Assignment, AuditReport] = {}
+    poll_s = FIRST_POLL_S + POLL_S_PER_WORKER * len(assignments)
     while len(reports) < len(assignments):
-        for status in await gather_status(log, None, POLL_S):
+        for status in await gather_status(log, None, min(poll_s, POLL_S)):
             for report in status.audits:
                 if status.assignment in assignments and report.position == position:
                     reports[status.assignment] = report
+        poll_s *= POLL_GROWTH
     return Verification(position, reports)
