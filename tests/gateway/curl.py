@@ -23,7 +23,8 @@ class Curl:
     def __init__(self, folder: Path) -> None:
         config = load_config(folder / "cluster.json")
         self.url = config.gateway_url
-        self._trust = ("--cacert", str(folder / "tokens/authority.pem")) * ("https" in self.url)
+        authority = folder / "tokens/authority.pem"
+        self._trust = ("--cacert", str(authority)) * authority.exists()
         self.tokens = {role: narrow(config.token, role) for role in Role}
 
     def get(self, path: str, *options: str, role: Role | None = Role.READ) -> Answer:
@@ -44,7 +45,7 @@ class Curl:
     def _call(self, path: str, options: tuple[str, ...], role: Role | None, given: bytes) -> Answer:
         if role is not None:
             options += ("--oauth2-bearer", self.tokens[role])
-        options += self._trust
+        options = self._trust + options  # curl takes the last of each
         command = ["curl", "-s", "--noproxy", "*", "-w", "%{http_code}", *options, self.url + path]
         printed = subprocess.run(command, input=given, capture_output=True).stdout
         return Answer(int(printed[-3:]), printed[:-3])
