@@ -39,6 +39,7 @@ worker:
 
 gateway:
   count: 2
+  cores: 1  # that each uses, with a process for each. Request as many below
   port: 7480
   certificateSecret: ""  # a kubernetes.io/tls Secret, for callers that check the host's name
   resources:

@@ -4,8 +4,8 @@ import sys
 from importlib.util import find_spec
 
 SERVER_MODULES = [
-    *("cryptography", "numba", "obstore", "prometheus_client", "psutil", "pyarrow", "rich"),
-    *("safetensors", "starlette", "typer", "uvicorn"),
+    *("cryptography", "httptools", "numba", "obstore", "orjson", "prometheus_client", "psutil"),
+    *("pyarrow", "rich", "safetensors", "starlette", "typer", "uvicorn"),
 ]
 
 

@@ -20,6 +20,7 @@ import pytest
 
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.target import resolve
+from graphtide.cluster.local import commands as local
 from graphtide.gateway.messages import JSON
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.requests import LARGE_BODIES, SMALL_BODY_BYTES
@@ -210,3 +211,11 @@ def test_requests_under_way_are_answered_before_it_stops(gateway: Gateway) -> No
         send([each.pid for each in gateway.processes], signal.SIGINT)
         assert [caller.getresponse().status for caller in callers] == [503] * CORES
     eventually(gateway.is_ready)
+
+
+def test_up_has_one_process_until_it_is_given_cores_and_then_restarts_only_that(rig: Rig) -> None:
+    workers = rig.node("worker-0").pids
+    assert len(rig.node("gateway").pids) == 2  # with the supervisor
+    local.up(rig.folder, local.Options(gateway_cores=2))
+    local.up(rig.folder)
+    assert len(rig.node("gateway").pids) == 3 and rig.node("worker-0").pids == workers

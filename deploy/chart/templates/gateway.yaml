@@ -51,6 +51,7 @@ spec:
           args: [node]
           {{- include "graphtide.container" . | nindent 10 }}
             - {name: GRAPHTIDE_ROLE, value: gateway}
+            - {name: GRAPHTIDE_CORES, value: "{{ $gateway.cores | default 1 }}"}
             - {name: GRAPHTIDE_HOST, value: "$(POD_IP)"}
             - {name: GRAPHTIDE_PORT, value: "{{ $gateway.port }}"}
             {{- if $gateway.certificateSecret }}

@@ -27,6 +27,7 @@ Spares = Annotated[
 # and need cores, and 8 workers gave 18 ms without. Add them from a few dozen workers on. See
 # journal/scattered-reads.md.
 Relays = Annotated[int | None, typer.Option(min=0, help="Nodes that merge many clients' reads.")]
+GatewayCores = Annotated[int | None, typer.Option(min=1, help="That serve HTTP (default 1).")]
 Ray = Annotated[str | None, shared.setting("ray", "Run on this Ray cluster.", metavar="ADDRESS")]
 Cpus = Annotated[str | None, typer.Option(metavar="0-7,12", help="Pin all servers to these CPUs.")]
 Hosts = Annotated[
@@ -59,6 +60,7 @@ def up(
     unchecked: shared.Unchecked = False,
     spares: Spares = None,
     relays: Relays = None,
+    gateway_cores: GatewayCores = None,
     feature_limit: shared.FeatureLimit = None,
     clock: shared.Clock = None,
     s3: shared.S3 = None,
@@ -99,6 +101,7 @@ def up(
         cores=cores,
         spares=spares,
         relays=relays,
+        gateway_cores=gateway_cores,
         snapshot_interval_s=snapshot_interval,
         memory_limit_bytes=parsing.size_bytes(memory_limit),
         cpus=parsing.cpus(cpus),

@@ -80,7 +80,7 @@ Workers = Annotated[
 ]
 Cores = Annotated[
     int | None,
-    setting("cores", "That each worker uses (default: its part of the machine's).", min=1),
+    setting("cores", "Of a worker or a gateway node (default: its part of the machine).", min=1),
 ]
 Replicas = Annotated[
     int | None,

@@ -46,6 +46,8 @@ def cpus_of(config: ClusterConfig, name: str, inherited: set[int]) -> set[int]:
     cpus = sorted(config.cpus or inherited)
     if config.ray or len({node.placement for node in config.nodes}) > 1:
         return set(cpus)
+    if name == config.gateway.name and config.gateway.cores != 1:  # the log's would be too few
+        return set(cpus)
     workers = [node.name for node in _workers_beside(config, name)]
     cores = cores_of(config, name, inherited)
     taken = cores * len(workers)

@@ -154,7 +154,8 @@ def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:
     if column is None:
         return np.zeros(len(table), np.int64)
     _refuse_nulls(name, column, needed)
-    return np.asarray(as_integers(name, column, needed).fill_null(0))
+    column = as_integers(name, column, needed)
+    return np.asarray(column.fill_null(0) if column.null_count else column)
 
 
 def times(table: pa.Table, name: str, needed: Bools) -> NDArray[np.datetime64]:

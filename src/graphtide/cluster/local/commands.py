@@ -233,6 +233,8 @@ def _up(
         origin = _settle_in(folder, origin, arrival, patience)
         if options.certificate:
             _change_certificate(folder, options.certificate)
+        if options.gateway_cores:
+            _change_gateway_cores(folder, options.gateway_cores)
         if options.memory_limit_bytes:
             _change_memory_limit(folder, options.memory_limit_bytes)
     else:
@@ -362,6 +364,14 @@ def _change_certificate(folder: ClusterFolder, certificate: Certificate) -> None
     config = load_config(folder.config_file)
     save_config(msgspec.structs.replace(config, certificate=certificate), folder.config_file)
     _stop(folder, [GATEWAY])
+
+
+def _change_gateway_cores(folder: ClusterFolder, cores: int) -> None:
+    config = load_config(folder.config_file)
+    if cores != config.gateway.cores:
+        gateway = msgspec.structs.replace(config.gateway, cores=cores)
+        save_config(msgspec.structs.replace(config, gateway=gateway), folder.config_file)
+        _stop(folder, [GATEWAY])
 
 
 def _change_memory_limit(folder: ClusterFolder, limit_bytes: int) -> None:

@@ -27,6 +27,7 @@ class Options:
     replicas: int | None = None
     spares: int | None = None
     relays: int | None = None
+    gateway_cores: int | None = None  # 1 by default, since the workers have the machine
     model: Path | None = None  # by default, the stand-in
     graph: Path | None = None  # by default, an empty graph
     loaders: int | None = None  # instead of `graph`: how many machines each load a part of it
@@ -54,6 +55,7 @@ class Options:
         return cls(
             **{name: getattr(config.shape, name) for name in _SHAPE},
             **{name: getattr(config, name) for name in _SETTINGS},
+            gateway_cores=config.gateway.cores,
             tls=is_encrypted(config.token),
             model=model,
             graph=graph,
@@ -124,7 +126,7 @@ class Options:
                 for name, assignment in shape.assignments().items()
                 if self.ray is None
             ],
-            gateway=Node(GATEWAY, place[GATEWAY], next(free)),
+            gateway=Node(GATEWAY, place[GATEWAY], next(free), cores=self.gateway_cores or 1),
             relay_nodes=[Node(name, place[name], next(free)) for name in shape.relay_names()],
             **self._chosen(_SETTINGS),
         )
@@ -134,7 +136,7 @@ class Options:
 
 
 _ALL = [field.name for field in fields(Options)]
-_CHANGEABLE = ["model", "certificate", "memory_limit_bytes", "plaintext"]
+_CHANGEABLE = ["model", "certificate", "gateway_cores", "memory_limit_bytes", "plaintext"]
 _FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked")]
 _RESIZED = ["workers", "cores", "replicas"]
 _COUNTS = ["workers", "replicas", "spares", "relays"]

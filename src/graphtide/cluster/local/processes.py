@@ -111,7 +111,7 @@ def _command(folder: ClusterFolder, config: ClusterConfig, name: str) -> list[st
         placer = [sys.executable, "-m", "graphtide.cluster.ray.placer", str(folder.path)]
         return programs.supervised(name, folder.run(name), folder.data(name), {name: placer})
     node, inherited = config.node(name), os.sched_getaffinity(0)
-    cores = cores_of(config, name, inherited) if node in config.worker_nodes else 1
+    cores = cores_of(config, name, inherited) if node in config.worker_nodes else node.cores or 1
     settings, cpus = config.settings_of(node, cores), cpus_of(config, name, inherited)
     supervisor = programs.prepare(settings, folder.run(name), folder.data(name), cpus)
     return [*node.placement.prefix, *supervisor]
