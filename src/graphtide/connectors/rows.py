@@ -250,7 +250,7 @@ def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
         time = _time_of(entry, entry.time, row[entry.time]) if entry.time else NO_TIME
         if is_new:
             out.add_edge_update(_ADD_EDGE, src, dst, kind, attributes, time)
-        elif out.accepts_time(time):  # or else it was never added
+        elif time == NO_TIME or out.accepts_time(time):  # or else it was never added
             out.add_edge_update(_REMOVE_EDGE, src, dst, kind, attributes, time)
 
 
