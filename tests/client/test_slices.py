@@ -199,3 +199,36 @@ def test_probation_grows_with_repeated_trouble_and_hiccups_earn_none():
     assert [share_after([3], rest_s) for rest_s in (3, 4.5, 6)] == [0, 0.5, 1]
     assert (share_after([0.2], 1), share_after([0.2] * 10, 1)) == (1, 0)
     assert share_after([600], 2 * probation.LONGEST_S) == 1
+
+
+@on_loop
+async def test_a_backlog_is_not_looked_at_again_for_each_piece_of_news():
+    async with fake_cluster(1, 3) as cluster:
+        replicas, reads = cluster.readers[0]._route.direct._partitions[0], []
+        while len(replicas._held_up) < 200:
+            reads.append(asyncio.create_task(cluster.read(IDS, at_least=len(reads) + 1)))
+            await asyncio.sleep(0.001)
+        submit, looks = replicas.submit, []
+        replicas.submit = looks.append
+        for _ in range(100):
+            replicas.changed(replicas.links[0])
+        replicas.submit = submit
+        assert len(looks) < 10 * len(replicas._held_up)
+        cluster[0, 0].publish(len(reads))
+        await asyncio.gather(*reads)
+
+
+@pytest.mark.parametrize(("troubled", "is_on_probation"), [(1, True), (3, False)])
+@on_loop
+async def test_trouble_that_most_copies_share_earns_no_probation(
+    troubled, is_on_probation, no_hedges
+):
+    async with fake_cluster(1, 4) as cluster:
+        for is_stale in True, False:
+            for replica in range(troubled):
+                cluster[replica, 0].stale = is_stale
+            await cluster.read(IDS)
+            await asyncio.sleep(0.3 * is_stale)
+        own = cluster.readers[0]._route.direct._partitions[0]._probations[0]
+        await until(lambda: not own.is_in_trouble)
+        assert (own.ends_s > own._recovered_s) == is_on_probation

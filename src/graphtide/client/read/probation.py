@@ -20,6 +20,7 @@ class Probation:
         self._troubled_since_s: float | None = None
         self._trouble_s = 0.0  # fading
         self._recovered_s = -math.inf
+        self._is_forgiven = False
 
     @property
     def is_in_trouble(self) -> bool:
@@ -29,13 +30,18 @@ class Probation:
         """To be called at least whenever that changes."""
         if self._troubled_since_s is None:
             self._troubled_since_s = now_s if is_in_trouble else None
+            self._is_forgiven = False
         elif not is_in_trouble:
             lasted_s, self._troubled_since_s = now_s - self._troubled_since_s, None
-            if lasted_s > HICCUP_S:
+            if lasted_s > HICCUP_S and not self._is_forgiven:
                 kept = math.exp((self._recovered_s - now_s) / MEMORY_S)
                 self._trouble_s, self._recovered_s = kept * self._trouble_s + lasted_s, now_s
                 self._trouble_s = min(self._trouble_s, LONGEST_S)
                 self.ends_s = now_s + 2 * self._trouble_s
+
+    def forgive(self) -> None:
+        """Its trouble so far, and the rest of any that it is in."""
+        self.ends_s, self._trouble_s, self._is_forgiven = -math.inf, 0.0, True
 
     def share(self, now_s: float) -> float:
         """How much of its slice the worker may have by now, from 0 to 1."""

@@ -23,6 +23,9 @@ from graphtide.protocol.reads import PROMISE_S, UNPUBLISHED
 IDLE_AFTER_S = 5.0  # a partition that is not being read is not watched, which spares its workers
 UNASKED_S = 0.05  # until then a worker's answers tell all that a watch would
 SLOW_IN_ROUND_TRIPS = 3  # the usual ones, beyond being late. So an overload of all moves no slice
+# News has all parts that wait looked at again. Where they are many, that is followed by a rest of
+# ten times as long, or a client with a backlog would do nothing else.
+MANY_PARTS, REST_FOR_A_PART_S = 64, 1e-4
 
 Link = WorkerLink["PartitionRead"]
 
@@ -82,6 +85,7 @@ class Replicas:
         self._ranges_in_slice = slices.ranges_in_slice
         self._probations = {replica: Probation() for replica in greetings}
         self._held_up: dict[PartitionRead, None] = {}  # oldest first
+        self._has_news, self._rest_until_s = False, 0.0
         self._used_s = self._lead_s = time.monotonic()
         self._leads = [UNPUBLISHED, UNPUBLISHED]  # `newest`, at `_lead_s` and 2 s or more earlier
 
@@ -121,6 +125,8 @@ class Replicas:
         # All are judged before any part is moved, or it might go to one that is just as late.
         for link in [link for link in links if link.check(allowance_s)]:
             self.changed(link)
+        if self._has_news:
+            self._look_again()
 
     def submit(self, part: PartitionRead) -> None:
         """See the part through, until it is delivered or abandoned."""
@@ -178,19 +184,29 @@ class Replicas:
     def advanced(self, link: Link) -> None:
         """See `LinkListener`."""
         if self._held_up:
-            for part in list(self._held_up):
-                self.submit(part)
+            self._look_again()
             self._watch()
 
     def changed(self, link: Link) -> None:
         """See `LinkListener`."""
         self._note_health(link)
-        for part in [*self._held_up, *(link.unanswered() if link.late else ())]:
-            self.submit(part)
+        self._look_again()
         if self._held_up:
             self._watch()
         elif len(self.links) > 1 and time.monotonic() - self._used_s < IDLE_AFTER_S:
             self._watch(unasked_since_s=time.monotonic() - UNASKED_S)
+
+    def _look_again(self) -> None:
+        """At the parts that are held up or late: now, or else at a `check` after the rest."""
+        self._has_news = (now_s := time.monotonic()) < self._rest_until_s
+        if self._has_news:
+            return
+        late = (part for link in self.links.values() if link.late for part in link.unanswered())
+        parts = self._held_up | dict.fromkeys(late)
+        if len(parts) > MANY_PARTS:
+            self._rest_until_s = now_s + REST_FOR_A_PART_S * len(parts)
+        for part in parts:
+            self.submit(part)
 
     def _spread(self, part: PartitionRead) -> None:
         """Its home cannot have all of it. It is cut up, unless one other is the best for all."""
@@ -223,12 +239,20 @@ class Replicas:
                 link.watch()
 
     def _note_health(self, link: Link) -> None:
-        """Slowness that comes of too many reads earns no probation."""
+        """Slowness that comes of too many reads earns no probation.
+
+        Nor does trouble that most share, as in a giant's window: all slices would move to cold
+        caches, just when no worker has time to spare.
+        """
         now_s = time.monotonic()
         is_in_trouble = link.stale or (link.slow and now_s >= link.backlog.busy_until_s)
         for replica, each in self.links.items():
             if each is link:
                 self._probations[replica].note(is_in_trouble, now_s)
+        probations = self._probations.values()
+        if 2 * sum(each.is_in_trouble for each in probations) > len(probations):
+            for probation in probations:
+                probation.forgive()
 
     def _best(self, range_: int, min_position: int) -> Link | None:
         now_s = time.monotonic()

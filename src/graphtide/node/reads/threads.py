@@ -47,6 +47,7 @@ from graphtide.protocol.times import NO_TIME
 
 MAX_DESCRIPTOR = 1 << 16
 ASSURED_IDS_PER_S = 80_000  # for each thread, whatever they cost: twice a share's reads
+ASSURED_TO_A_COPY = 300_000  # in its place, since a whole copy's core carries 4 to 6 shares' reads
 
 _HEADER_WORDS = REQUEST.size // ID_BYTES
 _HEADER_FLOATS = ANSWER.size // 4
@@ -488,7 +489,8 @@ def _keep_to_share(shared: _Shared, space: _Space, spent_s: float, paid_s: float
     So a turn of few ids is nearly free. It is the clients' pause that bounds the cost of messages.
     """
     now_s = _time_s(space, _CLOCK)
-    owed_s = min(spent_s / shared.control[0].core_share, space.folded[0] / ASSURED_IDS_PER_S)
+    assured = ASSURED_TO_A_COPY if shared.ownership.workers == 1 else ASSURED_IDS_PER_S
+    owed_s = min(spent_s / shared.control[0].core_share, space.folded[0] / assured)
     paid_s = max(paid_s, now_s - spent_s) + owed_s
     if paid_s - now_s > _BURST_S:
         libc.usleep(int((paid_s - now_s - _BURST_S) * 1e6))
