@@ -225,7 +225,7 @@ class Cluster(Stage):
                 own_clock = "unshare", "--time", "--monotonic", str(random.randrange(10**6))
                 prefixes[node] = [*place.prefix, *own_clock]
                 yield f"--host={node}={place.host}"
-        if self.scenario.has("move_clock"):
+        if self.scenario.has("move_clock", "wrong_clock"):
             for node, prefix in clocks.prefixes(self.folder, nodes).items():
                 prefixes[node] = [*prefixes.get(node, []), *prefix]
         yield from (f"--prefix={node}={' '.join(words)}" for node, words in prefixes.items())

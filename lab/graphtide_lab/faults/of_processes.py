@@ -7,12 +7,14 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 
 from graphtide_lab.faults import clocks, threads
 from graphtide_lab.faults.cluster import (
+    FAULTS,
     Cluster,
     Node,
     fault,
@@ -252,6 +254,25 @@ def stutter(cluster: Cluster, node: Node) -> None:
 
 
 @fault
+def stall(cluster: Cluster, node: Node) -> None:
+    """For 3 s in every 6, four times."""
+    for _ in range(4):
+        with paused(cluster.again(node)["pids"]):
+            time.sleep(3)
+        time.sleep(3)
+
+
+@fault
+def two_workers(cluster: Cluster, first: str, second: str) -> None:
+    """These two faults at once, each on a worker of its own."""
+    nodes = random.sample(cluster.nodes("worker"), 2)
+    for node in nodes:
+        cluster.note("victim", node["name"])
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda kind, node: FAULTS[kind](cluster, node), (first, second), nodes))
+
+
+@fault
 def starve(cluster: Cluster, node: Node, seconds: float = 12) -> None:
     """It runs in short slices, as under a CPU quota."""
     until, supervisor = time.monotonic() + seconds, psutil.Process(node["pids"][0])
@@ -293,6 +314,19 @@ def hang(cluster: Cluster, node: Node, seconds: float = 12) -> None:
 def move_clock(cluster: Cluster, node: Node, by_seconds: str) -> None:
     clocks.move(cluster.folder, node["name"], int(by_seconds))
     cluster.watch(4)
+
+
+@fault
+def wrong_clock(cluster: Cluster, node: Node, by_seconds: str, *then: str) -> None:
+    """It is set right afterwards. Meanwhile a fault may fall on `itself`, a role or `another`."""
+    move_clock(cluster, node, by_seconds)
+    if then:
+        kind, *whom = then
+        victims = {"itself": node, "another": cluster.other_log(node)}
+        FAULTS[kind](cluster, *(victims.get(each) or cluster.choose(each) for each in whom))
+        cluster.wait_until_healthy()
+        time.sleep(2)
+    move_clock(cluster, node, "0")
 
 
 def run_in_slices(pids: list[int]) -> None:

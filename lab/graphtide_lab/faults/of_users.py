@@ -26,7 +26,7 @@ def resize(cluster: Cluster, *options: str) -> None:
 def rollout(cluster: Cluster, *widths: str) -> None:
     """Of a model with these widths. A worker is killed meanwhile."""
     model = cluster.folder / f"model-{time.monotonic_ns()}.safetensors"
-    save_model(tuple(map(int, widths)), model)
+    save_model(tuple(map(int, widths)), model, cluster.scenario.keep)
     cluster.note("rolling out")
     _change(cluster, "rollout", "--model", model)
     cluster.note("rolled out", model.name)
@@ -63,6 +63,15 @@ def pause_clients(cluster: Cluster) -> None:
         time.sleep(25)
     cluster.note("woken", " ".join(PAUSED))
     time.sleep(5)
+
+
+@fault
+def pause_writers(cluster: Cluster) -> None:
+    """Nobody writes for 6 s, if the clients are those of a graph with times."""
+    names = "orders", "follows", "views", "events", "steady", "posts", "stamps"
+    with paused([cluster.clients.processes[name].pid for name in names]):
+        time.sleep(6)
+    cluster.note("woken", " ".join(names))
 
 
 @fault

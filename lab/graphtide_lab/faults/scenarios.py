@@ -40,6 +40,7 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     faults: list[str] = []  # in their order
     workload: str = "social"
     widths: tuple[int, ...] = (16, 16, 16)  # of the features, and of each layer
+    keep: dict[str, int] = {}  # as in a model's metadata. It needs the workload "timed"
     place: str = "local"
     seed: int = 0
     warm_up_s: float = 8
@@ -51,6 +52,10 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def has(self, *words: str) -> bool:
         return any(word in fault for fault in self.faults for word in words)
+
+    @property
+    def has_manual_clock(self) -> bool:
+        return "--clock manual" in self.up
 
     @property
     def needs_sandbox(self) -> bool:
@@ -87,12 +92,14 @@ def named(
         raise InvalidInput(f"no scenario is called {name}; choose from {', '.join(ABOUT)}")
     entry, rng = dict(_DATA["scenarios"][name]), random.Random(seed)
     usual_cast = entry.pop("cast", "full")
-    if (cast := cast or usual_cast) not in CASTS or (cast == "typed") != (usual_cast == "typed"):
+    if (cast := cast or usual_cast) not in CASTS or (
+        cast != usual_cast and {cast, usual_cast} & {"typed", "timed"}
+    ):
         raise InvalidInput(f"{name} cannot have the clients {cast!r}")
     chosen = [_picked(each, rng) for line in faults or entry["faults"] for each in expand(line)]
     if not faults:
         rng.shuffle(chosen)
-    text = " ".join(chosen)
+    text = " ".join([*chosen, up or entry["up"]])
     extras = [each for word, more in _DATA["extras"].items() if word in text for each in more]
     entry |= {
         "faults": chosen,

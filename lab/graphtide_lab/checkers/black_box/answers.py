@@ -19,6 +19,7 @@ import numpy as np
 from graphtide_lab.checkers.black_box.case import Case, model_name, rule
 from graphtide_lab.checkers.black_box.oracle import Graph, load_model
 from graphtide_lab.checkers.black_box.record import Answer, Handover
+from graphtide_lab.workloads.checked.batches import Batch
 
 FRESH_S = 2.0
 SMALL_READERS = ("ranker", "search", "views", "forking")  # these never ask for 1,024 ids at once
@@ -26,8 +27,9 @@ REFUSED = "overloaded with reads"
 POSITIONS_PER_PROCESS = 150  # fewer do not pay for starting one
 MOST_PROCESSES = 8
 
-# A position and a model's name, with the vertices and the rows of each read that gave those.
-Group = tuple[tuple[int, str], list[tuple[np.ndarray, np.ndarray]]]
+# A position and a model's name, with the vertices and the rows of each read that gave those, and
+# what it assumed. A read that assumed something is alone in its group, by a number of its own.
+Group = tuple[tuple[int, str, int], list[tuple[np.ndarray, np.ndarray, Batch | None]]]
 
 
 @rule()
@@ -54,7 +56,7 @@ def saved(case: Case) -> Iterator[str]:
         yield "there is no backup"
         return
     expected = case.graph()
-    expected.advance(2**62)
+    expected.advance(max(case.log[-1][0], case.about_backup("backup")["position"]))
     yield from case.backup("backup").differences(expected)
 
 
@@ -76,10 +78,11 @@ def exact(case: Case) -> Iterator[str]:
             if note.ended < read.began and read.ended < until and read.model != name:
                 yield f"{case.describe(read)} has the old model"
     rows = defaultdict(list)
-    for read in case.record.reads:
+    for number, read in enumerate(case.record.reads, 1):
         for position in np.unique(read.positions):
             at = read.positions == position
-            rows[int(position), read.model].append((read.vertices[at], read.embeddings[at]))
+            group = int(position), read.model, number if read.assumed else 0
+            rows[group].append((read.vertices[at], read.embeddings[at], read.assumed))
     groups = sorted(rows.items())
     cores = min(len(os.sched_getaffinity(0)), MOST_PROCESSES)
     count = min(cores, 1 + len(groups) // POSITIONS_PER_PROCESS)
@@ -90,8 +93,9 @@ def exact(case: Case) -> Iterator[str]:
     else:
         with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as pool:
             found = list(pool.map(compare, [groups[part::count] for part in range(count)]))
-    violations, worst, flat = zip(*found, strict=True)
+    violations, worst, flat, unknown = zip(*found, strict=True)
     case.figures["positions read"] = len(groups)
+    case.figures["positions not judged, for an unknown clock"] = sum(unknown)
     case.figures["rows held to 1e-5"] = sum(flat)
     case.figures["largest share of the tolerance"] = round(max(worst), 3)
     yield from sorted(chain(*violations))
@@ -178,7 +182,7 @@ def whole_dumps(case: Case) -> Iterator[str]:
     for dump in sorted(dumps, key=lambda read: read.positions[0]):
         graph.advance(dump.positions[0])
         times = np.bincount(dump.vertices, minlength=case.vertex_count)
-        for vertex in np.flatnonzero(times != graph.is_present())[:1]:
+        for vertex in np.flatnonzero(times != graph.is_present())[: int(graph.is_known)]:
             yield f"{case.describe(dump)} has vertex {vertex} {times[vertex]} times"
     case.figures["dumps"] = len(dumps)
 
@@ -210,14 +214,23 @@ def _compare(
     models: dict[str, Path],
     is_typed: bool,
     groups: list[Group],
-) -> tuple[list[str], float, int]:
-    """Returns the violations, the largest share of a tolerance, and how many of those were 1e-5."""
-    references = {name: _reference(graph, path, is_typed) for name, path in models.items()}
-    violations, worst, flat = [], 0.0, 0
-    for (position, model), rows in groups:
-        vertices, served = map(np.concatenate, zip(*rows, strict=True))
+) -> tuple[list[str], float, int, int]:
+    """Returns the violations, the largest share of a tolerance, and how many of those were 1e-5.
+
+    The last number counts the groups that could not be judged.
+    """
+    references = {name: _reference(path, is_typed) for name, path in models.items()}
+    violations, worst, flat, unknown = [], 0.0, 0, 0
+    for (position, model, _), rows in groups:
+        *columns, (assumed, *_) = zip(*rows, strict=True)
+        vertices, served = map(np.concatenate, columns)
         graph.advance(position)
-        expected, tolerances = references[model](vertices)
+        if not graph.is_known:
+            unknown += 1
+            continue
+        expected, tolerances = references[model](
+            graph.assuming(assumed) if assumed else graph, vertices
+        )
         errors = np.nan_to_num(np.abs(served - expected).max(axis=1), nan=np.inf)
         at = np.argmax(errors / tolerances)
         worst = max(worst, float(errors[at] / tolerances[at]))
@@ -226,14 +239,17 @@ def _compare(
             violations.append(
                 f"at {position}, {wrong} of {len(vertices)} rows are wrong: vertex {vertices[at]} "
                 f"by {errors[at]:.3g}, where {tolerances[at]:.3g} is allowed"
+                + ", assuming an event"
+                * bool(assumed)
             )
-    return violations, worst, flat
+    return violations, worst, flat, unknown
 
 
-def _reference(graph: Graph, model: Path, is_typed: bool) -> Any:
-    """A function from vertices to their rows and tolerances, wherever the graph has got to."""
+def _reference(model: Path, is_typed: bool) -> Any:
+    """A function from a graph and vertices to their rows and tolerances."""
     if not is_typed:
-        return partial(graph.embed, load_model(model))
+        layers = load_model(model)
+        return lambda graph, vertices: graph.embed(layers, vertices)
     from graphtide_lab.workloads.checked import typed_model
 
-    return partial(typed_model.embed, typed_model.load(model.parent), graph)
+    return partial(typed_model.embed, typed_model.load(model.parent))

@@ -7,12 +7,20 @@ from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from graphtide_lab.checkers.black_box.oracle import Graph
 from graphtide_lab.checkers.black_box.record import Answer, FailedRead, Note, Read, Record
+from graphtide_lab.checkers.black_box.timed_oracle import (
+    NEVER,
+    Clocks,
+    History,
+    TimedGraph,
+    history_of,
+    within_ms,
+)
 from graphtide_lab.faults.scenarios import Scenario
 from graphtide_lab.workloads.checked import WORKLOADS
 
@@ -51,12 +59,57 @@ class Case:
 
     def graph(self) -> Graph:
         """The acknowledged batches, ready to be replayed."""
+        if self.scenario.keep:
+            return self.timed_graph()
         return Graph(self.log, self.vertex_count, self.workload.undirected_kinds)
 
+    def timed_graph(self) -> TimedGraph:
+        return TimedGraph(
+            self.log, self.vertex_count, self.scenario.keep, self.clocks, self._history
+        )
+
     def backup(self, name: str) -> Graph:
-        graph = Graph([(0, self.workload.read_graph(self.folder / name))], self.vertex_count)
+        log, count = [(0, self.workload.read_graph(self.folder / name))], self.vertex_count
+        graph = Graph(log, count)
+        if self.scenario.keep:
+            graph = TimedGraph(log, count, {}, Clocks({}), history_of(log, Clocks({}), NEVER))
         graph.advance(0)
         return graph
+
+    def about_backup(self, name: str) -> dict[str, int]:
+        return dict(json.loads((self.folder / name / "backup.json").read_text()))
+
+    @cached_property
+    def clock_readings(self) -> dict[tuple[int, int], float]:
+        """When each pair of a position and a clock was first seen."""
+        seen: list[Any] = [
+            (note.ended, *map(int, note.text.split())) for note in self.noted("stamp")
+        ]
+        for read in self.record.reads:
+            if read.clocks is not None:
+                pairs = set(zip(read.positions.tolist(), read.clocks.tolist(), strict=True))
+                seen += [(read.ended, *pair) for pair in pairs]
+        for path in self.folder.glob("backup*/**/backup.json"):
+            about = self.about_backup(str(path.parent.relative_to(self.folder)))
+            seen.append((np.inf, about["position"], about["clock_ms"]))
+        return {(position, clock): at for at, position, clock in sorted(seen, reverse=True)}
+
+    @cached_property
+    def clocks(self) -> Clocks:
+        return Clocks(dict(self.clock_readings.keys()))
+
+    @cached_property
+    def _history(self) -> History:
+        return history_of(self.log, self.clocks, within_ms(self.scenario.keep))
+
+    def wall_ms(self, time: float) -> float:
+        """What this machine's wall clock showed at a time of the record."""
+        return float(np.round(1000 * (time + self._wall_ahead_s)))
+
+    @cached_property
+    def _wall_ahead_s(self) -> float:
+        note = self.noted("clock")[0]
+        return float(note.text) - note.ended
 
     def acknowledged_before(self, time: float) -> int:
         return int(self.highest[np.searchsorted(self.times, time) - 1])
@@ -72,8 +125,8 @@ class Case:
     def logged(self, pattern: str) -> Iterator[tuple[float, str]]:
         """The messages of those lines, with their times on the record's clock."""
         for entry in map(json.loads, self.log_lines(pattern)):
-            clock, wall = self.noted("clock")[0], datetime.fromisoformat(entry["time"]).timestamp()
-            yield wall - float(clock.text) + clock.ended, entry["message"]
+            wall = datetime.fromisoformat(entry["time"]).timestamp()
+            yield wall - self._wall_ahead_s, entry["message"]
 
     @cached_property
     def episodes(self) -> list[Episode]:

@@ -4,7 +4,7 @@ import json
 from collections import Counter
 from typing import Any, NamedTuple
 
-from graphtide_lab.checkers.black_box import answers, operations, timing  # noqa: F401
+from graphtide_lab.checkers.black_box import answers, clocks, operations, timing  # noqa: F401
 from graphtide_lab.checkers.black_box.case import RULES, Case
 
 
@@ -44,6 +44,7 @@ def _evidence(case: Case) -> dict[str, Any]:
         "refusals": outcomes["Overloaded"],
         "invalid batches": outcomes["InvalidInput"],
         "rows": sum(len(read.vertices) for read in record.reads),
+        "assumed events": sum(read.assumed is not None for read in record.reads),
         "stale rows": sum(int(read.stale.sum()) for read in record.reads),
         "failed reads": len(record.failed_reads),
         "refused reads": sum(answers.REFUSED in each.reason for each in record.failed_reads),

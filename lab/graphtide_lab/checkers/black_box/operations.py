@@ -110,9 +110,10 @@ def backups_under_load(case: Case) -> Iterator[str]:
     expected = case.graph()
     for note in case.noted("backed up"):
         name, began = note.text.split()
-        position = json.loads((case.folder / name / "backup.json").read_text())["position"]
+        position = case.about_backup(name)["position"]
         expected.advance(position)
-        for difference in itertools.islice(case.backup(name).differences(expected), 1):
+        differences = case.backup(name).differences(expected) if expected.is_known else ()
+        for difference in itertools.islice(differences, 1):
             yield f"{name} is not the graph at {position}: {difference}"
         if position < case.acknowledged_before(float(began)):
             yield f"{name} lacks a batch that was acknowledged before it"

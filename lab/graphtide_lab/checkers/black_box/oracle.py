@@ -16,6 +16,7 @@ from safetensors.numpy import load_file
 from graphtide_lab.workloads.checked.batches import ADD, REMOVE, REMOVE_VERTEX, SET_FEATURES, Batch
 
 Array = np.ndarray
+Arcs = tuple[Array, Array, Array]  # or edges: from where, to where, and how many copies
 Function = TypeVar("Function")
 Layer = tuple[Array, ...]  # the neighbours' weights, the bias, and the root's weights
 _PARTS = ("lin_l.weight", "lin_l.bias", "lin_r.weight")
@@ -37,6 +38,8 @@ def edge_keys(src: Array, dst: Array, kind: Array) -> Array:
 
 class Graph:
     """Replays a log, whose first batch is the loaded graph at position 0."""
+
+    is_known = True  # whether the record tells what the graph holds, where it has got to
 
     def __init__(
         self, log: list[tuple[int, Batch]], vertex_count: int, undirected: Sequence[int] = ()
@@ -61,7 +64,7 @@ class Graph:
 
     def advance(self, position: int) -> None:
         while self._pending and self._pending[-1][0] <= position:
-            op, src, dst, kind, rows = self._pending.pop()[1]
+            op, src, dst, kind, rows, _ = self._pending.pop()[1]
             edges = np.searchsorted(self.keys, edge_keys(src, dst, kind))
             backwards = edge_keys(dst, src, kind)
             others = np.searchsorted(self.keys, backwards).clip(max=len(self.keys) - 1)
@@ -70,37 +73,37 @@ class Graph:
             _apply(op, src, edges, others, rows, self.copies, self.features, *self._incident)
 
     def differences(self, expected: "Graph") -> Iterator[str]:
-        copies: Counter[int] = Counter()
-        for graph, sign in ((expected, -1), (self, 1)):
-            live = graph.copies > 0
-            copies.update(dict(np.column_stack([graph.keys, sign * graph.copies])[live].tolist()))
-        for key, extra in copies.items():
-            if extra:
-                yield f"edge {key >> 32, key >> 8 & 0xFFFFFF, key & 255} has {extra:+} copies"
+        copies = self._counts()
+        copies.subtract(expected._counts())
+        yield from (f"edge {edge} has {extra:+} copies" for edge, extra in copies.items() if extra)
         for vertex in np.flatnonzero((expected.features != self.features).any(axis=1)):
             yield f"vertex {vertex} has the wrong features"
 
     def is_present(self) -> Array:
         """Which vertices have an edge or features."""
-        is_present, live = np.array(self.features.any(axis=1)), self.copies > 0
-        is_present[self._src[live]] = is_present[self._dst[live]] = True
+        is_present, (src, dst, _) = np.array(self.features.any(axis=1)), self._edges()
+        is_present[src] = is_present[dst] = True
         return np.asarray(is_present)
 
     def embed(self, model: list[Layer], wanted: Array) -> tuple[Array, Array]:
         """The rows of these vertices, and the tolerance that the contract gives each."""
-        live = np.flatnonzero(self.copies > 0)
-        edges = self._src[live], self._dst[live], self.copies[live]
+        edges = self._edges()
         # Who is needed at each layer: the wanted vertices at the last, and neighbours before it.
         needed = [np.isin(np.arange(self._count), wanted)]
+        arcs = [self._arcs_into(needed[0], edges)]
         for _ in model[1:]:
-            needed.insert(0, _with_neighbours(needed[0], *edges[:2]))
+            needed.insert(0, needed[0].copy())
+            needed[0][arcs[0][0]] = True
+            arcs.insert(0, self._arcs_into(needed[0], edges))
         rows = self.features
         # For each vertex, the largest feature and the largest magnitude that went into its row.
         largest = np.abs(rows).max(axis=1, keepdims=True).repeat(2, axis=1)
-        for (of_neighbours, bias, of_root), is_needed in zip(model, needed, strict=True):
-            aggregates = _aggregate(rows, is_needed, *edges)
+        for (of_neighbours, bias, of_root), is_needed, into in zip(
+            model, needed, arcs, strict=True
+        ):
+            aggregates = _aggregate(rows, is_needed, *into)
             outputs = aggregates @ of_neighbours.T + bias + rows[is_needed] @ of_root.T
-            reached = _aggregate(largest, is_needed, *edges)[:, 2:]
+            reached = _aggregate(largest, is_needed, *into)[:, 2:]
             reached[:, 1] = np.maximum(reached[:, 1], np.abs(outputs).max(axis=1))
             largest[is_needed] = np.maximum(largest[is_needed], reached)
             rows = np.zeros((self._count, len(bias)))
@@ -120,10 +123,30 @@ class Graph:
             model.convs[layer] = SAGEConv(*widths[layer - 1 : layer + 1], aggr=["mean", "max"])
         model.double().eval()
         model.load_state_dict({name: torch.tensor(t) for name, t in load_file(path).items()})
-        edges = torch.tensor(np.stack([self._src, self._dst]).repeat(self.copies, axis=1)).long()
+        *ends, copies = self._arcs_into(np.ones(self._count, bool), self._edges())
+        arcs = torch.tensor(np.stack(ends).repeat(copies, axis=1)).long()
         with torch.no_grad():
-            both_ways = torch.cat([edges, edges.flip(0)], 1)
-            return np.asarray(model(torch.tensor(self.features), both_ways))
+            return np.asarray(model(torch.tensor(self.features), arcs))
+
+    def assuming(self, batch: Batch) -> "Graph":
+        """As it would be after that batch. Only the clients of a graph with times assume any."""
+        raise NotImplementedError
+
+    def _counts(self) -> Counter[tuple[int, ...]]:
+        live = self.copies > 0
+        edges = np.column_stack([self._src, self._dst, self.keys & 255])[live].tolist()
+        return Counter(dict(zip(map(tuple, edges), self.copies[live].tolist(), strict=True)))
+
+    def _edges(self) -> Arcs:
+        live = np.flatnonzero(self.copies > 0)
+        return self._src[live], self._dst[live], self.copies[live]
+
+    def _arcs_into(self, is_receiver: Array, edges: Arcs) -> Arcs:
+        """Those that count. Each edge goes both ways."""
+        src, dst, copies = edges
+        forth, back = np.flatnonzero(is_receiver[dst]), np.flatnonzero(is_receiver[src])
+        both = np.append(forth, back)
+        return np.append(src[forth], dst[back]), np.append(dst[forth], src[back]), copies[both]
 
 
 @_compiled
@@ -153,12 +176,6 @@ def _apply(
             copies[incident[starts[vertex] : starts[vertex + 1]]] = 0
 
 
-def _with_neighbours(is_chosen: Array, src: Array, dst: Array) -> Array:
-    grown = is_chosen.copy()
-    grown[src[is_chosen[dst]]] = grown[dst[is_chosen[src]]] = True
-    return grown
-
-
 @_compiled
 def _aggregate(rows: Array, is_needed: Array, src: Array, dst: Array, copies: Array) -> Array:
     """For each needed vertex, the mean and then the maximum of its neighbours' rows, or zeros."""
@@ -167,12 +184,10 @@ def _aggregate(rows: Array, is_needed: Array, src: Array, dst: Array, copies: Ar
     sums, maxima = np.zeros((count, width)), np.full((count, width), -np.inf)
     degrees = np.zeros(count)
     for edge in range(len(copies)):
-        for sender, receiver in ((src[edge], dst[edge]), (dst[edge], src[edge])):
-            if is_needed[receiver]:
-                place = places[receiver]
-                degrees[place] += copies[edge]
-                for column in range(width):
-                    sums[place, column] += copies[edge] * rows[sender, column]
-                    maxima[place, column] = max(maxima[place, column], rows[sender, column])
+        sender, place = src[edge], places[dst[edge]]
+        degrees[place] += copies[edge]
+        for column in range(width):
+            sums[place, column] += copies[edge] * rows[sender, column]
+            maxima[place, column] = max(maxima[place, column], rows[sender, column])
     maxima[degrees == 0] = 0
     return np.hstack((sums / np.maximum(degrees, 1).reshape(-1, 1), maxima))

@@ -26,8 +26,8 @@ from graphtide_lab.checkers.black_box.record import (
     Record,
     Sent,
 )
-from graphtide_lab.workloads.checked import typed, unrecorded
-from graphtide_lab.workloads.checked.batches import ADD, REMOVE, REMOVE_VERTEX, Batch
+from graphtide_lab.workloads.checked import timed, typed, unrecorded
+from graphtide_lab.workloads.checked.batches import ADD, CLEAR, REMOVE, REMOVE_VERTEX, Batch, join
 
 Change = Callable[[Case, Record], object]  # of the record, given the case as it was
 
@@ -50,6 +50,12 @@ def plant(folder: Path) -> Iterator[tuple[str, str, str | None]]:
     reads = sorted(record.reads, key=lambda read: read.began)
     dumps = [read for read in reads if read.client == "dumps"]
     middle = [read for read in reads[len(reads) // 2 :] if read.positions.min() > 0]
+    if (whole := Case(folder, record)).scenario.keep:  # only other reads tell a dump's clock
+        known, at = whole.clock_readings, {dump.positions[0] for dump in dumps}
+        record.notes += [
+            Note("stamp", f"{p} {c}", seen) for (p, c), seen in known.items() if p in at
+        ]
+        dumps = [dump for dump in dumps if dump.positions[0] in dict(known.keys())]
     record.reads = [*middle[:-1][:100], *dumps[:1], reads[-1]]
     case = Case(folder, record)
     before = {name: set(RULES[name].violations(case)) for name in judged_rules(case)}
@@ -206,6 +212,8 @@ def _errors_that_fit(case: Case) -> Iterator[Error]:
         yield from _errors_of_sources(case)
     if case.scenario.workload == "typed":
         yield from _errors_of_types()
+    if case.scenario.keep:
+        yield from _errors_of_times(case)
 
 
 def _errors_of_recovery(case: Case) -> Iterator[Error]:
@@ -264,6 +272,50 @@ def _errors_of_types() -> Iterator[Error]:
     for each in remove_the_copy_one_bit_away, change_a_weight, remove_the_user_instead_of_the_movie:
         yield Error(each.__name__, ("saved", "exact"), partial(_rewrite, each))
     yield Error("answer_with_another_type", ("exact",), answer_with_another_type)
+
+
+def _errors_of_times(case: Case) -> Iterator[Error]:
+    def clear_only_one_copy(batch: Batch) -> Batch:
+        return batch._replace(op=np.where(batch.op == CLEAR, REMOVE, batch.op))
+
+    def remove_another_than_the_oldest(batch: Batch) -> Batch:
+        is_chosen = (batch.op == REMOVE) & (batch.time == 0)
+        return batch._replace(time=np.where(is_chosen, batch.time.max(), batch.time))
+
+    def expire_a_step_early(batch: Batch) -> Batch:
+        return batch._replace(time=batch.time + timed.STEP_MS * (batch.time > 0))
+
+    def shift_clocks(by_ms: int, case: Case, record: Record) -> None:
+        for at, note in enumerate(record.notes):
+            if note.topic == "stamp":
+                position, clock = map(int, note.text.split())
+                record.notes[at] = note._replace(text=f"{position} {clock + by_ms}")
+        timed_reads = ((read, read.clocks) for read in record.reads if read.clocks is not None)
+        record.reads = [read._replace(clocks=clocks + by_ms) for read, clocks in timed_reads]
+
+    def ignore_what_was_assumed(case: Case, record: Record) -> None:
+        assert isinstance(case.workload, timed.TimedWorkload)
+        event = join([case.workload.event() for _ in range(5)], case.workload.width)
+        record.reads[-1] = record.reads[-1]._replace(assumed=event)
+
+    def list_a_copy_twice(case: Case, record: Record) -> None:
+        lists = [each for each in record.listings if each.values.ndim == 2 and len(each.values)]
+        record.listings += [e._replace(values=e.values[[0, *range(len(e.values))]]) for e in lists]
+
+    for each in clear_only_one_copy, remove_another_than_the_oldest, expire_a_step_early:
+        yield Error(each.__name__, ("exact", "lists_what_is_stored"), partial(_rewrite, each))
+    yield Error("ignore_what_was_assumed", ("exact",), ignore_what_was_assumed)
+    yield Error("list_a_copy_twice", ("lists_what_is_stored",), list_a_copy_twice)
+    rule = "clock_is_manual" if case.scenario.has_manual_clock else "clock_is_real"
+    for by_ms in -1510, 1510:
+        yield Error(f"clocks are off by {by_ms} ms", (rule, "exact"), partial(shift_clocks, by_ms))
+    position, clock = max(case.clock_readings)
+    for rule, topic, text in (
+        ("one_clock_at_each_position", "stamp", f"{position} {clock + 1}"),
+        ("clock_never_goes_back", "stamp", f"{position + 1} {clock - 1}"),
+        ("scores_events", "not assumed", "not today"),
+    ):
+        yield _added(f"{topic} {text}", rule, Note(topic, text, 0))
 
 
 def _added(name: str, rule: str, *events: Event) -> Error:

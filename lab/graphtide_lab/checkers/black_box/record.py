@@ -53,6 +53,17 @@ class Read(NamedTuple):
     positions: np.ndarray
     stale: np.ndarray
     model: str
+    clocks: np.ndarray | None = None  # in ms since 1970, if edges have times
+    assumed: Batch | None = None
+
+
+class Listing(NamedTuple):
+    """What `edges` gave, as rows of src, dst, kind and time; or the one row of `features`."""
+
+    vertex: int
+    at_least: int  # what its client had seen of that vertex
+    position: int
+    values: np.ndarray
 
 
 class FailedRead(NamedTuple):
@@ -92,7 +103,7 @@ class Note(NamedTuple):
     ended: float
 
 
-Event = Sent | Answer | Read | FailedRead | Handover | Fault | Note
+Event = Sent | Answer | Read | FailedRead | Handover | Fault | Note | Listing
 
 
 class Recorder:
@@ -116,6 +127,7 @@ class Record:
     handovers: list[Handover] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     notes: list[Note] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
 
     @staticmethod
     def load(folder: Path, name: str = "*") -> "Record":
@@ -124,7 +136,7 @@ class Record:
 
     def plus(self, events: Iterable[Event]) -> "Record":
         """A copy, with these too."""
-        kinds = Sent, Answer, Read, FailedRead, Handover, Fault, Note
+        kinds = Sent, Answer, Read, FailedRead, Handover, Fault, Note, Listing
         lists = dict(zip(kinds, map(list, vars(self).values()), strict=True))
         for event in events:
             lists[type(event)].append(event)

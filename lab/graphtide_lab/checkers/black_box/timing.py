@@ -18,12 +18,13 @@ from graphtide_lab.workloads.checked.witnessed import CORE
 # Faults of more than one machine, and those that are meant to refuse writes.
 MANY = re.compile(
     "whole_log|everything|down_|in_outage|in_refill|two_logs|fill_two"
-    "|volley|starve|harm_long|fill_disk|maroon|flood|glut|kill_sequencers"
+    "|volley|starve|harm_long|fill_disk|maroon|flood|glut|kill_sequencers|pause_writers"
 )
 ONE_WORKER = re.compile(
-    r"^(kill|pause|wipe|rewind|outage|stutter|kill_program|lose_machine|harm\w*) (worker|relay)"
-    r"|^restart_in_turn|^lose_(head|placer)"
+    r"^(kill|pause|wipe|rewind|outage|stutter|stall|starve|hang|kill_program|lose_machine|harm\w*)"
+    r" (worker|relay)|^two_workers|^restart_in_turn|^lose_(head|placer)"
 )
+WRONG_CLOCK = re.compile(r"(move|wrong)_clock \w+ -?\d+ [\w-]+")  # and no other fault
 LOST_LEADER = re.compile(r"(^|\+)(kill|pause|power|outage|wipe) (sequencer|order|registry|log)")
 TIMEOUT_SLACK_S = defaultdict(lambda: 5.0, steady=2.0, watcher=1.0, feast=1.0)  # by client
 CLIENT_PAUSE_S = 25
@@ -139,7 +140,7 @@ def quiet_is_quiet(case: Case) -> Iterator[str]:
 
 @rule(needs="watcher")
 def second_replica_hides(case: Case) -> Iterator[str]:
-    for each in case.episodes if "--replicas 2" in case.scenario.up else []:
+    for each in case.episodes if re.search("--replicas [2-9]", case.scenario.up) else []:
         if ONE_WORKER.match(each.fault) and any(_trouble(case, each.began, each.until)):
             yield cost(case, each)
 
@@ -178,7 +179,7 @@ def clocks_do_nothing(case: Case) -> Iterator[str]:
     """No read fails or is marked, and no write is refused or waits for a second."""
     for each in case.episodes:
         span = each.began, each.until
-        if each.fault.startswith("move_clock") and (
+        if WRONG_CLOCK.fullmatch(each.fault) and (
             any(_trouble(case, *span)) or _refused(case, *span) or wait(case, each) >= 1
         ):
             yield cost(case, each)

@@ -18,7 +18,8 @@ from graphtide_lab.checkers.black_box.case import RECOVERY_LIMIT_S
 from graphtide_lab.faults.background import in_background
 from graphtide_lab.faults.scenarios import Scenario
 from graphtide_lab.runners.chaos.stage import Failed, Stage
-from graphtide_lab.workloads.checked import WORKLOADS, social
+from graphtide_lab.workloads.checked import social
+from graphtide_lab.workloads.checked.timed import TimedWorkload
 
 VISIT_INTERVAL_S = 2.0
 ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
@@ -31,15 +32,18 @@ def prepare(folder: Path, scenario: Scenario) -> None:
         from graphtide_lab.workloads.checked import typed_model
 
         return typed_model.save(folder)
-    WORKLOADS[scenario.workload](scenario.widths[0]).save_graph(folder / "graph")
+    workload = Stage(folder, "loader").workload
+    workload.save_graph(folder / "graph")
     if scenario.has("storm", "crowd"):
         social.save_followers(scenario.widths[0], folder / "graph")
     if scenario.has("giants"):
         social.save_giant(folder / "graph")
+    if isinstance(workload, TimedWorkload):
+        workload.date_the_ballast(folder / "graph")
     if scenario.workload == "witnessed":
         (folder / "first.safetensors").write_bytes(stand_in())
     else:
-        social.save_model(scenario.widths, folder / "first.safetensors")
+        social.save_model(scenario.widths, folder / "first.safetensors", scenario.keep)
     return None
 
 

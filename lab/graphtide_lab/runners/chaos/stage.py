@@ -11,11 +11,12 @@ from graphtide.protocol.errors import ClusterError
 from graphtide_lab.checkers.black_box.record import Recorder
 from graphtide_lab.faults.scenarios import Scenario
 from graphtide_lab.workloads.checked import WORKLOADS
+from graphtide_lab.workloads.checked.timed import TimedWorkload
 from graphtide_lab.workloads.checked.witnessed import WitnessedWorkload
 
 # An admin goes to the log's servers, and all others to its proxies.
-ADMINS = ("follows", "search", "resident", "visitor")
-READERS = ("tokens", "tireless", "ranker", "watcher", "crowd")
+ADMINS = ("follows", "search", "resident", "visitor", "stamps", "inspector")
+READERS = ("tokens", "tireless", "ranker", "watcher", "crowd", "scorer")
 
 
 class Failed(ClusterError):
@@ -31,6 +32,9 @@ class Stage:
         self.workload = WORKLOADS[self.scenario.workload](self.scenario.widths[0])
         if isinstance(self.workload, WitnessedWorkload):
             self.workload.ballast_updates = self.scenario.load.ballast_updates
+        if isinstance(self.workload, TimedWorkload):
+            self.workload.span_ms = 1000 * self.scenario.keep.get("within_s", 20)
+            self.workload.is_manual = self.scenario.has_manual_clock
 
     def says(self, word: str) -> bool:
         """The run tells its clients things by making files, such as `stop`."""

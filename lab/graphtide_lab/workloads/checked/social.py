@@ -22,7 +22,9 @@ from graphtide_lab.workloads.checked.batches import (
     REMOVE,
     REMOVE_VERTEX,
     SET_FEATURES,
+    TIME,
     Batch,
+    as_times,
     edges,
     features,
     join,
@@ -68,6 +70,7 @@ class Workload:
 
     vertex_count = VERTICES  # that there are before any batch is sent
     undirected_kinds: tuple[int, ...] = ()  # whose removals find a copy in either order
+    has_times = False
 
     def __init__(self, width: int) -> None:
         self.width, self._random = width, np.random.default_rng()
@@ -87,7 +90,9 @@ class Workload:
         op, src, dst = np.hstack([[batch.op, self.ids(batch.src), self.ids(batch.dst)], self.rider])
         rows = np.zeros((len(op), batch.features.shape[1]), np.float32)
         rows[np.flatnonzero(batch.op == SET_FEATURES)] = batch.features
-        return graphtide.Updates(op, src, dst, np.pad(batch.kind, (0, self.rider.shape[1])), rows)
+        kind, time = (np.pad(each, (0, self.rider.shape[1])) for each in (batch.kind, batch.time))
+        times = as_times(time) if self.has_times else None
+        return graphtide.Updates(op, src, dst, kind, rows, time=times)
 
     def is_valid(self, batch: Batch) -> bool:
         return bool((np.abs(batch.features) <= 1e4).all())
@@ -110,6 +115,8 @@ class Workload:
         triples = np.column_stack(
             [self.numbers(ends, "src"), self.numbers(ends, "dst"), ends["kind"]]
         )
+        if self.has_times:
+            triples[:, 2] |= ends["time"].to_numpy().astype(TIME).astype(np.int64) << 8
         rows = np.stack(featured["features"].to_numpy())
         return join([features(self.numbers(featured, "id"), rows), edges(ADD, triples)], self.width)
 
@@ -122,6 +129,8 @@ class Workload:
             "vertices": {"id": src[~is_edge], "features": column},
             "edges": {"src": src[is_edge], "dst": dst[is_edge], "kind": batch.kind[is_edge]},
         }
+        if self.has_times:
+            tables["edges"]["time"] = as_times(batch.time[is_edge])
         for name, columns in tables.items():
             (folder / name).mkdir(parents=True)
             pq.write_table(pa.table(columns), folder / name / "0.parquet")
@@ -264,7 +273,7 @@ def save_giant(folder: Path) -> None:
     pq.write_table(table, folder / "edges/2.parquet")
 
 
-def save_model(widths: tuple[int, ...], path: Path) -> None:
+def save_model(widths: tuple[int, ...], path: Path, keep: dict[str, int] | None = None) -> None:
     """A GraphSAGE with means and maxima, whose weights are drawn as PyG draws them."""
     random, tensors = np.random.default_rng(), {}
     for layer, (before, after) in enumerate(itertools.pairwise(widths)):
@@ -276,4 +285,6 @@ def save_model(widths: tuple[int, ...], path: Path) -> None:
             weights = random.uniform(-1, 1, shape) / fan_in**0.5
             tensors[f"convs.{layer}.{name}"] = weights.astype(np.float32)
     description = {"architecture": "sage", "aggr": ["mean", "max"], "activation": "relu"}
-    save_file(tensors, path, {"graphtide": json.dumps(description)})
+    save_file(
+        tensors, path, {"graphtide": json.dumps(description | ({"keep": keep} if keep else {}))}
+    )

@@ -151,7 +151,7 @@ class CoreStream:
 def _columns(rows: list[Row], rng: np.random.Generator) -> Batch:
     op, src, dst, kind = np.array(rows, np.int64).reshape(-1, 4).T
     features = rng.uniform(-4, 4, (len(rows), WIDTH)).astype(np.float32)[op == Op.SET_FEATURES]
-    return Batch(op.astype(np.uint8), src, dst, kind.astype(np.uint8), features)
+    return Batch(op.astype(np.uint8), src, dst, kind.astype(np.uint8), features, 0 * src)
 
 
 def _ballast(seed: int, count: int) -> Updates:

@@ -116,8 +116,9 @@ class Caller:
         at_least: int | None = None,
         timeout_s: float = 1,
         among: np.ndarray | None = None,
+        assuming: Batch | None = None,
     ) -> Read | None:
-        if read := await self.fetch(vertices, at_least, timeout_s, among):
+        if read := await self.fetch(vertices, at_least, timeout_s, among, assuming):
             self.recorder.add(read)
         return read
 
@@ -134,6 +135,7 @@ class Caller:
         at_least: int | None,
         timeout_s: float,
         among: np.ndarray | None = None,
+        assuming: Batch | None = None,
     ) -> Read | None:
         """A read, of which only a failure is recorded. `among` is ballast to hide the ids in.
 
@@ -141,7 +143,10 @@ class Caller:
         """
         types, began = self.workload.types(vertices), time.monotonic()
         asked = [(name, self.workload.ids(vertices[mask])) for name, mask in types]
-        calls = [self._ask(name, ids, at_least, timeout_s, among) for name, ids in asked]
+        options: dict[str, Any] = {"at_least": at_least, "timeout": timeout_s}
+        if assuming:
+            options["assuming"] = self.workload.updates(assuming)
+        calls = [self._ask(name, ids, among, options) for name, ids in asked]
         results = await asyncio.gather(*calls)
         call = self.stage.name, began, time.monotonic(), timeout_s
         for error in (each for each in results if isinstance(each, graphtide.Unavailable)):
@@ -149,16 +154,17 @@ class Caller:
             return None
         order = np.argsort(np.concatenate([np.flatnonzero(mask) for _, mask in types]))
         *columns, models = zip(*results, strict=True)
-        rows, positions, stale = (np.concatenate(column)[order] for column in columns)
-        return Read(*call, at_least or 0, vertices, rows, positions, stale, models[0])
+        rows, positions, stale, times = (np.concatenate(column)[order] for column in columns)
+        clocks = times.astype(np.int64) if self.workload.has_times else None
+        served = vertices, rows, positions, stale
+        return Read(*call, at_least or 0, *served, models[0], clocks, assuming)
 
     async def _ask(
         self,
         type_name: str | None,
         ids: np.ndarray,
-        at_least: int | None,
-        timeout_s: float,
         among: np.ndarray | None,
+        options: dict[str, Any],
     ) -> Any:
         places: Any = slice(None)
         if among is not None:
@@ -166,13 +172,14 @@ class Caller:
             ids = np.random.default_rng().permutation(among)
             ids[places] = checked
         try:
-            call = self.client.read(ids, type=type_name, at_least=at_least, timeout=timeout_s)
+            call = self.client.read(ids, type=type_name, **options)
             ids[:] = 0  # a call must have copied its arrays before it is awaited
             result = await _result(call)
         except graphtide.Unavailable as error:
             return error
         rows = padded(result.embeddings, typed.WIDEST_EMBEDDING) if type_name else result.embeddings
-        return rows[places], result.positions[places], result.stale[places], result.model
+        columns = rows, result.positions, result.stale, result.clocks
+        return *(column[places] for column in columns), result.model
 
 
 def guarded(part: Part, stage: Stage) -> None:

@@ -15,11 +15,19 @@ import pyarrow as pa
 from graphtide_lab.checkers.black_box.record import Answer, FailedRead, Read, Sent
 from graphtide_lab.runners.chaos.clients.caller import WRITE_TIMEOUTS_S
 from graphtide_lab.runners.chaos.stage import Stage
-from graphtide_lab.workloads.checked.batches import ADD, REMOVE, SET_FEATURES, Batch
+from graphtide_lab.workloads.checked.batches import (
+    ADD,
+    CLEAR,
+    REMOVE,
+    SET_FEATURES,
+    TIME,
+    Batch,
+    as_times,
+)
 from graphtide_lab.workloads.checked.social import IDS
 
 ARROW = "application/vnd.apache.arrow.stream"
-OPS = ["add_edge", "remove_edge", "set_features", "remove_vertex"]
+OPS = ["add_edge", "remove_edge", "set_features", "remove_vertex", "clear_edges"]
 
 
 class Gateway:
@@ -97,7 +105,7 @@ def http_writer(stage: Stage) -> None:
 def http_reader(stage: Stage) -> None:
     """Passes `seen` from each read to the next, by JSON and by Arrow, and looks at single rows."""
     gateway, recorder, name = Gateway(stage, "read"), stage.recorder, stage.name
-    seen, newest, turn = "", 0, 0
+    seen, newest, turn, has_times = "", 0, 0, stage.workload.has_times
     while not stage.says("stop"):
         time.sleep(random.uniform(0, 0.1))
         turn += 1
@@ -125,13 +133,16 @@ def http_reader(stage: Stage) -> None:
         if turn % 3 == 0:
             row = json.loads(answer)
             columns, model = ([row["embedding"]], [row["position"]], [row["stale"]]), row["model"]
+            clocks = _clocks([row["clock"]]) if has_times else None
         elif turn % 3 == 1:
             rows = json.loads(answer)
             columns = rows["embeddings"], rows["positions"], rows["stale"]
             model, seen = rows["model"], rows["seen"]
+            clocks = _clocks(rows["clocks"]) if has_times else None
         else:
             table = pa.ipc.open_stream(answer).read_all()
             columns = [table[c].to_pylist() for c in ("embedding", "position", "stale")]
+            clocks = _clocks(table["clock"]) if has_times else None
             model, seen = (
                 table.schema.metadata[b"graphtide." + k].decode() for k in (b"model", b"seen")
             )
@@ -139,8 +150,12 @@ def http_reader(stage: Stage) -> None:
             recorder.note("problem", f"seen has {len(seen)} bytes")
         positions, stale = np.array(list(map(int, columns[1]))), np.array(columns[2])
         newest = max(newest, int(positions.max()))
-        served = vertices, np.array(columns[0], np.float32), positions, stale
-        recorder.add(Read(who, began, time.monotonic(), math.inf, at_least, *served, model))
+        served = vertices, np.array(columns[0], np.float32), positions, stale, model, clocks
+        recorder.add(Read(who, began, time.monotonic(), math.inf, at_least, *served))
+
+
+def _clocks(column: Any) -> np.ndarray:
+    return np.asarray(pa.array(column).cast(pa.timestamp("ms", "UTC")).cast(pa.int64()))
 
 
 def _table(stage: Stage, batch: Batch) -> pa.Table:
@@ -156,6 +171,7 @@ def _table(stage: Stage, batch: Batch) -> pa.Table:
             "kind": batch.kind,
             "features": rows,
         }
+        | ({"time": as_times(batch.time)} if stage.workload.has_times else {})
     )
 
 
@@ -168,12 +184,13 @@ def as_arrow(table: pa.Table) -> bytes:
 
 def _json(batch: Batch) -> bytes:
     rows, updates = iter(batch.features.tolist()), []
-    for op, src, dst, kind in zip(
-        batch.op, IDS[batch.src], IDS[batch.dst], batch.kind, strict=False
+    for op, src, dst, kind, when in zip(
+        batch.op, IDS[batch.src], IDS[batch.dst], batch.kind, batch.time, strict=False
     ):
         update: dict[str, Any] = {"op": OPS[op], "src": str(src)}
-        if op in (ADD, REMOVE):
+        if op in (ADD, REMOVE, CLEAR):
             update |= {"dst": int(dst), "kind": int(kind)}
+            update |= {"time": f"{when.astype(TIME)}Z"} if when else {}
         elif op == SET_FEATURES:
             update["features"] = next(rows)
         updates.append(update)
