@@ -43,6 +43,12 @@ def test_one_of_two_cannot_push_it_even_if_both_its_clocks_jump(incarnation):
         assert keeper.least_ms(at_s) == NOW_MS + 1000 * at_s
 
 
+def test_a_slow_answer_does_not_put_it_ahead():
+    keeper = real()
+    keeper.note([reading(node, 1) for node in "abc"], asked_s=0.75, took_s=0.25)
+    assert keeper.least_ms(1) == NOW_MS + 1000
+
+
 def test_one_node_alone_stops_it_within_half_a_second():
     keeper = real()
     assert (keeper.is_lost(0), keeper.least_ms(0)) == (True, NOW_MS - 5000)

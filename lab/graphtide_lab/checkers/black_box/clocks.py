@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
+import pyarrow.parquet as pq
 
 from graphtide_lab.checkers.black_box.answers import FRESH_S
 from graphtide_lab.checkers.black_box.case import Case, rule
@@ -58,7 +59,8 @@ def clock_is_real(case: Case) -> Iterator[str]:
 @rule(needs="winder")
 def clock_is_manual(case: Case) -> Iterator[str]:
     """It starts at the latest loaded time, and shows only what it was told, from that position."""
-    start, told = int(case.log[0][1].time.max()), dict[int, float]()
+    loaded = pq.read_table(case.folder / "graph" / "edges")["time"].to_numpy()  # ballast too
+    start, told = int(loaded.astype(np.int64).max()), dict[int, float]()
     for note in case.noted("advancing"):
         told.setdefault(int(note.text), note.ended)
     for (position, clock), seen in case.clock_readings.items():

@@ -343,7 +343,11 @@ def _failure(client: str, ended: float) -> FailedRead:
 
 def _early_batch(case: Case) -> tuple[Sent, Answer]:
     writers = "orders", "resident-0"
-    sent = [s for s in case.record.sent if s.key[0] in writers and s.key in case.saved][20]
+    saved = [s for s in case.record.sent if s.key[0] in writers and s.key in case.saved]
+    sent = saved[20]
+    if case.scenario.keep:  # that one's edges may have expired before the reads that are kept
+        first_read = case.record.reads[0].positions.min()
+        sent = min(saved, key=lambda each: abs(case.saved[each.key].position - first_read))
     return sent, case.saved[sent.key]
 
 

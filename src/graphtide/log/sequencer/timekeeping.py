@@ -40,14 +40,14 @@ class Timekeeper:
         self.mode: ClockMode | None = None  # None until it is known that edges have times
         self.errors_ms: dict[str, int] = {}  # by how much each wrong node is ahead
         self._start_ms = self._agreed_ms = NO_TIME
-        self._agreed_s = -math.inf
+        self._asked_s = self._answered_s = -math.inf  # that time was reached between these
         self._origins: dict[str, tuple[str, int]] = {}  # when each monotonic clock showed 0
 
     def start(self, mode: ClockMode, start_ms: int) -> None:
         """The graph has been loaded, with the clock at this time."""
         self.mode, self._start_ms = mode, start_ms
 
-    def note(self, readings: Sequence[Reading], asked_s: float) -> None:
+    def note(self, readings: Sequence[Reading], asked_s: float, took_s: float = 0.0) -> None:
         """The answers to one question, each from another node."""
         if len(readings) < 2:
             return
@@ -55,7 +55,7 @@ class Timekeeper:
         agreed_ms = walls_ms[-2]
         if len(readings) == 2:
             agreed_ms = min(walls_ms[-1], *map(self._vote_ms, readings))
-        self._agreed_ms, self._agreed_s = agreed_ms, asked_s
+        self._agreed_ms, self._asked_s, self._answered_s = agreed_ms, asked_s, asked_s + took_s
         for each in readings:
             self._origins[each.node] = each.incarnation, agreed_ms - each.monotonic_ms
         errors_ms = {each.node: each.wall_ms - agreed_ms for each in readings}
@@ -63,13 +63,13 @@ class Timekeeper:
 
     def is_lost(self, now_s: float) -> bool:
         """Whether the clock is real, and may be more than a second slow."""
-        return self.mode == "real" and now_s - self._agreed_s > _AGREEMENT_LIFE_S
+        return self.mode == "real" and now_s - self._asked_s > _AGREEMENT_LIFE_S
 
     def least_ms(self, now_s: float) -> int:
         """What the clock should show by now, unless it is already later."""
         if self._agreed_ms == NO_TIME:
             return self._start_ms
-        counted_s = min(now_s - self._agreed_s, _MOST_COUNTED_S)
+        counted_s = min(now_s - self._answered_s, _MOST_COUNTED_S)
         return max(self._start_ms, self._agreed_ms + int(1000 * counted_s))
 
     def latest_allowed_ms(self, time_ms: int, now_s: float) -> int:

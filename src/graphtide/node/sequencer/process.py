@@ -120,7 +120,8 @@ class Sequencer:
                 self._timekeeper.start(description.clock, description.start_clock)
             while self._timekeeper.mode == "real":
                 asked_s = self._now()  # so that answers from before a pause count as old
-                self._timekeeper.note(await read_clocks(self._log), asked_s)
+                readings = await read_clocks(self._log)
+                self._timekeeper.note(readings, asked_s, self._now() - asked_s)
                 await asyncio.sleep(ASKING_INTERVAL_S)
 
     async def _alternate(self) -> None:
