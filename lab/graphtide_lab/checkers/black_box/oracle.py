@@ -13,7 +13,14 @@ import numba
 import numpy as np
 from safetensors.numpy import load_file
 
-from graphtide_lab.workloads.checked.batches import ADD, REMOVE, REMOVE_VERTEX, SET_FEATURES, Batch
+from graphtide_lab.workloads.checked.batches import (
+    ADD,
+    CLEAR,
+    REMOVE,
+    REMOVE_VERTEX,
+    SET_FEATURES,
+    Batch,
+)
 
 Array = np.ndarray
 Arcs = tuple[Array, Array, Array]  # or edges: from where, to where, and how many copies
@@ -168,6 +175,8 @@ def _apply(
         elif op[at] == REMOVE:
             edge = edges[at] if copies[edges[at]] else others[at]
             copies[edge] = max(0, copies[edge] - 1)
+        elif op[at] == CLEAR:
+            copies[edges[at]] = copies[others[at]] = 0
         elif op[at] == SET_FEATURES:
             features[vertex] = rows[row]
             row += 1

@@ -19,6 +19,7 @@ import graphtide
 from graphtide_lab.workloads.checked.batches import (
     ADD,
     BALLAST,
+    CLEAR,
     REMOVE,
     REMOVE_VERTEX,
     SET_FEATURES,
@@ -159,6 +160,7 @@ class Workload:
             near_misses = np.concatenate([added[:2, [1, 0, 2]], added[:2] ^ [0, 0, 1]])
             parts = [edges(ADD, added), edges(REMOVE, removed), edges(REMOVE, near_misses)]
             parts += [edges(ADD, added[:3]), edges(REMOVE, added[:3])]
+            parts += [edges(ADD, added[-9:-7]), edges(CLEAR, np.vstack([added[-9:-7], mine[:1]]))]
             parts += [self._features(random.choice(CROWD, 20)), self._features(added[-2:, 0])]
             parts.append(vertices(REMOVE_VERTEX, added[-1:, 0]))
             if random.random() < 0.2:

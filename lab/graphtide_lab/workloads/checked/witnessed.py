@@ -133,6 +133,8 @@ class CoreStream:
                 rows.append(self._add(self._churn, src, dst))
         if self._rng.random() < 0.03:  # makes up for the followers that are removed
             rows.append((Op.ADD_EDGE, vertex, STEADY_HUB, 0))
+        if self._rng.random() < 0.05:
+            rows.append((Op.CLEAR_EDGES, *self._churn[0]))
         return rows
 
     def _add(self, edges: list[Edge], src: int, dst: int) -> Row:
