@@ -12,6 +12,8 @@ from typer.testing import CliRunner
 
 from graphtide import InvalidInput, Keep, Op, Updates
 from graphtide.cli.main import app
+from graphtide.cluster import backup
+from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.updates import check
 from tests.dataflow.overlays.scenes import Lone
@@ -128,6 +130,16 @@ def test_a_slip_on_the_command_line_neither_replaces_nor_doubles_events(again):
     assert pq.read_table("last.parquet") == events
     with pytest.raises(InvalidInput, match="twice"):
         again("--events last.parquet ./last.parquet --queries queries.parquet out.parquet")
+
+
+def test_the_graph_may_be_the_backup_of_a_cluster_with_a_manual_clock(again, tmp_path, monkeypatch):
+    (tmp_path / "graph" / backup.MODEL).write_bytes(model := stand_in(keep=KEEPS[1]))
+    manifest = backup.BackupManifest(
+        position=1, model=model_name(model), feature_limit=1e4, clock="manual", clock_ms=ms(2)
+    )
+    monkeypatch.setattr(backup, "_manifest_in", lambda _: manifest)
+    found = again("--graph graph --events events-0.parquet --queries queries.parquet out.parquet")
+    assert [list(row) for row in found.embedding] == [served(KEEPS[1], *each) for each in QUERIES]
 
 
 def test_the_queries_own_columns_come_out_as_they_went_in(again, tmp_path, monkeypatch):

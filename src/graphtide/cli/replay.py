@@ -58,7 +58,7 @@ def replay(
         time.monotonic(),
     )
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
-        content = checked_model(model, graph, feature_limit)
+        content = checked_model(model, graph, feature_limit, is_replayed=True)
         loaded = load_model(content, feature_limit or DEFAULT_FEATURE_LIMIT)
         with compiling_on_demand(loaded, cores := cores or allowed_cores()):
             count = command.replay(loaded, inputs, target, cores, report)

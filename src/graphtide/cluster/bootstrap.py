@@ -107,6 +107,8 @@ def checked_model(
     graph: Path | None,
     feature_limit: float | None,
     clock: ClockMode | None = None,
+    *,
+    is_replayed: bool = False,
 ) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
     from graphtide.cluster import backup
@@ -123,7 +125,7 @@ def checked_model(
         if model is None and backup.is_backup(graph):
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         if schema.has_times:
-            backup.clock_in(graph, is_mode_chosen=clock is not None)
+            backup.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
         _agreed_schema(content, schema, graph)
     return content
 
