@@ -16,6 +16,7 @@ from graphtide_lab.runners.fuzz.mutation import mutants
 TARGETS = {make.__name__: make for make in clients.TARGETS + nodes.TARGETS + times.TARGETS}
 
 _HANG_S = 60
+_COMPILING_S = 600  # for the kernels that a target's valid inputs need, with bounds checks
 _INPUTS_PER_LIFE = 500  # of a target's state
 
 
@@ -44,6 +45,8 @@ def fuzz(
 def fuzz_or_die(name: str, seed: int, inputs: int) -> Tally:
     """Ends the process, with a traceback, if it crashes or hangs."""
     faulthandler.enable()
+    faulthandler.dump_traceback_later(_COMPILING_S, exit=True)
+    fuzz(name, seed, 1)
     return fuzz(name, seed, inputs, partial(faulthandler.dump_traceback_later, _HANG_S, exit=True))
 
 
