@@ -168,8 +168,9 @@ class WorkerProcess:
         snapshots = Snapshots(
             self._registry, replica.layout, self._storage, partitioner, self._disk
         )
-        model_file = as_accepted(await read_model(self._registry, replica.model))
-        model = load_model(model_file, self._description.schema.feature_limit)
+        stored, schema = await read_model(self._registry, replica.model), self._description.schema
+        model_file = as_accepted(stored, has_times=schema.has_times)
+        model = load_model(model_file, schema.feature_limit)
         verdict = self._loading_verdict = FaultTracker(workers, time.monotonic())
         watched = self._log, ownership, self._loading, self._thread, verdict, config.token
         others = self._kernels.child_cpu_s, server.threads.native_ids
