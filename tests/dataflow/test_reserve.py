@@ -12,7 +12,7 @@ from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.recovery import introduce_to_newcomers
 from graphtide.dataflow.reserve import reserve_for
 from graphtide.dataflow.worker import Tuning, Worker, hub_order_for
-from graphtide.graph import features, lists
+from graphtide.graph import features, footprint, lists
 from graphtide.graph.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
@@ -212,3 +212,19 @@ def test_removing_vertices_changes_the_features_of_no_mirror():
     replica.log.batches.append(batch(Op.REMOVE_VERTEX, ids))
     replica.run_until_quiet()
     assert [worker.counters.rows_received for worker in replica.workers] == received
+
+
+def test_few_links_are_priced_once_and_not_with_every_list(monkeypatch):
+    lone = Lone()
+    lone.write(Op.ADD_EDGE, *ring(500, np.arange(1, 65)))
+    stored, (blocks, block_bytes, _) = (
+        footprint.Footprint(lone.worker.graph, footprint.HubPrices(0, 0)),
+        lone.worker.graph.lists.usage(),
+    )
+
+    def priced(share_of_links: float) -> float:
+        monkeypatch.setattr(footprint, "_FEW_LINKS", share_of_links)
+        return stored.doublings(1000, keeps_old=False).size_bytes.sum()
+
+    links_bytes = 1000 + lone.worker.graph.hubs.links.size_bytes
+    assert priced(0) - priced(1e6) == blocks @ block_bytes - links_bytes

@@ -59,6 +59,7 @@ def reserve_for(worker: Worker) -> Reserve:
     old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
     of_caches = sum(layer.cache.room * layer.cache.slot_bytes for layer in worker.layers)
+    of_links = sum(layer.cache.members.links.size_bytes for layer in worker.layers)
     mirrors = _mirrors_reserved_for(worker)
     of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
     of_old = int(share * old_bytes)
@@ -72,7 +73,7 @@ def reserve_for(worker: Worker) -> Reserve:
         of_old + of_mirrors + of_caches + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
         saving_bytes(graph),
         _working_bytes(worker, stored.hub_lengths, share, mirrors) + stored.longest_list_bytes(),
-        stored.doublings(keeps_old=share == 1),
+        stored.doublings(of_links, keeps_old=share == 1),
         stored.hub_bytes_per_end(),
         optional_bytes,
     )

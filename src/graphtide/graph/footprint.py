@@ -4,14 +4,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.graph.hubs import LINKS_ORDER
 from graphtide.graph.pages import MOST_DENSE_PAGE_BYTES
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Float64s, Int64s
 
-_LISTS_OF_AN_ARC = 2  # that of its vertex, and between hubs that of its links
 _SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that it has outgrown
 _DIRECTORY_BYTES = 16  # for a segment
 _LONG = 7 / 8  # of a short list's limit
+_FEW_LINKS = 1 / 256  # of the memory of the lists
 _BEGUN_PAGES = 32  # for each core: about one of each usual size class
 
 
@@ -50,19 +51,24 @@ class Footprint:
         """It is read whole, to be removed."""
         return self._graph.lists.entry_bytes * int(self.hub_lengths.max(initial=0))
 
-    def doublings(self, keeps_old: bool = True) -> Doublings:
+    def doublings(self, cached_links_bytes: int, *, keeps_old: bool) -> Doublings:
         """Each block may widen with its next arc, or if it is long become a hub. After the blocks
         come each hub's segments, and the index. Old blocks count if it always `keeps_old` ones."""
         lists, (blocks, block_bytes, _) = self._graph.lists, self._usage
         is_long = block_bytes > _LONG * (lists.cell_bytes << lists.short_order)
-        copies = _LISTS_OF_AN_ARC * (1 + keeps_old)
-        of_blocks = blocks * (copies * block_bytes + is_long * self._new_hub_bytes)
+        # The arc may widen a leaf of some hub's links too. If those are few, all count at once.
+        links_bytes = cached_links_bytes + self._graph.hubs.links.size_bytes
+        are_few = not keeps_old and links_bytes < _FEW_LINKS * lists.size_bytes
+        leaf_bytes = 0 if are_few else 2 * lists.cell_bytes << LINKS_ORDER
+        widened_bytes = block_bytes + np.minimum(block_bytes, leaf_bytes)
+        of_blocks = blocks * ((1 + keeps_old) * widened_bytes + is_long * self._new_hub_bytes)
         of_hubs = 2 * lists.count_segments(self._hubs) * self._segment_bytes
         free_in_index, of_index = self._graph.index.next_growth()
         ends = np.concatenate([blocks, lists.room_in_segments(self._hubs) + 1, [free_in_index + 1]])
-        return Doublings(
-            ends / self._arcs_per_end, np.concatenate([of_blocks, of_hubs, [of_index]])
-        )
+        sizes = np.concatenate([of_blocks, of_hubs, [of_index]])
+        if are_few:
+            ends, sizes = np.append(1, ends), np.append(links_bytes, sizes)
+        return Doublings(ends / self._arcs_per_end, sizes)
 
     def hub_bytes_per_end(self) -> float:
         """Any list may become a hub's. Unless it is among `doublings`, it is not yet long."""

@@ -26,7 +26,7 @@ from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
-_LINKS_ORDER = 7
+LINKS_ORDER = 7
 _ARCS_AT_ONCE = 1 << 11
 _BLOCKS_FOR_A_THREAD = 128
 
@@ -104,7 +104,7 @@ class Hubs:
 
     def empty_links(self) -> Lists:
         """A list for each slot."""
-        links = Lists(_LINKS_ORDER, self._pool, self._hash_key, self._lists.attribute_width)
+        links = Lists(LINKS_ORDER, self._pool, self._hash_key, self._lists.attribute_width)
         links.extend_to(len(self.vertices.array))
         return links
 
