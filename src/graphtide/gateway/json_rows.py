@@ -32,12 +32,13 @@ class JsonRows:
         embeddings = found.embeddings
         if embeddings.size <= FEW_VALUES:
             return _encode(found, as_numbers(embeddings), seen)
-        count, pieces = max(1, VALUES_IN_A_TURN // embeddings.shape[1]), []
+        count, pieces = max(1, VALUES_IN_A_TURN // embeddings.shape[1]), list[bytes | memoryview]()
         async with self._long if len(embeddings) > count else self._short:
             for first in range(0, len(embeddings), count):
                 await asyncio.sleep(0)
-                pieces.append(memoryview(as_numbers(embeddings[first : first + count]))[1:-1])
-            return _encode(found, msgspec.Raw(b"[%b]" % b",".join(pieces)), seen)
+                pieces += b",", memoryview(as_numbers(embeddings[first : first + count]))[1:-1]
+            before, key, after = _encode(found, [], seen).partition(b'"embeddings":[')
+            return b"".join([before, key, *pieces[1:], after])  # each copy would fault pages in
 
 
 def _encode(found: ReadResult, embeddings: Any, seen: str) -> bytes:

@@ -28,7 +28,7 @@ from graphtide.node.linux import die_with
 from graphtide.node.listener import Listener, raise_descriptor_limit
 from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.startup import read_config
-from graphtide.node.tuning import exempt_from_collection
+from graphtide.node.tuning import exempt_from_collection, keep_some_freed_memory
 from graphtide.protocol import tls
 from graphtide.protocol.certificates import host_identity
 
@@ -103,6 +103,7 @@ def main() -> None:
         raise_descriptor_limit()
         if config.cores > 1:  # PyArrow's first array imports any pandas, which forks can then share
             pa.array([0])
+        keep_some_freed_memory()
         exempt_from_collection()
         positions = SharedPositions(config.cores)
         positions.own, ends = _fork(config.cores)

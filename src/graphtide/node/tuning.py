@@ -1,4 +1,4 @@
-"""What a worker asks of the C library, the interpreter and the scheduler, and why."""
+"""What a server asks of the C library, the interpreter and the scheduler, and why."""
 
 import ctypes
 import gc
@@ -10,6 +10,7 @@ import sys
 import threading
 
 M_TRIM_THRESHOLD = -1
+M_MMAP_THRESHOLD = -3
 M_MMAP_MAX = -4
 M_ARENA_MAX = -8
 TRIM_THRESHOLD_BYTES = 512 << 20
@@ -44,6 +45,13 @@ def keep_freed_memory() -> None:
         mallopt(M_ARENA_MAX, 1)
         mallopt(M_MMAP_MAX, 0)
         mallopt(M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
+
+
+def keep_some_freed_memory() -> None:
+    """As `keep_freed_memory`, but only as far as glibc's own rising thresholds could ever go."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(M_MMAP_THRESHOLD, 32 << 20)
+        mallopt(M_TRIM_THRESHOLD, 64 << 20)
 
 
 def return_freed_memory() -> None:
