@@ -330,6 +330,11 @@ class Worker:
         if passed:
             self._due_audit = passed._replace(position=plan.end)
 
+    @property
+    def is_auditing(self) -> bool:
+        """Whether an audit's report waits for the next window."""
+        return self._audit is not None
+
     def audit(self) -> None:
         """Audit one stripe of the vertices, if the last window applied a request for that.
 

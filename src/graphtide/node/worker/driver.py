@@ -107,7 +107,7 @@ class Driver:
 
     def _advance(self, mesh: Mesh) -> None:
         """One window, the chores after it, and the rest before the next."""
-        if isinstance(self.feed, LogFeed):
+        if isinstance(self.feed, LogFeed) and not self.worker.is_auditing:
             self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
