@@ -137,6 +137,19 @@ def test_counters_never_fall() -> None:
     assert overview(restarted, samples[0]).replicas[0].workers[0].rates is None
 
 
+def test_freshness_is_added_up_over_workers_and_their_restarts() -> None:
+    totals, samples = ReplicaTotals(), [healthy_sample(2, 1, float(at_s)) for at_s in (1, 2, 3)]
+    samples[2].workers[0].incarnation = "new"
+    for sample, lags_s in zip(samples, ([0.1], [0.1, 2.0, 3.0], [float("inf")]), strict=True):
+        for lag_s in lags_s:
+            sample.workers[0].lags.observe(lag_s)
+    samples[2].workers[1].lags.observe(0.25)
+    found = [scrape(sample, totals) for sample in samples][-1]
+    bounds = "0.1", "0.25", "2.0", "30.0", "+Inf"
+    assert [found["freshness_seconds_bucket", bound, "0"] for bound in bounds] == [0, 1, 2, 3, 4]
+    assert found["freshness_seconds_sum", "0"] == 5.25
+
+
 def test_what_the_sequencer_and_the_registry_hold_is_reported() -> None:
     found = scrape(healthy_sample(2, 1, 1.0), ReplicaTotals())
     assert (found["writer_names",], found["registry_keys",]) == (12, 7)
