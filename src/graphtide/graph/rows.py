@@ -133,7 +133,8 @@ class Rows:
 
     @property
     def claimed_bytes(self) -> int:
-        return self._claimed * (self._blank.nbytes + self.versions.changed.itemsize)
+        resident = min(self._claimed, self._most_logged)  # less once the arrays have moved
+        return resident * (self._blank.nbytes + self.versions.changed.itemsize)
 
     def undo_bytes(self, changing: int) -> int:
         """The new memory that the undo log takes if so many rows change. Any thread may ask."""
