@@ -79,6 +79,23 @@ With one client, no caller of a gateway ever saw a position fall, even without `
 | Ask the front at each read | Two more messages for each. |
 | **Each process publishes its minimum positions in shared memory** | A read compares two short strings of bytes, and copies only after a change. |
 
+## The result
+
+The old gateway and the new one on four cores ran by turns, for a second in each case, at a high priority under a load average of 47. The last turn was cut short.
+
+| | old | new | goal |
+|---|---|---|---|
+| `json:100:1`, p50 in ms | 3.4, 3.4, 3.6 | 2.8, 2.2, 2.8 | 1.5: **missed** |
+| `json:1:32`, requests a second | 1,770, 1,820, 1,680 | 10,990, 8,600, 10,100 | 10,000: in two of three |
+| its p99 in ms | 111, 109, 130 | 7.2, 11.3, 7.9 | 10: in two of three |
+| `arrow:10000:16`, ids a second | 1.5M, 1.3M, 1.3M | 4.3M, 3.4M | 1M: met |
+| `arrow:100:16`, ids a second | 87,000, 79,000, 84,000 | 415,000, 326,000 | **missed,** if reads so small count as bulk |
+
+Under a load average of 23, one run of the new gateway gave 1.08 ms and 17,600 requests a second, and another a minute later 1.88 ms and 11,900. The old one then gave 1.66 ms and 1,980.
+A lone request takes 0.7 to 1 ms of CPU, where one of many takes 0.2. We suppose that it finds the caches cold, and have not measured on an idle machine.
+
+The black-box checker kept every rule with `--gateway-cores 3`, in one run in which the gateway and a worker were each killed and paused.
+
 ## What it costs
 
 A worker asks for a pause of 8 to 25 ms once two remote clients are busy, and each process counts as one. So 32 callers of a large gateway on another machine would be capped at 4,000 requests a second or fewer,

@@ -1,5 +1,7 @@
 # The gateway: HTTP, metrics and the status page
 
+The parser and the single process have [since been replaced](a-gateway-on-many-cores.md).
+
 ## The framework
 
 | | CPU to import, with msgspec | memory |
