@@ -163,7 +163,10 @@ def times(table: pa.Table, name: str, needed: Bools) -> NDArray[np.datetime64]:
     column = _column(table, name, needed)
     if column is not None and pa.types.is_nested(column.type):
         raise InvalidInput(f"{name} must hold timestamps, not {column.type}")
-    cells = None if column is None else column.to_numpy(zero_copy_only=False)
+    try:
+        cells = None if column is None else column.to_numpy(zero_copy_only=False)
+    except pa.ArrowException as error:
+        raise InvalidInput(f"{name} must hold timestamps: {error}") from error
     return as_times(name, cells, len(table), needed).view("datetime64[ms]")
 
 

@@ -18,7 +18,7 @@ from graphtide.graph.image import InMemory
 from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.pieces import HEADER as PIECE
-from graphtide.graph.pieces import MAGIC, SNAPSHOT_FORMAT, Kind, seal
+from graphtide.graph.pieces import MAGIC, OLDEST_FORMAT_OF_PIECES, SNAPSHOT_FORMAT, Kind, seal
 from graphtide.graph.restoring import restore
 from graphtide.graph.snapshots import Save, take_image
 from graphtide.graph.vertex_cut import Outdated, SplitList
@@ -197,7 +197,8 @@ def _old_snapshot() -> bytes:
 def resealed(data: bytes) -> memoryview:
     """With the right checksum on each piece, if it is made of those."""
     content, at = _array(data), 0
-    while data[6:7] == bytes([SNAPSHOT_FORMAT]) and at + PIECE.size <= len(data):
+    has_pieces = OLDEST_FORMAT_OF_PIECES <= int.from_bytes(data[6:7]) <= SNAPSHOT_FORMAT
+    while has_pieces and at + PIECE.size <= len(data):
         *_, kind, words = PIECE.unpack_from(data, at)
         if kind > Kind.SUMMARY or (stop := at + PIECE.size + 8 * words) > len(data):
             break
