@@ -6,6 +6,7 @@ outcome was unknown counts from the position that repeating it returned.
 
 import multiprocessing
 import os
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -121,6 +122,19 @@ def monotonic(case: Case) -> Iterator[str]:
             least = np.maximum(seen[event.client][event.vertices], event.at_least)
             for at in np.flatnonzero(event.positions < least)[:1]:
                 yield f"{case.describe(event)} went from {least[at]} to {event.positions[at]}"
+
+
+@rule(needs="gets")
+def gateway_is_monotonic(case: Case) -> Iterator[str]:
+    """Also without `seen`, and on any connection, but for the faults that restart it."""
+    seen = np.zeros(case.vertex_count, np.int64)
+    reads = (read for read in case.record.reads if read.client.startswith("gets"))
+    for read in sorted(reads, key=lambda read: read.began):
+        if re.search("gateway|everything|down_|in_turn", case.during(read.ended)):
+            seen[:] = 0
+        if (read.positions < seen[read.vertices]).any():
+            yield f"{case.describe(read)} went back"
+        seen[read.vertices] = read.positions
 
 
 @rule()

@@ -153,6 +153,15 @@ def go_backwards(case: Case, record: Record) -> None:
     record.reads.append(_repeated(read, 0.001)._replace(positions=read.positions - 1, at_least=0))
 
 
+@_breaks("gateway_is_monotonic")
+def go_backwards_on_another_connection(case: Case, record: Record) -> None:
+    read = record.reads[0]._replace(client="gets", began=0, ended=0)
+    record.reads += [
+        read,
+        _repeated(read, 1)._replace(client="gets-1", positions=read.positions - 1),
+    ]
+
+
 @_breaks("monotonic")
 def ignore_at_least(case: Case, record: Record) -> None:
     read = record.reads[0]

@@ -105,6 +105,7 @@ def http_writer(stage: Stage) -> None:
 def http_reader(stage: Stage) -> None:
     """Passes `seen` from each read to the next, by JSON and by Arrow, and looks at single rows."""
     gateway, recorder, name = Gateway(stage, "read"), stage.recorder, stage.name
+    others = [Gateway(stage, "read") for _ in range(4)]  # so as to reach its other processes
     seen, newest, turn, has_times = "", 0, 0, stage.workload.has_times
     while not stage.says("stop"):
         time.sleep(random.uniform(0, 0.1))
@@ -114,7 +115,8 @@ def http_reader(stage: Stage) -> None:
         query = {"timeout": 1, "at_least": at_least}
         if turn % 3 == 0:
             vertices, who = vertices[:1], f"{name}-once-{turn}"  # it has no token
-            status, answer = gateway.ask(f"/v1/vertices/{IDS[vertices[0]]}", query, None)
+            link = others[turn % len(others)]
+            status, answer = link.ask(f"/v1/vertices/{IDS[vertices[0]]}", query, None)
         elif turn % 3 == 1:
             asked = {"ids": list(map(str, IDS[vertices]))} | ({"seen": seen} if seen else {})
             status, answer = gateway.ask("/v1/read", query, json.dumps(asked).encode())
