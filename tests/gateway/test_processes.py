@@ -202,6 +202,22 @@ def test_if_one_process_is_killed_all_start_again(gateway: Gateway, victim: int)
     assert not [each for each in old if each.is_running() and each.status() != "zombie"]
 
 
+def test_the_first_process_says_how_a_fork_has_ended() -> None:
+    program = """
+import asyncio, os, socket
+from graphtide.gateway.channel import Channel
+near, far = socket.socketpair()
+if not os.fork():
+    os.kill(os.getpid(), 9)
+far.close()
+async def main():
+    await (await Channel.over(near)).serve({})
+asyncio.run(main())
+"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, check=False)
+    assert done.returncode == os.EX_SOFTWARE and b"exited with status -9;" in done.stderr
+
+
 def test_requests_under_way_are_answered_before_it_stops(gateway: Gateway) -> None:
     """The signal goes to every process, as from a terminal."""
     with gateway.a_caller_each() as callers:

@@ -7,6 +7,8 @@ Both ends are forks of one program, and nobody else has their sockets.
 
 import asyncio
 import itertools
+import logging
+import os
 import socket
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -15,12 +17,16 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from graphtide.node.logs import exit_at_once
 from graphtide.node.startup import crash
 
 Offer = Callable[..., AbstractAsyncContextManager[Any]]
 Offers = dict[str, Offer]
 Hold = Offer  # like `Channel.hold`: its first argument names the offer
 
+logger = logging.getLogger(__name__)
+
+_EXIT_PATIENCE_S = 1.0
 _LENGTH_BYTES = 4
 
 
@@ -43,6 +49,20 @@ async def ask(hold: Hold, name: str, *arguments: object) -> Any:
 def nearby(offers: Offers) -> Hold:
     """In place of a channel, for offers of this process."""
     return lambda name, *arguments: offers[name](*arguments)
+
+
+async def _end_too() -> NoReturn:
+    """The supervisor sees only the first process, so that says how a fork has ended."""
+    try:
+        _, status = await asyncio.wait_for(asyncio.to_thread(os.wait), _EXIT_PATIENCE_S)
+    except ChildProcessError:  # this is a fork
+        pass
+    except TimeoutError:
+        crash("another process of this gateway has hung up", None)
+    else:
+        code = os.waitstatus_to_exitcode(status)
+        logger.warning("a process of this gateway exited with status %d; ending the rest", code)
+    exit_at_once(os.EX_SOFTWARE)
 
 
 class Channel:
@@ -100,7 +120,7 @@ class Channel:
             length = int.from_bytes(await self._reader.readexactly(_LENGTH_BYTES))
             return msgspec.msgpack.decode(await self._reader.readexactly(length))
         except (EOFError, ConnectionError):
-            crash("another process of this gateway has ended", None)
+            await _end_too()
 
     def _send(self, *message: object) -> None:
         if not self._writer.is_closing():  # or else `serve` ends this process

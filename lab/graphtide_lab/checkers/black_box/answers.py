@@ -27,6 +27,8 @@ SMALL_READERS = ("ranker", "search", "views", "forking")  # these never ask for 
 REFUSED = "overloaded with reads"
 POSITIONS_PER_PROCESS = 150  # fewer do not pay for starting one
 MOST_PROCESSES = 8
+MOST_UNKNOWN = 0.05  # the share of positions whose graph may depend on a clock that nobody saw
+UNKNOWN_IN_AN_OUTAGE = 20  # positions, which even a short run may have
 
 # A position and a model's name, with the vertices and the rows of each read that gave those, and
 # what it assumed. A read that assumed something is alone in its group, by a number of its own.
@@ -100,6 +102,8 @@ def exact(case: Case) -> Iterator[str]:
     case.figures["rows held to 1e-5"] = sum(flat)
     case.figures["largest share of the tolerance"] = round(max(worst), 3)
     yield from sorted(chain(*violations))
+    if sum(unknown) > max(UNKNOWN_IN_AN_OUTAGE, MOST_UNKNOWN * len(groups)):
+        yield f"{sum(unknown)} of {len(groups)} positions could not be judged"
 
 
 @rule()
