@@ -77,3 +77,7 @@ At 1M updates a second on 8 shares, in windows of 0.2 s, the last layer turned n
 - Nothing is admitted while no window runs. The memo serves repeated reads then.
 - The costs in `CacheTuning` were reckoned for width 16, and not fitted. Wide rows and attention use the same.
 - With `latest` nothing is cached, since its lists are not symmetric.
+
+## Afterwards
+
+The budget went to 8%, with 52% of it for the last layer, since 9% would have filled [the large rig](runs/second-full-size.md) from the start.
