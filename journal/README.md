@@ -29,6 +29,30 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [pacing-writes.md](pacing-writes.md): accepting writes at the workers' rate, and the log's room
 - [pacing-giants.md](pacing-giants.md): batches that reach over a million arcs take turns
 - [an-init-job-that-outlives-upgrades.md](an-init-job-that-outlives-upgrades.md): why the chart asks `status` before it runs `init`
+- [cheaper-deltas.md](cheaper-deltas.md): cheaper deltas
+- [last-layer-in-slices.md](last-layer-in-slices.md): the last layer in slices, or every hub on every copy
+- [plan-for-whole-copies.md](plan-for-whole-copies.md): `plan` recommends whole copies
+- [reads-in-slices.md](reads-in-slices.md): copies add reads: slices
+- [state-by-use.md](state-by-use.md): aggregators by use
+- [the-large-rig-holds.md](the-large-rig-holds.md): towards a large rig that holds
+
+**A thousand small machines**
+
+- [a-reserve-for-mirrors.md](a-reserve-for-mirrors.md): a sharded worker reserves for an eighth of its mirrors
+- [a-windows-fixed-cost.md](a-windows-fixed-cost.md): what a window costs one of 950 workers
+- [leaner-rows.md](leaner-rows.md): leaner rows: what was worth its CPU
+- [replacing-one-of-a-thousand.md](replacing-one-of-a-thousand.md): replacing one machine of a thousand in 20 s
+- [replaying-from-memory.md](replaying-from-memory.md): log readers keep what a replay will need
+
+**Edges have a time**
+
+- [expiry-by-blocks.md](expiry-by-blocks.md): expiry keeps a deadline for each block, and nothing for each edge
+- [latest-k.md](latest-k.md): the latest k arcs, as a second family of lists
+- [open-removals.md](open-removals.md): removing the oldest copy, or all copies
+- [overlays.md](overlays.md): scoring an event without saving it
+- [recipes-with-time.md](recipes-with-time.md): two recipes with time, and what a user's trial of it found
+- [replay-by-overlays.md](replay-by-overlays.md): embeddings as of past moments
+- [the-clock-in-the-log.md](the-clock-in-the-log.md): the clock in the log
 
 **The dataflow**
 
@@ -87,6 +111,9 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [scattered-reads.md](scattered-reads.md): pauses and relays, and why there is no cache
 - [choosing-a-replica.md](choosing-a-replica.md): failing over without going backwards
 - [forking-a-client.md](forking-a-client.md): working in a forked child, and copying a caller's arrays in time
+- [a-file-for-each-kernel.md](a-file-for-each-kernel.md): a file for each compiled kernel
+- [a-gateway-on-many-cores.md](a-gateway-on-many-cores.md): a gateway on many cores
+- [compiling-in-parallel.md](compiling-in-parallel.md): compiling in parallel
 
 **The log and snapshots**
 

@@ -6,6 +6,18 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 - Near its memory limit, a worker [refused writes during a dump](dump_takes_all_spare_memory.md), and a whole copy [started over after it had given up its view](copy_without_a_view_starts_over.md).
 - `export` took models that [compute something else beyond every trial](export_misses_what_no_trial_reaches.md) in their real dtype, or with an `adj_t`: by a branch, by a constant that rounding chooses, or in their own `message_and_aggregate`.
+- [Each `advance_clock` waited for a cut of its own](advances_waited_for_a_cut_each.md).
+- [Audits of the caches were not reserved for](audits_of_caches_were_not_reserved_for.md).
+- [One of 950 workers would have refused all additions](one_of_950_would_refuse_all_writes.md).
+- [`replay` changed or refused the other columns of its queries](replay_changes_the_queries_columns.md).
+- [`replay` wrote its output over a file of events](replay_replaces_a_file_of_events.md).
+- [`serve` began a manual clock before 1970](serve_began_its_clock_before_1970.md).
+- [A new worker that was interrupted kept an old choice of the latest arcs](shortlist_made_before_the_first_choice.md).
+- [A slice could end between the two records of an edge](slice_parted_an_edges_records.md).
+- [Slow answers put the clock ahead of real time](slow_answers_put_the_clock_ahead.md).
+- [Some ordinary times were misread, ignored or refused](times_as_people_give_them.md).
+- [Questions that waited for a position skipped their turns](waiting_questions_skipped_their_turns.md).
+- [A worker that stalled for 3 s in every 6 was never named or replaced](worker_that_stalls_again_and_again.md).
 
 ## Fixed by `7adf3aaf`
 
