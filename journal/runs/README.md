@@ -6,9 +6,6 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 |---|---|
 | [One machine](one-machine.md) | The standard rig: rates, faults, wide models, PyG and Pathway, and what each release gained or lost. |
 | [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
-| [The second full-size run](second-full-size.md) | The large rig at four loads, with checked answers. None holds. |
-| [Whole copies on real machines](whole-copies.md) | 200 shares on each of several machines of 8 cores. |
-| [A rehearsal for 1,000 small machines](sharded-rehearsal.md) | The scripts from end to end, on a few. |
 | [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
 | [A thousand small nodes](a-thousand-small-nodes.md) | What a model predicts for 950 workers of one core, written before the run. |
 | [Families of model](model-families.md) | GCN, attention, types and wide layers on the standard rig. |
