@@ -4,7 +4,7 @@
 
 ## Where the time goes
 
-We timed three stages of every record batch in the clients, on four clusters. Figures are ms, p50 / p99, from one load machine in one run.
+We timed three stages of every record batch in the clients, on three clusters. Figures are ms, p50 / p99, from one load machine in one run.
 
 | log machines | their hosts took | commits a second | held by the client | stored | committed | the whole write |
 |---|---|---|---|---|---|---|
@@ -26,7 +26,7 @@ Two more things made it worse at 1,000 writers:
 | the sequencer's own CPU for a batch of 30 updates, on a Zen 5 | 8.9 µs | 3.6 µs |
 | the load generator's for making one of 8 | 95 µs, in a thread for each writer | 17 µs, with no thread |
 
-The first is 0.44 of a core at 50,000 batches a second, and would be all of one on a crowded Zen 3. Looking for giants and for times had added about half of it since the last fleet.
+The first is 0.44 of a core at 50,000 batches a second, and would be all of one on a crowded Zen 3. Looking for giants and for times had added about a third of it since the last fleet.
 Looking once for a whole record batch saved 2.1 µs. Deciding a run of new sequences as one claim saved 3.0.
 
 ## Not built

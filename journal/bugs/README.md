@@ -4,6 +4,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `7adf3aaf`
 
+- On real machines, [a proxy ended](proxy_ends_on_a_reset_within_tls.md) when a client hung up. In part: [sequencers deposed each other](sequencers_depose_each_other.md) after a lost log machine, and [a giant's window made reads fail](giant_window_makes_reads_fail.md).
 - Near its memory limit, a worker [refused writes during a dump](dump_takes_all_spare_memory.md), and a whole copy [started over after it had given up its view](copy_without_a_view_starts_over.md).
 - `export` took models that [compute something else beyond every trial](export_misses_what_no_trial_reaches.md) in their real dtype, or with an `adj_t`: by a branch, by a constant that rounding chooses, or in their own `message_and_aggregate`.
 - [Each `advance_clock` waited for a cut of its own](advances_waited_for_a_cut_each.md).

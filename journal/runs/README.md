@@ -8,6 +8,8 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
 | [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
 | [A thousand small nodes](a-thousand-small-nodes.md) | What a model predicts for 950 workers of one core, written before the run. |
+| [A rehearsal for that run](sharded-rehearsal.md) | 18 workers of one core, a lost machine, and what such a machine gives. |
+| [Whole copies](whole-copies.md) | Six copies of 1.2B edges on real machines: the rate that held, lost machines, and the times to load, save and restart. |
 | [Families of model](model-families.md) | GCN, attention, types and wide layers on the standard rig. |
 | [Soaks](soaks.md) | Eight hours with a fault every minute. |
 | [One bad log node](one-bad-log-node.md) | How long writes waited for each kind of fault, by what the node led. |

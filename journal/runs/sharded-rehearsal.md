@@ -21,7 +21,7 @@ They were virtual Zen 4s. Each worker had the traffic that it would have among 1
 **The scripts work, and no run held.** All 28,722 checked rows were right, no stale row was unmarked, and no position went backwards.
 
 - Acknowledgements missed because [the hosts took half the CPU of two log machines](../slow-acknowledgements.md).
-- Reads were fresh again 20 s after the machine was lost. The spare took over after 4.7 s, had its snapshot at 5.7, had restored it at 10.8, and published at 19.1. Among 950 it would have three times the mirrors to receive.
+- Reads were fresh again 20 s after the machine was lost. The spare took over after 4.7 s, had its snapshot at 5.7, had restored it at 10.8, and published at 19.1. Among 950 it would have more mirrors to receive.
 - Reads were fresh by the end of the overload. But some were stale 37 s later, for under a second, so the limit of 30 s counts as missed. `flash-sale` had such a second too, before its fault. We did not find why.
 
 ## What a machine of one core gives
@@ -33,7 +33,7 @@ They were virtual Zen 4s. Each worker had the traffic that it would have among 1
 | busy, in `steady` | 0.32 of the core. The dataflow had 0.09, the rest of the worker 0.07, the store 0.06 and the network's tunnel 0.07 |
 | stolen by the host | 0.03 to 0.07 on average, and 0.3 on the worst machines when we looked |
 | making the graph from its seed, and saving it | 100 s |
-| **compiling the kernels** | **4.5 minutes on the quickest, and 10.3 on the slowest** |
+| **compiling the kernels** | **about 3 to 5 minutes, and 10.3 on the slowest** |
 
 So all but the dataflow took 0.23 of the core, with only two relays to answer. [The model](a-thousand-small-nodes.md#what-moves-it) says that 400,000 updates a second do not stay fresh at 0.25.
 We did not measure the link's speed, nor how often a machine stalls.
