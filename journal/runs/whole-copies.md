@@ -75,7 +75,7 @@ The load was as late in this run. Its slowest write, 4.0 s, came before the firs
 | `verify` | ends | **Not finished.** It was at 76% after 221 s, when we gave the machines back. |
 | `backup` | ends | **Not run.** |
 
-The first three limits were set for a worker of 24 cores. A copy's machine used 25,500 MiB at most in the two long runs. We did not look at the memory of `dump` or `verify`.
+The first three limits were set for one machine of 32 cores. A copy's machine used 25,500 MiB at most in the two long runs. We did not look at the memory of `dump` or `verify`.
 
 ## What we got wrong
 
