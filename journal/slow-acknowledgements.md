@@ -8,7 +8,7 @@ We timed three stages of every record batch in the clients, on three clusters. F
 
 | log machines | their hosts took | commits a second | held by the client | stored | committed | the whole write |
 |---|---|---|---|---|---|---|
-| 4 cores, Zen 5 | about 3% | 500 | 50 / 52 | 5 / 11 | 29 / 52 | 67 / 109 |
+| 4 cores, Zen 5 | 1% | 500 | 50 / 52 | 5 / 11 | 29 / 52 | 67 / 109 |
 | the same | 15% | 415 | 50 / 58 | 11 / 30 | 49 / 90 | 97 / 189 |
 | 2 cores, Zen 4 | 18% | **66** | 51 / 57 | 21 / 92 | 67 / 251 | 128 / 339 |
 | 2 cores, Zen 3, 75 to 95% busy | 5 to 15% | 370 | 51 / 76 | 31 / 131 | 300 / 742 | about 500 / over 2,000 |
