@@ -62,3 +62,55 @@ We read every change since `8dc54b33` to the tests of the log, the dataflow, the
 | `test_putting_an_edge_back_takes_no_memory_for_each_of_its_copies` | It measured a second call on the same graph, which hides what the first keeps. | restored |
 | `test_a_save_takes_what_was_expected_and_is_freed_without_the_collector` | The upper bound on the price, which was 15 times the peak. It also failed, on 20 KB of small objects. | Both old bounds hold, with a full queue on 8M edges. |
 | `test_a_window_that_turns_out_dense_has_applied_no_delta` | It changes 1,000 rows, and not 10. | Left: a few rows with many arcs now take deltas by design, and the bits are the same. |
+
+## The results that the next check replaced
+
+| | result |
+|---|---|
+| P1 | Held (all runs). |
+| P2 | Held (all runs but `shards`, which never became quiet). |
+| P3 | Held (all runs). |
+| P4 | Held (all runs), at a light load, and in gluts on slowed workers (`paced`, `glut`, `last`). |
+| P7 | Held (`copies`, `shards`, `resized`), in storms. |
+| P8 | Held (all runs). |
+| P9 | Held (all runs). |
+| P10 | Held (all runs). |
+| P11 | Partly: held for a log node's old disk (`typed`), and for a worker's empty and old ones (`copies`, `s3`). |
+| P12 | Held (`disks`), with unsynced writes dropped. |
+| P13 | Held for 6,659 repeats (all runs). |
+| P19 | Held (all runs): at worst 0.2 of the tolerance. |
+| P20 | Partly: held over 18,000 batches (`paced`). |
+| P25 | Held (all runs). |
+| P26 | Held for tokens (all runs) and forks (all but `typed`). |
+| P27 | Held (all runs). |
+| P29 | Held (all runs): the oldest unmarked row was 1.97 s old. No clock was frozen. |
+| P30 | Not checked on 0.3.0. From `821b3bc3` on: held (`clocks`): wall clocks were moved by 3 s, 3 hours and 30 years. Not those of NATS's servers, or of clients |
+| P31 | Partly (the timed runs): held for about two minutes between faults, at a light load. |
+| P32 | Held (`copies`, `s3`): the steady reader got no marked row in any fault of one copy. |
+| P33 | Held (`copies`): while the whole log was paused, reads were marked, and none failed. |
+| P34 | Held for 8,412 refusals (all runs). |
+| P35 | Partly (all runs): nothing of an invalid batch was applied. |
+| P36 | Held (all runs). |
+| P37 | Partly (all runs): held for the recorded reads and writes, with 1 to 5 s of slack. |
+| P42 | Held (all runs). |
+| P45 | **In doubt.** Writes went on in most faults. But while a worker is away, the graph may grow only by [what its last report allowed](promises-of-0.3.0.md#what-was-slow): in `paced`, 1.8M additions at 15% of 5 GiB. |
+| P47 | Partly (`copies`, `typed`, `shards`): held for pauses. |
+| P48 | Partly (`copies`, `typed`, `resized`): held for all workers at once, but not for all their disks. |
+| P49 | Held for whole copies (`copies`, `s3`). **In doubt** for shards: in storms on full cores, 8 reads were marked and 4 failed in two faults (`shards`), with no control. |
+| P53 | Not checked on 0.3.0. At `8c92d55d`: partly (`gray-relays`): no read failed while a relay was killed or cut off |
+| P54 | Held (the timed runs): writes waited 0.7 to 1.3 s. In a glut they may go on being refused for lag. |
+| P55 | Partly (`disks`): writes waited 1.4 s for a disk that hung. [Known issues](../../docs/known-issues.md#not-reached-run-or-explained) break it on full cores. |
+| P56 | Not checked on 0.3.0. On 0.2.0: partly (`drawn`): held once, for the rows. |
+| P57 | Partly (`typed`): held for an old disk. |
+| P59 | Partly (`disks`): held twice, and writes waited under 7 s. No disk was empty. |
+| P63 | Held (the timed runs). |
+| P65 | Held (`copies`, `typed`, `s3`, `disks`). No option differed. |
+| P76 | Partly (`resized`): held for two resizes, with a worker killed in each. In `shards`, a resize onto too little memory was refused. |
+| P77 | Not checked on 0.3.0. On 0.2.0: partly (`replace`): each row was of the model that its result named, through four models. |
+| P81 | Held (the timed runs). |
+| P82 | Held (the timed runs). |
+| P83 | Held (the timed runs). |
+| P85 | Held (the timed runs). |
+| P86 | Held (the timed runs). |
+| P95 | Held for 69 dumps (all runs). |
+| P97 | Held for 37 backups under faults (the timed runs), and the last of every run that finished. |
