@@ -41,7 +41,7 @@ If that edge has expired first, or a dump's position has no other read, the posi
 
 - **`clock_is_real`,** in the first `expiry` and `wrong-clocks`: [the clock was up to 36 ms ahead](../bugs/slow_answers_put_the_clock_ahead.md). Fixed.
 - **`nothing_crashes`,** in `copies` again: [a gateway took a killed process for a crash of its own](../bugs/gateway_did_not_say_why_a_process_ended.md). Fixed.
-- **`quiet_is_quiet`,** in `timed-grid` again: 24 reads were marked and one write was refused, over 2 s after `status` was healthy. Its 17 workers and 17 clients shared seven cores. We ran no control on more, so this is open.
+- **`quiet_is_quiet`,** in `timed-grid` again: 24 reads were marked and one write was refused, over 2 s after `status` was healthy. Its 17 workers and 17 clients shared seven cores. A control with the same seed, on 14 cores and slightly later code, kept every rule.
 - **Rules on time,** in every run beside the test suite but `power`: reads were marked while a copy failed, and writes waited for up to 32 s. In `timed-grid` the steady writer's stopped for the last minute.
   There and in `expiry`, refusals named the memory of a cgroup of 14 GiB that several clusters shared. With the same seeds, cores of their own and 36 GiB, only the failure above remained.
 
