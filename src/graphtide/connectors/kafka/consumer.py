@@ -149,14 +149,19 @@ class KafkaSource:
 
     def lag(self) -> dict[str, int]:
         """For each partition of this process. It asks the brokers, and may run in any thread."""
-        applied = self._opening | {
-            key: each.stream.applied[0] for key, each in self._partitions.copy().items()
-        }
+        opening = self._opening
+        known = {key: each.stream.applied[0] for key, each in self._partitions.copy().items()}
+        applied = opening | known
         try:
             ends = self._topics.ends(applied) if applied else {}
         except KafkaException as error:
             raise SourceError(_described(error)) from error
-        return {f"{key[0]}[{key[1]}]": max(0, end - applied[key]) for key, end in ends.items()}
+        # The group's offset cannot show that nothing is left: a restored cluster is behind it.
+        return {
+            f"{key[0]}[{key[1]}]": max(0, end - applied[key])
+            for key, end in ends.items()
+            if key in known or end > applied[key]
+        }
 
     def _config(self) -> dict[str, Any]:
         return self._settings | {"error_cb": self._on_error}
