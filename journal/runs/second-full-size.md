@@ -26,8 +26,9 @@ The worker used 13.6 cores, the log and its sequencer 3.1, and the load 5.5.
 | a window with one edge, 32 of them | 2.0 to 7.0 ms, with a median of 4.2 | 10 |
 | `verify` | 35% in 150 s, when we stopped it. The worker's peak rose by under 0.4 GiB | it ends |
 
-`purge`, `dump`, `backup` and a read's cost inside the worker were not measured at this size.
+[Each step has its row](../../benchmarks/results/large-rig.csv). `purge`, `dump`, `backup` and a read's cost inside the worker were not measured at this size.
 
 ## The answers
 
-CHECKS
+All 179,135 rows that were checked were right, at 18 positions: one for each minute of a step, and one after it. The largest error was 1.7e-6. No position went back, no unmarked row was stale, and no audit failed.
+The oracle took 32 minutes on 14 to 18 shared cores, or about 100 s for each position.
