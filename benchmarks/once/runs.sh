@@ -3,10 +3,10 @@ HERE=$(dirname "${BASH_SOURCE[0]}")
 export PATH=$PWD/.venv/bin:$PATH XDG_CACHE_HOME=$PWD/build/cache COLUMNS=150
 mkdir -p build; echo >> build/rounds; ROUND=$(wc -l < build/rounds)
 b() {
-  local out=$(mktemp -p build) began=$SECONDS code
+  local out=$(mktemp -p build) began=$SECONDS words=$* code
   timeout -k 20 -s INT 300 taskset -c "${ON:-0-31}" graphtide-lab bench "$@" --json "$out.json" > "$out" 2>&1
   code=$?
-  echo "# ${*: -6} rc$code $((SECONDS - began))s ${ON:+paired}"
+  echo "# ${words##*for 15} rc$code $((SECONDS - began))s ${ON:+paired}"
   if [ -e "$out.json" ]; then python "$HERE/brief.py" "$out.json" 2>&1 | tail -c 800; else tail -c 400 "$out"; fi
 }
 pair() { ON=0-15 b $1 > build/left & ON=16-31 b $2 > build/right; wait; cat build/left build/right; }
