@@ -57,7 +57,7 @@ In the second one second was bad, 3 s after the cut had healed, and the writers 
 
 ## How many reads
 
-**The aim, 3.5 times the reads from four copies, has not been shown on real workers.** `micro.read_capacity` needs 32 quiet cores, and we had none.
+The aim was 3.5 times the reads from four copies. [On quiet cores they later gave 4.6 and 4.7 times](runs/quiet-cores.md#copies). But `micro.read_capacity` needs 32 of those, and at first we had none.
 
 | copies × cores | shares | ids/s | cores that the workers got | |
 |---|---|---|---|---|

@@ -7,6 +7,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [One machine](one-machine.md) | The standard rig: rates, faults, wide models, PyG and Pathway, and what each release gained or lost. |
 | [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
 | [The second full-size run](second-full-size.md) | The large rig at four loads, with checked answers. None holds. |
+| [0.4.0 on quiet cores](quiet-cores.md) | A million updates a second, copies and their faults, times, and what 0.4.0 lost against 0.3.0. |
 | [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
 | [A thousand small nodes](a-thousand-small-nodes.md) | What a model predicts for 950 workers of one core, written before the run. |
 | [A rehearsal for that run](sharded-rehearsal.md) | 18 workers of one core, a lost machine, and what such a machine gives. |
