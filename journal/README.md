@@ -114,6 +114,8 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [a-file-for-each-kernel.md](a-file-for-each-kernel.md): a file for each compiled kernel
 - [a-gateway-on-many-cores.md](a-gateway-on-many-cores.md): a gateway on many cores
 - [compiling-in-parallel.md](compiling-in-parallel.md): compiling in parallel
+- [slow-acknowledgements.md](slow-acknowledgements.md): slow acknowledgements on real machines
+- [verifying-sooner.md](verifying-sooner.md): verifying sooner
 
 **The log and snapshots**
 

@@ -19,6 +19,9 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Some ordinary times were misread, ignored or refused](times_as_people_give_them.md).
 - [Questions that waited for a position skipped their turns](waiting_questions_skipped_their_turns.md).
 - [A worker that stalled for 3 s in every 6 was never named or replaced](worker_that_stalls_again_and_again.md).
+- [A lost copy's snapshot moved to a log node, which stopped writes (open)](copy_on_a_log_node_stops_writes.md).
+- [A gateway did not say why one of its processes had ended](gateway_did_not_say_why_a_process_ended.md).
+- [A connector showed no lag before it had asked the cluster](lag_of_zero_while_opening.md).
 
 ## Fixed by `7adf3aaf`
 
