@@ -117,3 +117,14 @@ The third row's partner was plain `steady`, which missed too, with a read p99 of
 After A we guessed that questions had reached their limit of half the event loop's time. Raising it did not meet the aim, though the host may still have been busy, so we left it.
 These reads share the interpreter with the windows, and twice as many make a window 1.7 times as long. One that comes during a publication goes to the slow thread, and may wait for a window.
 Publishing took about 4% of the time, so that could set the p99. We did not count them. [Answering on the read threads](../overlays.md#where-to-answer) would remove the contention.
+
+## On the quiet Zen 5
+
+Afterwards, at `a4d9350c`. No checked row was wrong, and no read failed or was stale.
+
+| | |
+|---|---|
+| `steady --latest 20 --width 128 --rate 100k`, once, seed 3725262296 | It holds. The p99s were 107 ms for acknowledgements, and 9.8 for reads. |
+| `steady --assuming 2000`, once, seed 1764959029 | Those reads had a p99 of **76 ms,** and the others 12.8. So a faster processor does not mend it. |
+| `windows steady --shares 64 --windows 11 --celebrities 1`, by turns with the yardstick | 31.0, 33.1 and 31.0 ms, against 12.5, 13.2 and 14.9: **2.1 to 2.5 times.** 0.3.0 took 24 to 30 ms here, earlier that day. |
+| in those runs | A read took 227 to 252 ns an id. The peak was 128 to 131 MiB a share. |
