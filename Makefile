@@ -14,9 +14,10 @@ JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, max(2, len(os.sched_getaf
 # Tests that judge time run side by side only if each can have 8 cores to itself.
 LANES ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 8))")
 
-# What needs no cluster and few kernels.
+# What needs no cluster and few kernels, and does not compile any anew.
 QUICK := $(addprefix tests/,cli graph kernels model protocol test_layers.py docs/test_links.py \
-	$(addprefix dataflow/test_,aggregators.py checksums.py messages.py state.py sweeping.py))
+	$(addprefix dataflow/test_,aggregators.py checksums.py messages.py state.py)) \
+	$(addprefix --ignore=tests/,cli/test_compile.py kernels/test_compiling.py)
 
 .PHONY: demo test quick lint kernels signatures pins clean
 

@@ -116,6 +116,13 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [compiling-in-parallel.md](compiling-in-parallel.md): compiling in parallel
 - [slow-acknowledgements.md](slow-acknowledgements.md): slow acknowledgements on real machines
 - [verifying-sooner.md](verifying-sooner.md): verifying sooner
+- [a-manual-for-strangers.md](a-manual-for-strangers.md): a manual for strangers
+- [holding-writes.md](holding-writes.md): holding small writes back in `serve`
+- [scans-of-gcn-and-attention.md](scans-of-gcn-and-attention.md): the scans of GCN and of attention
+- [small-steps.md](small-steps.md): a window's many small steps
+- [the-table-of-interfaces.md](the-table-of-interfaces.md): the table of interfaces
+- [two-oracles.md](two-oracles.md): two oracles
+- [wide-rows.md](wide-rows.md): wide rows
 
 **The log and snapshots**
 

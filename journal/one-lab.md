@@ -22,6 +22,7 @@ and the fault tests in CI were tuned on it, so dropping it would have changed th
 longer imports took back. Nearly all of the fall, from 24,990 lines to about 22,300, is from the experiments that went. 2,200 lines are trials, each of which is a rule, and 3,400 are the benchmark.
 
 Not merged: `faults/timed.py`, with which `bench` and `soak` time four blows on their own clock, and the three oracles for large graphs, for [the reasons given here](the-large-rig.md#the-oracle).
+The oracles [have since been folded](two-oracles.md).
 `chaos`'s rig is now `tests/sandboxed_rig.py`, since two tests steer a cluster through it step by step.
 
 ## Where each rule went

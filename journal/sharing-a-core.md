@@ -48,8 +48,8 @@ worker's core after 5 s. One run each, on a machine that was busy besides:
 | always niced | 3.9 s | 34,029 | 831 |
 | now | 0.57 s | 8,003 | 291 |
 
-It looks only between windows, so the first starved windows still make rows stale, and do so again
-each minute for as long as the other program stays.
+It looks only between windows, so the first starved windows still make rows stale, and did so again
+each minute for as long as the other program stayed, [until that was mended](bugs/trouble_after_recovery_on_full_cores.md).
 
 ## Snapshots that made rows stale
 

@@ -28,6 +28,19 @@ The first step at full size took only 980,000 updates a second, with windows of 
 Each is priced as if it widened one of the longest short lists, twice over for a hub's links. Since those lists grew from 256 arcs to 2,048, that was 6.4 KB an end, and 8 GB were room for 624,000.
 Links' leaves are still short, and this graph has none. So they are priced at their own size. That gives about 2.4M, projected from 40 shares. The run itself had the factor of two taken out by hand.
 
+## The caches give way
+
+In the second run the worker refused additions while it kept 6.4 GiB of caches. Now they get only what is left 1.5% short of the refusal.
+A cache over its limit empties its highest slots, 131,072 between two windows, and gives their pages back. Lists of over 256 arcs keep their room.
+
+Emptying the least useful slots would be better for speed, but they are scattered, so no page would come free. Dropping a whole cache and filling it again would take a window of seconds.
+The 1.5% is what leaves room for about 2M additions in flight at full size, which a celebrity's window needs.
+
+## Readers go before writers
+
+The load's writers took three of its seven cores, at the same priority as its readers, and reads were sent 13 ms late at p99. Writers are now niced, and a reader has 600,000 ids a second and not 850,000, at which one was 73% busy.
+A reader's profile is flat: the event loop has 19% of it, and no line of ours has 5%. So is that of a save, whose serial parts come to about 3% of the dataflow's time at full size. We changed neither.
+
 ## What gained nothing, or was not the cause
 
 - **Pinning each dataflow thread to a core.** They waited for a core for a fifth of the time that they ran, and we saw niced threads stacked on one core. At full size, in two steps of 20 s, waiting fell from 20% to 16% of the time run.

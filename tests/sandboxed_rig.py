@@ -20,7 +20,8 @@ from graphtide.cluster.local import processes
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.ports import reserve_ports
 from graphtide.cluster.settings import GATEWAY
-from graphtide.cluster.status import ClusterStatus, Roster
+from graphtide.cluster.status import ClusterStatus
+from graphtide.cluster.status_requests import Roster
 from graphtide.protocol.access import Access
 from graphtide_lab.faults import disks
 from graphtide_lab.faults.network import Network
@@ -28,7 +29,7 @@ from graphtide_lab.workloads.checked.witnessed import WIDTH, WitnessedWorkload
 
 CLIENT_HOSTS = ["clients-0", "clients-1", "clients-2"]
 POLL_S = 0.2
-PATIENCE = bootstrap.Patience(300, bootstrap.report_nothing)
+PATIENCE = bootstrap.StartupWait(300, bootstrap.report_nothing)
 
 
 class Rig:

@@ -4,7 +4,8 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `7adf3aaf`
 
-- On real machines, [a proxy ended](proxy_ends_on_a_reset_within_tls.md) when a client hung up. In part: [sequencers deposed each other](sequencers_depose_each_other.md) after a lost log machine, and [a giant's window made reads fail](giant_window_makes_reads_fail.md).
+- Among hundreds of workers with TLS, [processes never got into the log](a_crowd_never_gets_into_the_log.md), [clients went round their relays](a_crowd_goes_round_its_relays.md), [early callers starved a worker](early_callers_starve_a_worker.md), and [one slow machine failed a load](a_slow_loader_fails_the_load.md).
+- On real machines, [a proxy ended](proxy_ends_on_a_reset_within_tls.md) when a client hung up, and [a giant's window made reads fail](giant_window_makes_reads_fail.md). In part: [sequencers deposed each other](sequencers_depose_each_other.md) after a lost log machine.
 - Near its memory limit, a worker [refused writes during a dump](dump_takes_all_spare_memory.md), and a whole copy [started over after it had given up its view](copy_without_a_view_starts_over.md).
 - `export` took models that [compute something else beyond every trial](export_misses_what_no_trial_reaches.md) in their real dtype, or with an `adj_t`: by a branch, by a constant that rounding chooses, or in their own `message_and_aggregate`.
 - [Each `advance_clock` waited for a cut of its own](advances_waited_for_a_cut_each.md).
@@ -16,12 +17,20 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A new worker that was interrupted kept an old choice of the latest arcs](shortlist_made_before_the_first_choice.md).
 - [A slice could end between the two records of an edge](slice_parted_an_edges_records.md).
 - [Slow answers put the clock ahead of real time](slow_answers_put_the_clock_ahead.md).
+- [After it had ignored a leap, the clock ran fast](clock_ran_fast_after_a_leap.md).
 - [Some ordinary times were misread, ignored or refused](times_as_people_give_them.md).
 - [Questions that waited for a position skipped their turns](waiting_questions_skipped_their_turns.md).
 - [A worker that stalled for 3 s in every 6 was never named or replaced](worker_that_stalls_again_and_again.md).
-- [A lost copy's snapshot moved to a log node, which stopped writes (open)](copy_on_a_log_node_stops_writes.md).
+- [A lost copy's snapshot moved to a log node, which stopped writes](copy_on_a_log_node_stops_writes.md).
+- On full cores, [reads were marked and writes refused after a recovery](trouble_after_recovery_on_full_cores.md) (*in part*).
+- [A forked child's first reads were marked](forked_child_had_its_first_reads_marked.md).
+- [After a failover, reads waited for a copy that was resting](failover_waited_for_a_resting_copy.md).
+- [`up` failed when its compiler was killed for memory](up_failed_when_its_compiler_was_killed.md).
 - [A gateway did not say why one of its processes had ended](gateway_did_not_say_why_a_process_ended.md).
+- The black-box checker's [rule on a gateway's order was off after its faults](gateway_rule_was_off_after_faults.md).
 - [A connector showed no lag before it had asked the cluster](lag_of_zero_while_opening.md).
+- [A dead letter was applied later](dead_letter_is_applied_later.md).
+- [Three log nodes on one machine vouched for its clock](shared_clock_expires_edges.md).
 
 ## Fixed by `7adf3aaf`
 

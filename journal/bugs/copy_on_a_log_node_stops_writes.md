@@ -1,4 +1,4 @@
-# A lost copy's snapshot moved to a log node, which stopped writes (open)
+# A lost copy's snapshot moved to a log node, which stopped writes
 
 **How it showed.** Two whole copies had a snapshot of 8.7 GB, so its third copy was on a log node. Every disk had 24 GiB free at first. A worker's machine was destroyed, and its copy was made again on a second log node.
 Both then had less free than [twice their largest snapshot](../../docs/log.md#limits), and all writes were held back. `status` said why.
@@ -7,4 +7,19 @@ Both then had less free than [twice their largest snapshot](../../docs/log.md#li
 
 **Cause.** A store takes a copy if that fits. The log wants room for two more beside it.
 
-**Until it is fixed,** give log nodes three times a snapshot's size, or run four whole copies or more, so that three are left to hold it.
+The log keeps that room so that it cannot fill the disk which the next snapshot needs, and then never be trimmed. That reason does not hold for a snapshot which two workers can take.
+
+| option | |
+|---|---|
+| Keep room for one more, and not two, unless the disk is shared | It would have cured these disks. On smaller ones writes would stop as before. |
+| A store refuses any copy that would leave the log short | These disks would have taken none, so the snapshot would have had one copy. A load onto small disks would fail, where today it can be read. |
+| Only a third copy is refused so | The next save moves the second copy to another log node, and both are short while a newcomer fetches the old one. |
+| **Chosen:** the log keeps no room for such a snapshot, and its store takes it only into half of the free room | |
+
+**Fix.** A log node's store knows from the registry whether the layout has two or more workers, with stores on two machines that run no log. Lost ones count, since they will be replaced.
+If so, its copies of large snapshots are *overflow copies.* It tells the log server by an empty file beside each, which it writes before the copy gets its name, and corrects when the replicas change.
+In the rehearsal, two log nodes would have kept a copy each with about 17 GB for the log, and the next snapshot would have gone to the surviving worker and the third.
+
+**Test.** `test_a_lost_whole_copy_leaves_the_log_its_room`, on real stores, and `test_an_overflow_copy_takes_at_most_half_of_the_free_room`. We did not repeat the run on real machines.
+
+**Cost.** A log node with room for one copy and not for two now takes none. If a worker stays lost, and no log node can take the next snapshot, the log grows until its disks are full.

@@ -14,6 +14,16 @@ It does not leave a server that is announcing records. Up to 256 withdrawals sha
 Afterwards 9,600 batches a second went through the loss of the sequencer's machine of 2 cores with no failure, and a longest wait of 2.5 s. Those were other machines, with batches of one update and no workers.
 So that shows the four changes together, and not against the old code. `micro.crowded_log` showed the takeovers on one machine, but its runs varied too much there to tell the changes apart.
 
+**Tried again.** We gave the whole log one core, offered it 24,000 batches a second, and paused the sequencer's node. With 60 clients there was one takeover, the right one, and no write failed.
+With 240 there was again one in the 36 s until the run was cut short, and one more as the paused node woke. So we could not bring the bug back, though one core slows the standbys together with the leader, as separate machines do not.
+
+Two further changes were not built, since we had no run to judge them by:
+
+| | |
+|---|---|
+| Double the wait each time that a sequencer is replaced again | It would end the changes at any slowness. But a real death soon after a run of pauses would hold writes for over the 4 s that are promised. |
+| A busy sequencer tells the standbys that it lives | One that hears writers, but whose cuts do not get through, would keep them from taking over. |
+
 **Test.** `test_a_run_of_claims_is_decided_as_they_would_be_one_by_one`, and `tests/node/sequencer/test_takeovers.py`.
 
 **Cost.** If the sequencer dies within 10 s after both others were replaced, writes wait 2 s longer.

@@ -8,6 +8,6 @@
 
 **Fix.** `--graph` loads such a list once, and `ingest` refuses it. Both refuse one in which only most pairs come both ways. See [the design](../reading-other-tools-files.md).
 
-**Test.** `tests/cluster/loading/test_mirrors.py`, and `test_a_list_with_every_edge_both_ways_is_loaded_once_and_reported`.
+**Test.** `tests/cluster/loading/test_reverse_edges.py`, and `test_a_list_with_every_edge_both_ways_is_loaded_once_and_reported`.
 
 **Cost.** JSON lines from a pipe and a client's writes are not checked: there each row is one copy of an edge.

@@ -8,9 +8,10 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
 | [The second full-size run](second-full-size.md) | The large rig at four loads, with checked answers. None holds. |
 | [0.4.0 on quiet cores](quiet-cores.md) | A million updates a second, copies and their faults, times, and what 0.4.0 lost against 0.3.0. |
+| [The final comparisons of 0.5.0](final-comparisons.md) | Against the first version, 0.1.0, PyG and plain C, and a million updates a second for ten minutes. |
 | [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
-| [A thousand small nodes](a-thousand-small-nodes.md) | What a model predicts for 950 workers of one core, written before the run. |
-| [A rehearsal for that run](sharded-rehearsal.md) | 18 workers of one core, a lost machine, and what such a machine gives. |
+| [A thousand small nodes](a-thousand-small-nodes.md) | What a model predicted for 950 workers of one core, and the run at half that size, which held at no load. |
+| [A rehearsal for that run](sharded-rehearsal.md) | 18 workers of one core, and what such a machine gives. Then 940 on 30 machines, and three collapses. |
 | [Whole copies](whole-copies.md) | Six copies of 1.2B edges on real machines: the rate that held, lost machines, and the times to load, save and restart. |
 | [Families of model](model-families.md) | GCN, attention, types and wide layers on the standard rig. |
 | [Soaks](soaks.md) | Eight hours with a fault every minute. |

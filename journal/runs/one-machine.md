@@ -362,6 +362,19 @@ but **neither width held** at one share per worker, and a worker took 3.7 and 6.
 - A loader's memory was recorded in `c593241`, a snapshot's size in `28db863`, and a backup's time in `a160170`.
 - The run on Ray with its head killed, and the memory of nodes, were recorded in `7dffde3`.
 - What relays cost beside workers was from `benchmarks/read_path.py` at `7a46271`. Their third of a core was recorded in `a698114`, without its run.
+- For four shares, `graphtide backup` took 20 s and 1.6 GB of memory, on the Xeon.
+
+TLS was measured on early builds of 0.1.0, on the Xeon. The first two rows are from a micro-benchmark, and the last from a trial by hand with the log in memory.
+The benchmark's exchange was on Unix sockets, so add the first row to its cost: at 25 MB/s, 2% of a core. [The entry on security](../security.md) has the runs, one of which did not hold.
+
+| what it costs, on one machine | plain TCP | TLS |
+|---|---|---|
+| a worker's CPU for each MB that it both sends and receives in the exchange | 0.8 ms | 1.7 ms |
+| its CPU for one small round with 7 peers | 0.12 ms | 0.17 ms |
+| `bench steady --shares 4`: the workers' cores | 1.93-2.04 | 1.90-2.09 |
+| the stores' cores | 0.05-0.06 | 0.17-0.19 |
+| read p99 | 9-11 ms | 10-11 ms |
+| acknowledgement p50, at 200 small batches a second | 4.2-5.0 ms | 4.8-5.1 ms |
 
 ## Every run
 

@@ -49,7 +49,7 @@ The run was not repeated. No errors were planted in either typed record.
 No rule was broken by any of these.
 
 - **In `typed`, each fault of a worker stopped writes for 10 to 17 s.** They were refused for memory, though the workers were at 46 to 63% of their limits. A worker reports how many more additions it can take at worst,
-  which was 41,000 to 77,000, and the log accepts no more until the next report. The limit was under 2.2 GiB, since 9 to 13 workers of several clusters shared one cgroup. [Operations](../../docs/operations.md#memory) describes the allowance,
+  which was 41,000 to 77,000, and the log accepts no more until the next report. The limit was under 2.2 GiB, since 9 to 13 workers of several clusters shared one cgroup. [Operations](../../docs/memory.md) describes the allowance,
   but the guarantees say only that writes go on "up to a bounded backlog". Later in that run the workers were simply behind, and writes were refused for up to 7 s at a time.
 - **In `connectors`, `up` took 55 s after everything was killed.** The workers took their assignments 31 s after the kill, and published 18 s later. Three other loads had just started on the same seven cores.
   In `disks`, the same with an empty disk took 14 s. The rule counts from the end of `up`, so it did not judge this.
@@ -103,7 +103,7 @@ We compared it with the four judges at `7adf3aaf` by reading both, and the 37 sc
 | P48 | Partly (`tls`, `storm`, both typed runs): held for all workers at once, but not for all their disks. |
 | P49 | Held (`copies`): no read failed or was marked in a kill, a pause, a cut, an empty disk and an old one. |
 | P54 | Held (the timed runs): writes waited 0.7 to 1.3 s. |
-| P55 | Partly (`drawn`): writes waited at most 1.3 s in five faults of a log node's links. No slow disk. [Known issues](../../docs/known-issues.md#not-reached-run-or-explained) break it on full cores. |
+| P55 | Partly (`drawn`): writes waited at most 1.3 s in five faults of a log node's links. No slow disk. [Known issues](../../docs/known-issues.md#limits-that-we-have-not-overcome) break it on full cores. |
 | P57 | Held (`tls`, `drawn`, `copies`, `replace`). |
 | P59 | Held (`disks`): writes waited under 9 s. On full cores they waited 13 s, and `up` took 55 s (`connectors`). |
 | P61 | Held (`drawn`, `disks`), for one full disk and for two nearly full ones. |

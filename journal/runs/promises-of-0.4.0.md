@@ -1,6 +1,6 @@
 # The check of 0.4.0's promises
 
-[The list of promises](../../checks/PROMISES.md#the-runs) has the runs' sizes and each result. This page has what they did, and what went less well.
+[The list of promises](../../checks/PROMISES.md) has each result that no later check replaced. This page has the runs, what they did, and what went less well.
 Up to `power`, the test suite ran on the same machine, whose load average reached 300 on 32 cores. The main runs were then repeated on the later code, on seven cores each, which were 45 to 90% busy.
 
 ## The faults
@@ -50,3 +50,75 @@ If that edge has expired first, or a dump's position has no other read, the posi
 - **A forked child's first reads can be marked,** also between faults. With a timeout of 0.2 s, that client had 62 marked through relays, which is L3. But it also had 12 in `links` and one in `copies`, with no relay. We did not find out why.
 - **Three reads with a timeout of 0.2 s failed** as one of two copies was paused, since the other was two positions behind. That is L17.
 - **A paused gateway closes some connections** when it wakes, without answering the requests that waited on them.
+
+## The runs
+
+A model that had not written the code made these with `graphtide-lab chaos scenario`. Every node was its own process. Up to `power` they shared their cores with the test suite, so limits on time are judged by the later ones.
+
+| run | commit | workers | faults | batches | rows checked |
+|---|---|---|---|---|---|
+| `links` | `478bbb64` | three whole copies | 13 | 14,295 | 4.2M |
+| `relays` | `478bbb64` | two whole copies, two relays | 14 | 14,526 | 3.3M |
+| two trials of the new checker | `4a16557b` | two whole copies; three shards | 3 | 3,069 | 1.9M |
+| `expiry` | `4a16557b` | two whole copies, resized to two shards each | 14 | 11,084 | 4.3M |
+| `latest`, with a manual clock | `4a16557b` | three shards, resized to one whole copy | 12 | 13,701 | 2.8M |
+| `wrong-clocks` | `4a16557b` | two whole copies | 13 | 17,481 | 4.6M |
+| `timed-grid` | `5b620adc` | 17 shards | 7 | 4,110 | 1.0M |
+| `power` | `5b620adc` | two shards | 7 | 8,753 | 1.6M |
+| `copies` | `5b620adc` and `a858f93b` | four whole copies | 5 | 16,074 | 2.1M |
+| `log-links` | `5b620adc` and `a858f93b` | two whole copies, a relay | 7 | 12,749 | 2.0M |
+| `copies` again | `ad1ef47f` | with a gateway of three processes | 14 | 28,040 | 4.1M |
+| `relays` again | `ad1ef47f` |  | 14 | 23,328 | 3.3M |
+| `links` again | `ad1ef47f` |  | 13 | 25,104 | 3.2M |
+| `expiry` again | `ad1ef47f` |  | 14 | 16,921 | 3.0M |
+| `timed-grid` again | `ad1ef47f` |  | 7 | 6,510 | 1.0M |
+| `wrong-clocks` again | `ad1ef47f` |  | 13 | 23,213 | 4.0M |
+| `latest` again | `ad1ef47f` |  | 12 | 16,129 | 2.3M |
+| `gateway` | `5b0cc97c` | as `copies` | 3 | 2,990 | 0.5M |
+| `typed` | `5b0cc97c` | two shards | 1 | 2,150 | 0.1M |
+| `timed-grid`, on twice the cores | `b6cddcd6` | | 7 | 9,376 | 1.0M |
+| **all** | | | **193** | **269,603** | **50.5M** |
+
+**No row was wrong, no batch was lost or doubled, no position fell, and no old row was unmarked.**
+*The runs with times* are all but `links`, `relays`, `copies`, `gateway` and `typed`. In each, under 1% of the positions that were read could not be judged, since no client had seen their clock.
+
+**Not run:** times with types or attributes, TLS, S3, damaged or full disks, gluts and crowds, connectors, fleets, Ray, Feast, upgrades, `replay`, the trials, and the soak.
+Nor was any graph large, any replica of over 32 workers, or any load near a rated one. Reads' latency was not judged.
+
+## Results that the check of 0.5.0 replaced
+
+| | result |
+|---|---|
+| P1 | Held (all runs). |
+| P2 | Held (all runs). |
+| P3 | Held (all runs). |
+| P4 | Held (all runs), at a light load, and on overloaded cores. |
+| P7 | Held (`latest`, `timed-grid`, `copies`), in storms. |
+| P8 | Held (all runs). |
+| P9 | Held (all runs). |
+| P10 | Held (all runs). |
+| P13 | Held (all runs). |
+| P19 | Held (all runs): at worst a quarter of the tolerance. |
+| P20 | Partly: held over 28,000 batches (`copies`). |
+| P25 | Held (all runs). |
+| P26 | Held for tokens (all runs) and forks (`copies`, `links`, `relays`). |
+| P27 | Held (all runs). |
+| P29 | Held (all runs). No clock was frozen. |
+| P31 | Partly: held between faults, at a light load. **In doubt** for 17 shards on seven cores, where 24 reads were marked just after two recoveries (`timed-grid`; none on 14 cores), and for [a client that forks](promises-of-0.4.0.md#what-no-rule-forbids). |
+| P32 | Held (`copies`, `links`, `relays`): the steady reader got no marked row. |
+| P35 | Partly (all runs): nothing of an invalid batch was applied. |
+| P36 | Held (all runs). |
+| P37 | Partly (all runs): held for the recorded reads and writes, with 1 to 5 s of slack. |
+| P47 | Held (`copies`, `links`, `timed-grid`). |
+| P49 | Held for reads with a timeout of 1 s (`copies`, `links`, `relays`, `expiry`), and for two of four copies at once. A few with 0.2 s timed out: see L17. |
+| P54 | Held (`expiry`, `power`, `timed-grid`): writes waited 0.7 to 1.5 s. |
+| P63 | Held (the runs after `power`). |
+| P81 | Held (all runs but `typed`). |
+| P82 | Held (all runs but `typed`). |
+| P85 | Held (`copies`, `links`, `relays`). |
+| P86 | Held (`copies`, `links`, `relays`). |
+| P95 | Held (all runs). |
+| P97 | Held (all runs), under faults. |
+| P159 | Not checked on 0.4.0. On 0.3.0: partly (`s3`, `copies`): whole copies gave exact rows after restarts with their disks, with empty ones and with old ones. |
+| P182 | Partly (`copies`): held for the reads. There was no spare. |
+| P184 | Hardly checked. Not the bounds, and the rule on order is off from a gateway's fault until the next fault, which was most of `gateway`. |

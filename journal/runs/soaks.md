@@ -1,6 +1,6 @@
 # Soaks
 
-Every hour of `graphtide-lab soak` up to `7adf3aaf`, the last commit of 0.1.0. [The manual](../../docs/soak.md) describes the faults and the limits.
+Every hour of `graphtide-lab soak` up to `7adf3aaf`, the last commit of 0.1.0. [The manual](../../docs/benchmark.md#the-soak) describes the faults and the limits.
 
 The first two sections are about `86ecb11` and earlier, whose rated load was 200,000 updates a second. The threaded worker has had [four runs](#the-threaded-worker). None gave a wrong answer, and none met every condition.
 
@@ -67,7 +67,7 @@ The same command ran again at `3266c08`, beside other tests as before. [It made 
 - One minute ended before `status` was healthy. In it, the soak's own copying of a log node's disk took 39 s, on a disk that the other tests shared. The cluster was healthy 10 s after that node came back.
 - No row was wrong, of 1.20M live and 2.97M at the end. None was stale and unmarked, and no position went backwards. Nothing grew beyond its limit.
 - Reads were fresh again within 17.2 s of each fault. After a worker's restart that took 10 to 17 s.
-- While a worker was away, writes were refused for up to 22 s. That fits [the room that it had last reported](../../docs/operations.md#memory) running out, since each worker on a machine
+- While a worker was away, writes were refused for up to 22 s. That fits [the room that it had last reported](../../docs/memory.md) running out, since each worker on a machine
   gets an equal share of its free memory. The soak did not then record why a write was refused. It does now.
 
 At `9fb99d84` it ran beside other tests again, but in a namespace that hid their workers from its own. [It made all 60 faults](../../benchmarks/results/soak/threaded-latest.csv), and missed two conditions, so **it did not hold.**
@@ -85,3 +85,22 @@ At `821b3bc3` it ran in such a namespace with a reaper, while other tests took t
 - Memory, disks, descriptors and threads met their limits, and `status` became healthy in every minute.
 - After four faults, reads were stale or writes refused 31 to 48 s later, against a limit of 30. In the three worst, the cluster had recovered and then stalled again, with no new fault.
   All four came while the machine was busiest. We suspect the shared disk, but have not shown it.
+
+## The hour that held, and the latest of 0.1.0
+
+| | the hour that held | the latest hour |
+|---|---|---|
+| build | an early one, with eight workers of one core | close to the last of 0.1.0 |
+| command, after `graphtide-lab soak` | `--rate 100k --seed 3436765866` | `--cores 2 --seed 4094302348` |
+| machine | 16 cores of [the Xeon](../../docs/performance.md#the-machines), beside a second soak | half the usual cores, while other tests took the load average to 300 |
+| faults | 60 | 60 |
+| wrong rows, live and at the end | 0 of 1.14M, and 0 of 3.39M | 0 of 1.13M, and 0 of 2.97M |
+| unmarked stale rows, and positions going backwards | 0 | 0 |
+| memory, disks, descriptors and threads | within their limits | within their limits |
+| from a fault's end to the last stale read or refused write | the last stale read came after 10.4 s at worst | **31 to 48 s** after four faults |
+
+We suspect that the shared disk caused those four, but have not shown it.
+
+- **Where machines are shared, plan for half of what holds on a quiet one.** The early build held 200,000 updates a second for ten minutes on the EPYC.
+  On the Xeon it failed the soak at that rate three times of three, with stale reads. We halved the soak's rate after the first of those failures.
+- **Plan for more memory than a short run shows.** In the hour that held, a worker grew by a sixth [during its first recoveries](../memory-over-hours.md), and after that more slowly than the graph.

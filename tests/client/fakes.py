@@ -17,7 +17,7 @@ from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.threads import compile_threads
 from graphtide.node.relay.server import RelayServer
-from graphtide.protocol.reads import ANSWER, REFUSAL, UNPUBLISHED, Answer
+from graphtide.protocol.reads import ANSWER, REFUSAL, UNPUBLISHED, AnswerKind
 from tests.keys import PARTITIONER
 
 TOKEN = "the-token"
@@ -64,19 +64,19 @@ class RawClient:
         async with asyncio.timeout(20):
             header = await self.reader.readexactly(REFUSAL.size)
             kind, self.flags, _, size, position = REFUSAL.unpack(header)
-            if kind != Answer.REFUSED:
+            if kind != AnswerKind.REFUSED:
                 header += await self.reader.readexactly(ANSWER.size - REFUSAL.size)
                 self.clock_s = ANSWER.unpack(header)[-1]
             return kind, position, await self.reader.readexactly(size)
 
     async def relayed(self):
         """The next answer that is not a relay's sign of life."""
-        while (answer := await self.answer())[0] == Answer.STATUS:
+        while (answer := await self.answer())[0] == AnswerKind.STATUS:
             pass
         return answer
 
     async def expect_rows(self, ids):
-        assert await self.answer() == (Answer.ROWS, 0, rows_at(ids, 0).tobytes())
+        assert await self.answer() == (AnswerKind.ROWS, 0, rows_at(ids, 0).tobytes())
 
 
 class Proxied:

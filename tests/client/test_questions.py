@@ -7,11 +7,18 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from graphtide.node.reads import desk
+from graphtide.node.reads import question_connections
 from graphtide.protocol import reads
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.questions import ASKS, HEADER, MAX_QUESTION_BYTES, Outcome, Question, Reply
-from graphtide.protocol.reads import STALE, Answer
+from graphtide.protocol.questions import (
+    ASKS,
+    HEADER,
+    MAX_QUESTION_BYTES,
+    Question,
+    Reply,
+    ReplyKind,
+)
+from graphtide.protocol.reads import STALE, AnswerKind
 from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, on_loop, until
 from tests.keys import PARTITIONER
 
@@ -22,7 +29,7 @@ def answer_with(worker, position, mark=0, size_bytes=4 * WIDTH):
 
     def handle(question, reply):
         asked.append(question)
-        outcome = Outcome.DONE if position >= question.at_least else Outcome.LATER
+        outcome = ReplyKind.DONE if position >= question.at_least else ReplyKind.LATER
         reply(Reply(outcome, mark, position, 7, b"\0" * size_bytes))
 
     worker.server.on_question = handle
@@ -38,7 +45,7 @@ def assume(cluster, timeout_s=20.0):
 async def greeted(worker):
     client = RawClient(await asyncio.open_connection("127.0.0.1", worker.port))
     client.writer.write(reads.encode_greeting(TOKEN, ASKS, 0, PARTITIONER))
-    assert (await client.answer())[0] == Answer.STATUS
+    assert (await client.answer())[0] == AnswerKind.STATUS
     return client
 
 
@@ -90,7 +97,7 @@ async def test_a_caller_is_not_served_while_it_leaves_its_replies_unread():
             b"".join(Question(0, 0, 0, bytes(4000)).encode(at) for at in range(150))
         )
         await until(lambda: asked)
-        await asyncio.sleep(2 * desk.BEAT_S)
+        await asyncio.sleep(2 * question_connections.BEAT_S)
         assert len(asked) < 50
         assert [(await client.relayed())[1] for _ in range(150)] == list(range(150))
         client.writer.close()

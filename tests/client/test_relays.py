@@ -9,7 +9,7 @@ import pytest
 from graphtide import Unavailable
 from graphtide.node.relay import server
 from graphtide.protocol import reads
-from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, Answer
+from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, AnswerKind
 from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, ids_of, on_loop, until
 from tests.keys import PARTITIONER
 
@@ -24,7 +24,7 @@ def relayed_ids(cluster):
 async def raw_client(relay):
     client = RawClient(await asyncio.open_connection("127.0.0.1", relay.port))
     client.writer.write(reads.encode_greeting(TOKEN, 0, ANY_PARTITION, PARTITIONER))
-    assert (await client.answer())[0] == Answer.STATUS
+    assert (await client.answer())[0] == AnswerKind.STATUS
     return client
 
 
@@ -36,7 +36,7 @@ async def test_a_vertex_that_many_clients_want_at_once_costs_its_owner_one_row(m
         for ticket, client in enumerate(clients):
             client.writer.write(reads.encode_read(np.array([7, 100 + ticket]), ticket))
         for ticket, client in enumerate(clients):
-            assert (await client.relayed())[:2] == (Answer.LAST_ROWS, ticket)
+            assert (await client.relayed())[:2] == (AnswerKind.LAST_ROWS, ticket)
             client.writer.close()
         assert [sorted(ids) for ids in cluster[0, 0].calls] == [[7, *range(100, 120)]]
 
@@ -260,7 +260,7 @@ async def test_a_negative_id_ends_its_own_connection_and_reaches_no_worker():
     async with fake_cluster(1, relays=1) as cluster:
         client = await raw_client(cluster.relays[0])
         client.writer.write(reads.encode_read(np.array([2**63 - 1, -(2**63)])))
-        assert (await client.answer())[0] == Answer.REFUSED
+        assert (await client.answer())[0] == AnswerKind.REFUSED
         client.writer.close()
         await cluster.read(np.array([2**63 - 1]))
         assert cluster[0, 0].server.counters.refusals == 0
@@ -297,3 +297,20 @@ async def test_a_relay_that_is_silent_holds_up_no_read_of_another_stretch(monkey
         assert not held.done()
         silent.flowing.set()
         await held
+
+
+@pytest.mark.parametrize("fault", ["kill", "cut off from the workers"])
+@on_loop
+async def test_a_crowd_stays_with_its_relays_though_all_fail(fault, monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 1)
+    async with fake_cluster(4, relays=2) as cluster:
+        await cluster.read(EVERYWHERE)
+        for relay in cluster.relays:
+            relay.kill() if fault == "kill" else relay.server.set_workers([cluster.replica_set], {})
+        with pytest.raises(Unavailable, match="no relay has brought its rows"):
+            await cluster.read(EVERYWHERE, timeout=1.2)
+        if fault != "kill":
+            waiting = asyncio.create_task(cluster.read(EVERYWHERE))
+            await asyncio.sleep(0.1)
+            cluster.announce()
+            assert len((await waiting).positions) == len(EVERYWHERE)

@@ -1,6 +1,7 @@
 """Backups of a graph with split vertices, from snapshots that lag the log by different amounts."""
 
 import asyncio
+from collections import Counter
 from functools import partial
 
 import msgspec
@@ -95,7 +96,8 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
     found = take_inventory(tmp_path / "backup", (each.path for each in pieces), with_digests=True)
     assert discrepancy([read_list(tmp_path / "backup")], found) is None
     assert all(file.mark for file in found)
-    assert (backed_up.features, backed_up.edges) == expected(written)[:2]
+    edges = Counter(copy[:4] for copy in backed_up.stored)  # with their attributes
+    assert (backed_up.features, edges) == expected(written)[:2]
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
 
 

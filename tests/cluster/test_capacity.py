@@ -38,7 +38,8 @@ def test_a_plan_is_within_its_limits_and_one_machine_fewer_is_not():
     found = plan(shares(8), SMALL)
     for workers, fits in ((found.workers, True), (found.workers - 1, False)):
         each = planning.estimate(shares(8), workers, SMALL)
-        assert planning.fits(each, SMALL) == fits
+        has_time = each.busy_cores <= 0.7 and each.exchanging <= 1 / 3
+        assert (has_time and each.memory_gib + each.reserve_gib <= 0.9 * 4) == fits
 
 
 def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
@@ -82,6 +83,15 @@ def test_a_plan_promises_no_more_than_kestrelmart_s_machines_kept_fresh():
     assert plan(shares(1000, load=0.27), machine).workers > 125
 
 
+def test_a_plan_promises_no_more_than_467_small_machines_kept_fresh():
+    """They had 99.97% of reads fresh at 25,000 updates a second, and 97% at 100,000."""
+    calm, busy = (
+        planning.estimate(Demand(150e6, 3e9, rate, 100e3, 16), 467, SMALL) for rate in (25e3, 100e3)
+    )
+    assert planning.fits(calm, SMALL) and not planning.fits(busy, SMALL)
+    assert (calm.memory_gib + calm.reserve_gib) / 4 == pytest.approx(0.86, abs=0.02)
+
+
 @pytest.mark.parametrize(
     ("workers", "width", "density", "counted_mib"),
     [(32, 16, 1, 2059), (32, 64, 1, 4379), (32, 128, 0.25, 3552), (250, 16, 1, 2697)],
@@ -105,7 +115,8 @@ def test_kestrelmart_gets_whole_copies_of_which_one_can_be_lost_and_more_for_mor
     assert copies.each.memory_gib == pytest.approx(103.4, rel=0.06)  # as `windows` measured
     for left, fits in ((copies.number - 1, True), (copies.number - 2, False)):
         each = planning.estimate(demand._replace(reads_per_second=40e6 / left), 1, machine)
-        assert planning.fits(each, machine) == fits
+        assert (each.busy_cores <= 0.85 * 24) == fits
+        assert each.memory_gib + each.reserve_gib <= 0.9 * 128
     assert planning.plan_copies(demand._replace(reads_per_second=1), machine).number == 2
     assert planning.plan_copies(demand, machine._replace(memory_gib=110)) is None
     assert planning.plan_copies(demand, MachineSize(32, 128, speed=2)) is None  # nor did a Zen 3
@@ -153,5 +164,5 @@ def test_a_model_with_a_third_round_is_told_and_planned_to_pass_over_the_whole_g
     words = f"plan --vertices 2.4M --edges 48M --updates 12k --reads 320k --model {path}"
     words += " --cores 1 --memory 4"
     machines = plan(demand, SMALL).workers
-    assert f" {machines} machines" in CliRunner().invoke(app, words.split()).output
+    assert f" {machines:,} machines" in CliRunner().invoke(app, words.split()).output
     assert machines > plan(shares(8), SMALL).workers

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
 import graphtide
@@ -16,7 +17,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.options import Options
 from graphtide.metadata.description import Description
 from graphtide.metadata.storage import Bucket, Stores
-from graphtide.metadata.topology import Design, Topology
+from graphtide.metadata.topology import MODELS_PREFIX, Design, Topology, model_name
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from tests.cluster.recording import (
@@ -27,7 +28,7 @@ from tests.cluster.recording import (
     WRITER,
     bucket_in_environment,
 )
-from tests.cluster.test_commands import Expected
+from tests.cluster.test_commands import Expected, write_graph
 from tests.cluster.test_replacing import trimmed_position
 from tests.cluster.waiting import eventually
 from tests.log.rig import free_ports
@@ -118,6 +119,19 @@ def test_a_recorded_backup_is_restored(tmp_path: Path) -> None:
     options = Options(graph=backup, model=backup / "model.safetensors", cores=1, compact=True)
     with local.running(tmp_path / "new", options), graphtide.connect(tmp_path / "new") as client:
         check_rows(client, writes[-1])
+
+
+def test_workers_ignore_a_keep_that_the_first_release_ignored(tmp_path: Path, monkeypatch) -> None:
+    async def store_with_keep(registry, model: bytes) -> None:
+        entry = {"architecture": "sage", "aggr": ["mean", "max"], "activation": "relu"}
+        metadata = {"graphtide": json.dumps(entry | {"keep": {"latest": 1}})}
+        stored = safetensors.numpy.save(safetensors.numpy.load(model), metadata)
+        await registry.put(MODELS_PREFIX + model_name(model), stored)
+
+    monkeypatch.setattr("graphtide.cluster.bootstrap.store_model", store_with_keep)
+    write_graph(graph := tmp_path / "graph")
+    with local.running(tmp_path / "cluster", Options(graph=graph, cores=1, compact=True)):
+        Expected().check_and_write(tmp_path / "cluster")
 
 
 def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recorded() -> None:

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.cluster import replacement
-from graphtide.cluster.bootstrap import Patience, report_nothing
+from graphtide.cluster.bootstrap import StartupWait, report_nothing
 from graphtide.cluster.config import Node, Placement, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
@@ -65,7 +65,10 @@ def test_a_resize_keeps_the_model_of_a_rollout_that_has_overtaken_it(log, monkey
     monkeypatch.setattr(replacement, "change_topology", change_after_a_pause)
     with pytest.raises(ClusterError, match="seen enough"):
         replace_replicas(
-            Access(list(log.urls), TOKEN), Wish(workers=2), Watched(), Patience(60, report_nothing)
+            Access(list(log.urls), TOKEN),
+            Wish(workers=2),
+            Watched(),
+            StartupWait(60, report_nothing),
         )
     assert Design.of(fitted) == ROLLED_OUT._replace(workers=2)
 
@@ -83,7 +86,7 @@ def test_a_resize_that_is_withdrawn_stops_waiting_for_copies(log, monkeypatch, w
     monkeypatch.setattr(replacement._Replacement, "_await_fresh", AsyncMock(return_value=([], [])))
     with pytest.raises(ClusterError, match="has withdrawn"):
         replace_replicas(
-            Access(list(log.urls), TOKEN), wish, Spares(), Patience(30, withdraw_when_it_waits)
+            Access(list(log.urls), TOKEN), wish, Spares(), StartupWait(30, withdraw_when_it_waits)
         )
 
 

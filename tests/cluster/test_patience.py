@@ -19,7 +19,7 @@ def wait_through(fractions, monkeypatch):
 
     monkeypatch.setattr(bootstrap, "CHECK_INTERVAL_S", 0.001)
     monkeypatch.setattr(bootstrap, "time", SimpleNamespace(monotonic=lambda: 200 * len(reported)))
-    patience = bootstrap.Patience(300, lambda _, fraction: reported.append(fraction))
+    patience = bootstrap.StartupWait(300, lambda _, fraction: reported.append(fraction))
     patience.wait(step(), lambda: "loading", lambda: fractions[len(reported)])
     return reported
 

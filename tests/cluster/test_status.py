@@ -33,7 +33,7 @@ def surveyed(monkeypatch, assignments, spares="", topology=TOPOLOGY):
     async def ask(*_):
         return status.Answers(topology=topology, members=members, workers=workers)
 
-    monkeypatch.setattr(status, "_connect_and_ask", ask)
+    monkeypatch.setattr(status, "connect_and_ask", ask)
     return status.survey(Access([], ""))
 
 
@@ -55,7 +55,7 @@ def test_a_cluster_is_not_healthy_while_a_worker_has_failed_a_check(monkeypatch,
         async def ask(*_):
             return status.Answers(workers=[worker])
 
-        monkeypatch.setattr(status, "_connect_and_ask", ask)
+        monkeypatch.setattr(status, "connect_and_ask", ask)
         monkeypatch.setattr(status, "_amiss", lambda *_: None)
         found = status.survey(Access([], ""))
         return " ".join([_headline(found), *found.warnings])

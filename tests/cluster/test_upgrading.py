@@ -87,7 +87,7 @@ def test_a_reader_that_names_no_cluster_is_not_served_even_by_one_that_is_as_old
     def is_served(node: str, partition: int, partitioner: Partitioner) -> bool:
         with socket.create_connection(("127.0.0.1", config.node(node).port), 60) as connection:
             connection.sendall(reads.encode_greeting(config.token, 0, partition, partitioner))
-            return connection.recv(1)[0] == reads.Answer.STATUS
+            return connection.recv(1)[0] == reads.AnswerKind.STATUS
 
     monkeypatch.setattr(bootstrap, "new_identity", lambda: identity)
     key = Partitioner.seeded(1)

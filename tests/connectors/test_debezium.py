@@ -12,7 +12,7 @@ import pytest
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.memo import digest_of
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import BadRecord, SourceError
 from graphtide.protocol.schema import Schema
@@ -21,8 +21,8 @@ from tests.connectors.fakes import KEPT_S, Crash, Scene
 from tests.protocol.schemas import MOVIE, TYPED
 
 SCHEMA = Schema(width=1)
-FOLLOWS = Edges(src="a", dst="b", format="debezium", key=["pk"])
-USERS = Vertices(id="pk", features=["x"], format="debezium")
+FOLLOWS = EdgeMapping(src="a", dst="b", format="debezium", key=["pk"])
+USERS = VertexMapping(id="pk", features=["x"], format="debezium")
 Make = Callable[..., Scene]
 
 
@@ -200,7 +200,13 @@ def test_a_key_that_may_have_changed_its_partition_stops_it(
 
 @pytest.mark.parametrize(
     "entry",
-    [FOLLOWS, USERS, Edges(src="a", dst="b"), Vertices(id="pk", features=["x"]), MappingEntry()],
+    [
+        FOLLOWS,
+        USERS,
+        EdgeMapping(src="a", dst="b"),
+        VertexMapping(id="pk", features=["x"]),
+        MappingEntry(),
+    ],
 )
 def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(
     make: Make, entry: MappingEntry
@@ -237,7 +243,7 @@ def test_compaction_is_harmless_until_a_tombstone_can_have_expired(
 def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
     make: Make, key: object, header: str | None
 ) -> None:
-    reasons = note_bad_records(scene := make(plain := Edges(src="a", dst="b")))
+    reasons = note_bad_records(scene := make(plain := EdgeMapping(src="a", dst="b")))
     for dst, *sent in (2, "a user", "trace-id"), (3, key, header), (4, key, header):
         scene.topic.publish(sent[0], {"pk": 1, "a": 1, "b": dst}, sent[1])
     assert "offset 1: it has a key or headers" in stop_of(scene)
@@ -248,14 +254,14 @@ def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
 
 
 def test_a_compacted_topic_of_plain_edges_stops_it_and_one_of_features_does_not(make: Make) -> None:
-    for entry in Edges(src="a", dst="b"), Vertices(id="a", features=["b"]):
+    for entry in EdgeMapping(src="a", dst="b"), VertexMapping(id="a", features=["b"]):
         scene = make(entry)
         for key, dst in (1, 2), (1, 3), (2, 4), (2, 5):
             scene.topic.publish(key, {"a": 1, "b": dst})
         scene.topic.compact(0)
-        if isinstance(entry, Edges):
+        if isinstance(entry, EdgeMapping):
             assert "compaction has removed records" in stop_of(scene)
-        scene.follow("t/0/0" * isinstance(entry, Edges))
+        scene.follow("t/0/0" * isinstance(entry, EdgeMapping))
         assert dsts(scene) == [3, 5] or scene.cluster.features == {1: [5]}
 
 

@@ -20,7 +20,7 @@ from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget as forget_here
 from graphtide.cluster.local import commands as local
 from graphtide.connectors import exactly_once
-from graphtide.connectors.copies import refuse_copy
+from graphtide.connectors.copied_files import refuse_copy
 from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, _Reading, writer_name

@@ -10,7 +10,7 @@ from graphtide import InvalidInput
 from graphtide.connectors.files import open_input
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping
+from graphtide.connectors.mapping import EdgeMapping, Mapping, MappingEntry, check_mapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
@@ -18,7 +18,7 @@ from graphtide.protocol.schema import NO_TIME
 from graphtide.protocol.updates import decode
 from tests.protocol.test_times import NOON, NOON_TEXT, PLAIN, TIMED
 
-EDGES = Edges(topic="t", src="a", dst="b", time="at")
+EDGES = EdgeMapping(topic="t", src="a", dst="b", time="at")
 CHANGES = replace(EDGES, format="debezium", key=["id"], time_unit="us")
 
 

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from graphtide import Op
-from graphtide.dataflow.operators.cache import CacheTuning
+from graphtide.dataflow.operators import hub_aggregates, hub_outputs
+from graphtide.dataflow.operators.cache import Cache, CacheTuning
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph.cached import CachedVertices
 from graphtide_lab.runners.simulator.replica import Replica
@@ -67,6 +68,24 @@ def test_a_hidden_layer_stops_folding_the_lists_that_keep_changing():
     market.write(Op.SET_FEATURES, BUYERS[:200], 0, np.zeros((200, 16)))
     assert total(market.replica, "arcs_scanned") - before == 200  # the buyers' own lists
     market.run(1, LISTINGS)
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_caches_shrink_when_memory_is_short_and_grow_again(workers, monkeypatch):
+    def allow(size_bytes):
+        for worker in market.replica.workers:
+            worker.budget = worker.budget._replace(cache_bytes=size_bytes)
+        market.run(30, LISTINGS)
+        return sum(layer.cache.claimed_bytes for layer in worker.layers)
+
+    for module in (hub_aggregates, hub_outputs):  # arrays as small as these keep their pages
+        monkeypatch.setattr(module, "give_back", lambda part: part.fill(0))
+    market = Market(workers)
+    assert allow(1 << 30) > 60_000
+    assert allow(30_000) <= 30_000
+    assert 16 <= len(market.cached()) < 30 * workers
+    allow(1 << 30)
+    assert market.cached() == market.cached(0) == set(LISTINGS.tolist())
 
 
 def test_a_new_worker_begins_with_the_longest_lists():
@@ -177,6 +196,21 @@ def test_trials_in_small_pieces_are_exact(monkeypatch, workers):
     for seed in range(3):
         tuning = EVICTING.tuning._replace(giant_length=16 if seed else None)
         Trial(seed, replace(EVICTING, workers=workers, tuning=tuning, crashes=seed)).run()
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_trials_whose_caches_keep_shrinking_are_exact(monkeypatch, workers):
+    def keep_within_any(cache, _, no_reads):
+        before = len(cache.members)
+        keep_within(cache, random.choice([1, 3, 1000]) * cache.slot_bytes, no_reads)
+        evicted.append(before - len(cache.members))
+
+    keep_within, random, evicted = Cache.keep_within, np.random.default_rng(0), []
+    monkeypatch.setattr(Cache, "keep_within", keep_within_any)
+    monkeypatch.setattr(Cache, "_least_slots", 1)
+    for seed in range(3):
+        Trial(seed, replace(EVICTING, workers=workers, crashes=seed)).run()
+    assert sum(evicted) > 50
 
 
 def never_remove_a_link(link, cached, arcs):

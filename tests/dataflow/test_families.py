@@ -15,7 +15,7 @@ from graphtide.graph.records import PLAIN_COLUMNS
 from graphtide.model.files import load_model, save_program
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Op, Updates, check
-from graphtide_lab.checkers.program_oracle import ProgramOracle
+from graphtide_lab.checkers.oracle import Oracle
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation, run_trial
 from tests.dataflow.test_checksums import plant
@@ -107,7 +107,7 @@ class Lone:
     """One worker of the typed model, and the oracle beside it."""
 
     def __init__(self):
-        self._model, self._oracle = load_model(save_program(TYPED)), ProgramOracle(TYPED)
+        self._model, self._oracle = load_model(save_program(TYPED)), Oracle(TYPED)
         self.replica = Replica(self._model, 1, 0)
         self.worker = self.replica.workers[0]
 

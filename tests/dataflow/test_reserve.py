@@ -162,7 +162,7 @@ def with_many_relations():
 @pytest.mark.parametrize("is_whole", [False, True], ids=["hubs", "cached"])
 def test_an_audit_takes_little_more_than_is_reserved_for_the_totals(is_whole):
     lone = Lone(with_many_relations(), is_whole)
-    lone.write(Op.ADD_EDGE, *ring(200, np.arange(1, 66)))
+    lone.write(Op.ADD_EDGE, *ring(200, np.arange(1, 130 if is_whole else 66)))
     worker = lone.worker
     tracemalloc.start()
     StripeAudit(Audit(1, 0, 1), worker.graph, worker.layers, lambda ids: worker.read(ids)[1])

@@ -88,6 +88,7 @@ def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes
 def test_and_so_do_those_whose_helper_threads_find_that_out(monkeypatch):
     """Real threads change the schedule, and a trial may have few windows. So more are forced."""
     replica, withdrawals = short_of_room(monkeypatch, seed=2, cores=3, old_bytes=500)
+    assert withdrawals  # in the trial itself, which has the crashes
     lone, schema = Replica(replica._model, 1, 0), replica._model.schema
     lone.log.batches, ids, random = replica.log.batches, IDS[:200], np.random.default_rng(0)
     owners = replica.workers[0].graph.partitioner.owners(ids, 3)

@@ -10,7 +10,9 @@ from typer.testing import CliRunner
 
 import graphtide
 from graphtide.cli.main import app
+from graphtide.cli.options import access, connected
 from graphtide.cluster.local import commands as local
+from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.gateway import arrow_streams
 from graphtide.gateway.messages import ARROW
 from graphtide.model.files import stand_in
@@ -21,6 +23,7 @@ from tests.connectors.brokers import open_broker
 from tests.connectors.databases import open_server
 from tests.connectors.following import dead_letters, open_connectors
 from tests.connectors.test_postgres import await_end, mapping, new_pairs
+from tests.connectors.test_streams import Scene
 from tests.e2e.rig import PATIENCE_S, Rig
 from tests.gateway.curl import Curl
 
@@ -137,3 +140,38 @@ def test_deleting_a_tables_row_removes_its_own_copy(rig, tmp_path):
         await_end(server, "paid", connector)
     assert times_at(rig, 30) == [times[1]]
     assert ["over a day ahead" in str(each) for each in dead_letters(bad)] == [True]
+
+
+@pytest.mark.parametrize("is_bookmarked", [False, True])
+def test_a_dead_letter_stays_one_when_the_clock_catches_up(
+    rig, tmp_path, monkeypatch, is_bookmarked
+):
+    def read(stream, times):
+        for offset, time in enumerate(times):
+            if stream.reach((offset, 0)):
+                try:
+                    stream.out.add_edge_update(0, 50 + offset, 60, 0, time=time)
+                except graphtide.InvalidInput as error:
+                    stream.reject(str(offset), str(error), b"")
+                stream.reach((offset + 1, 0))
+        return stream
+
+    def send(stream):
+        stream.flush()
+        stream.wait()
+
+    connection = connected(access(rig.folder, None, None), Role.ADMIN)
+    options = FollowOptions(batch_rows=10, dead_letters=tmp_path / "bad")
+    with open_destination(connection, options) as destination:
+        scene, today = Scene(destination, monkeypatch), int(now().view("int64"))
+        assert destination.accepts_time(today)
+        early = destination.sender.latest_time + 3000
+        stream = read(scene.open(), [today, early, today])
+        if is_bookmarked:
+            with scene.dying(is_sent=False):
+                send(stream)
+        eventually(lambda: destination.accepts_time(early))
+        send(read(scene.open(), [today, early, today]))
+        send(read(scene.open(), [today, early, today, early]))
+    assert scene.batches() == [[50, 52], [53]]
+    assert {each["offset"] for each in dead_letters(tmp_path / "bad")} == {"1"}

@@ -34,7 +34,8 @@ from graphtide.protocol.columns import Ragged
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import check
-from graphtide_lab.checkers.program_oracle import Multigraph, ProgramOracle
+from graphtide_lab.checkers.oracle import Oracle
+from graphtide_lab.checkers.oracle.multigraph import Multigraph
 from tests.cluster.test_commands import refusal, start, succeed
 from tests.cluster.waiting import eventually
 from tests.connectors.databases import open_server
@@ -67,7 +68,7 @@ class TypedRig(Rig):
         program, number = self.programs[result.model], TYPES.index(type)
         width = program.vertex_types[number].output_width
         assert result.embeddings.shape == (len(ids), width)
-        oracle, pending = ProgramOracle(program), self._history[::-1]
+        oracle, pending = Oracle(program), self._history[::-1]
         for position in np.unique(result.positions):
             while pending and pending[-1][0] <= position:
                 oracle.apply(check(pending.pop()[1], self.client.schema))
@@ -89,7 +90,8 @@ class TypedRig(Rig):
                 found.apply(batch)
         for _, updates in self._history:
             expected.apply(check(updates, schema))
-        assert (found.edges, found.features) == (expected.edges, expected.features)
+        assert sorted(found.stored) == sorted(expected.stored)
+        assert found.features == expected.features
 
     def note_unnumbered(self, updates: Updates) -> None:
         """What another process has just written."""

@@ -24,7 +24,7 @@ from graphtide.gateway.backend import Backend
 from graphtide.gateway.channel import nearby
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.watching import Watching
-from graphtide.node.worker.phases import SLOW_S
+from graphtide.node.worker.phases import SLOW_S, PhaseRecord, PhaseTime, WindowTime
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
@@ -172,9 +172,26 @@ class LargeCluster:
         return now, before
 
 
+class WholeCopies:
+    """In place of a `Monitor`: three copies, of which only the first `answering` answer."""
+
+    answering = 3
+
+    async def samples(self) -> tuple[Sample, None]:
+        now = healthy_sample(1, 3, time.monotonic())
+        now.workers[0].fullness = {"memory": 0.4}
+        phases = {"rest": PhaseTime(wall_s=0.25), "apply": PhaseTime(wall_s=0.012)}
+        for each in now.workers:
+            each.phases = PhaseRecord(recent=[WindowTime(time.time(), 0.262, 0.0, phases)])
+        idle = WindowTime(time.time() - 1, 0.5, 0.0, {"rest": PhaseTime(wall_s=0.5)})
+        now.workers[0].phases.recent.insert(0, idle)
+        del now.workers[self.answering :]
+        return now, None
+
+
 @contextmanager
-def serving_a_large_cluster(token: str) -> Iterator[str]:
-    app = make_app(Backend(Access([], token)), nearby(Watching(LargeCluster()).offers), token)
+def serving(cluster: LargeCluster | WholeCopies, token: str) -> Iterator[str]:
+    app = make_app(Backend(Access([], token)), nearby(Watching(cluster).offers), token)
     server = uvicorn.Server(uvicorn.Config(app, log_config=None, lifespan="off"))
     with socket.create_server(("127.0.0.1", 0)) as listener:
         thread = threading.Thread(target=server.run, args=([listener],))
@@ -187,7 +204,7 @@ def serving_a_large_cluster(token: str) -> Iterator[str]:
 
 
 def test_a_thousand_workers_fit_on_the_page_with_the_worst_on_top(page: Page) -> None:
-    with serving_a_large_cluster("read-1") as url:
+    with serving(LargeCluster(), "read-1") as url:
         page.open(url, "read-1")
         page.shows("#workers-note", "999 of 1,000 fresh.* 1 of 1 relays answer")
         page.shows("#summary", "your model, embeddings of width")
@@ -199,3 +216,15 @@ def test_a_thousand_workers_fit_on_the_page_with_the_worst_on_top(page: Page) ->
         Select(page.browser.find_element(By.ID, "measure")).select_by_visible_text("memory")
         assert page.texts("#workers td:first-child")[:2] == ["0/500", "0/300"]
         assert page.browser.execute_script("return document.body.scrollHeight") < 1700
+
+
+def test_whole_copies_show_their_work_and_memory_and_a_silent_one_is_named(page: Page) -> None:
+    copies = WholeCopies()
+    with serving(copies, "read-1") as url:
+        page.open(url, "read-1")
+        page.shows("#workers tr", r"worker-0-0\s[^w]*\s40%")
+        page.shows("#window-note", "^12 ms")
+        assert "held up" not in page.texts("body")[0].lower()
+        copies.answering = 2
+        page.shows("#problems", "replica 2 is silent")
+        page.shows("#workers tr", r"worker-2-0\s+\S\s+silent")

@@ -20,7 +20,7 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import TYPE_SHIFT, EdgeType, Schema, VertexType
 from graphtide.protocol.updates import Op, Updates, check, require_little_padding, take
 from graphtide.snapshots.migration import upgrade
-from graphtide_lab.checkers.program_oracle import Multigraph
+from graphtide_lab.checkers.oracle.multigraph import Multigraph
 from graphtide_lab.runners.simulator.schemas import fit_to_schema
 from graphtide_lab.runners.simulator.trial import churn
 from tests.graph import layout
@@ -91,7 +91,8 @@ def contents(images, schema):
 
 
 def expected(graph):
-    return {v: row for v, row in graph.features.items() if any(row)}, graph.edges, graph.edges
+    edges = Counter(copy[:4] for copy in graph.stored)
+    return {v: row for v, row in graph.features.items() if any(row)}, edges, edges
 
 
 def through_a_snapshot(graph, schema):

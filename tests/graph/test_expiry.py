@@ -16,7 +16,7 @@ from graphtide.graph.views import OWNED
 from graphtide.kernels.threads import Pool
 from graphtide.protocol.schema import NO_TIME, KeepRule, Schema
 from graphtide.protocol.updates import Op, Updates, check
-from graphtide_lab.checkers.stored_edges import Copy, StoredEdges
+from graphtide_lab.checkers.oracle.stored_edges import Copy, StoredEdges
 
 WITHIN_MS, UNDIRECTED = 20, 1
 SCHEMA = Schema(4, undirected_kinds=(UNDIRECTED,), keep=(KeepRule(WITHIN_MS),))

@@ -7,6 +7,8 @@ import torch
 from torch_geometric.nn import GraphSAGE
 
 from graphtide import Op, Updates
+from graphtide.model.program import Features, Program
+from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
 from graphtide_lab.checkers.oracle import Oracle
 
 
@@ -50,6 +52,13 @@ def test_agrees_with_pyg_in_float64(widths, layers, aggr):
     with torch.no_grad():
         expected = model.double()(torch.from_numpy(features).double(), both_ways).numpy()
     np.testing.assert_allclose(oracle.embeddings(ids), expected, rtol=0, atol=1e-12)
+
+
+def test_the_product_cannot_loosen_the_tolerance_that_it_is_judged_by():
+    assert (TOLERANCE, PLAIN_MAGNITUDE) == (1e-5, 8)
+    oracle = Oracle(Program((Features(0),), outputs=(0,), width=1))
+    oracle.apply(Updates([2, 2], [1, 2], features=[[8], [-80]]))
+    assert oracle.reference([1, 2]).tolerances == pytest.approx([1e-5, 1e-4])
 
 
 def test_a_removal_takes_one_copy_of_exactly_that_edge():

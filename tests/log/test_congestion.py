@@ -6,7 +6,7 @@ import statistics
 import msgspec
 import pytest
 
-from graphtide.log import writer as writer_module
+from graphtide.log import sequencer_gate
 from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.flow_control import (
     CENSUS_S,
@@ -21,6 +21,7 @@ from graphtide.log.flow_control import (
 from graphtide.log.messages import Answer, Enquiry, Mark, Outcome, Verdict
 from graphtide.log.nats.streams import PATIENCE_S
 from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, Wait, unpack
+from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Overloaded
 from tests.log.crowd import JumpingLoop
 from tests.log.helpers import record
@@ -148,9 +149,9 @@ def test_a_writer_rests_if_a_slow_sequencer_tells_of_a_crowd(monkeypatch, writer
         return rests_s[-1]
 
     async def scenario():
-        await writer_module.LogWriter(SlowingLog()).write(record(0), None, None, 60)
+        await LogWriter(SlowingLog()).write(record(0), None, None, 60)
 
-    monkeypatch.setattr(writer_module, "ask", ask)
+    monkeypatch.setattr(sequencer_gate, "ask", ask)
     monkeypatch.setattr(CongestionWindow, "rest_s", note_rest)
     asyncio.run(scenario())
     assert any(rests_s) == rests
@@ -164,12 +165,12 @@ def test_a_slow_answer_does_not_make_all_writes_wait_long_for_a_lost_enquiry(mon
         raise NoAnswer
 
     async def scenario():
-        gate = writer_module._Gate(SlowingLog(), CongestionWindow())
+        gate = sequencer_gate.SequencerGate(SlowingLog(), CongestionWindow())
         gate._patience.note_answer(1.0)
         await gate.ask(Enquiry())
         await gate.ask(Mark(0, 1))
 
-    monkeypatch.setattr(writer_module, "ask", ask)
+    monkeypatch.setattr(sequencer_gate, "ask", ask)
     asyncio.run(scenario())
     assert timeouts_s == {Enquiry: PATIENCE_S, Mark: 3.0}
 
@@ -188,17 +189,17 @@ def flood(monkeypatch, closed_s: list[tuple[float, float]]) -> tuple[SlowingLog,
         is_closed = any(start_s <= now_s < end_s for start_s, end_s in closed_s)
         return Answer([Outcome(Verdict.WAIT if is_closed else Verdict.DONE, 1)], 1, "s", 0.0)
 
-    async def write(writer: writer_module.LogWriter) -> None:
+    async def write(writer: LogWriter) -> None:
         try:
             saved.append(await writer.write(bytes(LEAST_BYTES), None, None, 60))
         except Overloaded:
             refused_s.append(asyncio.get_running_loop().time())
 
     async def scenario() -> None:
-        writer = writer_module.LogWriter(log)
+        writer = LogWriter(log)
         await asyncio.gather(*(write(writer) for _ in range(30)))
 
-    monkeypatch.setattr(writer_module, "ask", ask)
+    monkeypatch.setattr(sequencer_gate, "ask", ask)
     with asyncio.Runner(loop_factory=JumpingLoop) as runner:
         runner.run(scenario())
     return log, len(saved), refused_s

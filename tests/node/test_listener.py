@@ -71,7 +71,7 @@ async def read_port(token, _):
     async def use():
         client, (kind, *_) = await greet(socket.create_connection((HOST, worker.port)), token)
         client.writer.transport.abort()
-        assert kind == reads.Answer.STATUS
+        assert kind == reads.AnswerKind.STATUS
 
     worker = await FakeWorker(token=token).start()
     yield worker.port, use
@@ -180,9 +180,9 @@ async def test_a_flood_drops_no_client_and_no_slow_caller_from_another_host(secu
         flood = [connect(port) for _ in range(4 * STRANGERS)]
         await until(lambda: all(map(is_dropped, flood[:-STRANGERS])))
         client.writer.write(reads.encode_watch(0))
-        assert (await client.answer())[0] == reads.Answer.STATUS
+        assert (await client.answer())[0] == reads.AnswerKind.STATUS
         late, (kind, *_) = await greet(slow.dup(), token)
-        assert kind == reads.Answer.STATUS
+        assert kind == reads.AnswerKind.STATUS
         for each in (client, late):
             each.writer.transport.abort()
 

@@ -2,12 +2,12 @@ import json
 import subprocess
 import sys
 
-from graphtide.node.logs import MOST_QUEUED_LINES
+from graphtide.node.json_logging import MOST_QUEUED_LINES
 from graphtide.protocol.polling import readable
 
 PROGRAM = """
 import logging
-from graphtide.node.logs import log_as_json
+from graphtide.node.json_logging import log_as_json
 log_as_json("worker-3", "worker")
 try:
     1 / 0
@@ -27,7 +27,7 @@ def test_an_event_is_one_line_of_json_even_with_a_traceback() -> None:
 
 FLOOD = """
 import logging, sys
-from graphtide.node.logs import MOST_QUEUED_LINES, log_as_json
+from graphtide.node.json_logging import MOST_QUEUED_LINES, log_as_json
 from graphtide.node.startup import crash
 log_as_json("worker-3", "worker")
 for number in range(2 * MOST_QUEUED_LINES):
@@ -39,7 +39,7 @@ crash("its last words", None)
 
 
 def test_output_that_nobody_takes_holds_up_no_work_and_its_loss_is_reported() -> None:
-    patient = f"import graphtide.node.logs as logs; logs.FLUSH_S = 60{FLOOD}"
+    patient = f"import graphtide.node.json_logging as logs; logs.FLUSH_S = 60{FLOOD}"
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
     with subprocess.Popen([sys.executable, "-c", patient], **pipes) as server:
         has_gone_on = readable([server.stdout], 30)

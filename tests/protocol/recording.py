@@ -300,7 +300,7 @@ def _reads() -> Format:
             reads.encode_refusal("a reason"),
         ],
         "answer": [reads.ANSWER.format, reads.relayed_row(2).descr],
-        "answer-kind": reads.Answer,
+        "answer-kind": reads.AnswerKind,
     }
     number = int(reads.FORMAT[3:])
     return Format("reads", number, number, {}, sent)

@@ -25,6 +25,7 @@ each_format = pytest.mark.parametrize("current", FORMATS, ids=[each.name for eac
 # These belong to NATS, to HTTP, to model files, or to one process and its children.
 OTHER_FOLDERS = {"lab", "gateway", "model"}
 OTHER_STRUCTS = {
+    "CompileRequest",
     *("_PandasMetadata", "_Range"),
     *("Request", "Signature", "Signatures"),  # of the compiler
     *("_RaftReport", "_StreamDetail", "_AccountDetail", "_Storage", "_StorageReport"),

@@ -30,6 +30,13 @@ NOON = 1_769_860_800_000
 NOON_TEXT = "2026-01-31T12:00:00"
 
 
+def _months():
+    """Arrow's interval of months, which PyArrow can read and has no function to make."""
+    schema = bytearray(pa.schema({"time": pa.month_day_nano_interval()}).serialize())
+    schema[schema.rindex(2)] = 0  # the unit
+    return pa.ipc.read_schema(pa.py_buffer(schema)).field(0).type
+
+
 def times_of(time, op=0):
     return check(Updates(op, [1, 1], [2, 2], time=time), TIMED).time.tolist()
 
@@ -95,6 +102,8 @@ def test_a_tables_times_are_used_only_with_keep():
     assert checked(PLAIN, time=[1, 2], timestamp=[1, 2]) == []
     with pytest.raises(InvalidInput, match=r"row 1: .*unit is unknown"):
         checked(TIMED, time=[None, NOON])
+    with pytest.raises(InvalidInput, match="time must hold timestamps"):
+        checked(TIMED, time=pa.nulls(2, _months()))
     for name in "timestamp", "created_at":
         with pytest.raises(InvalidInput, match=f"{name} looks meant .* name it time"):
             checked(TIMED, **{name: [NOON_TEXT, None]})

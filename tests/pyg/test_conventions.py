@@ -208,7 +208,7 @@ def test_a_cluster_is_founded_on_a_directed_graph_with_the_untrained_model(monke
     monkeypatch.setattr(bootstrap, "_prepare_log", AsyncMock(return_value=True))
     monkeypatch.setattr(bootstrap, "await_stores", Mock())
     monkeypatch.setattr(Load, "from_folder", lambda load, *_: loads.append(load))
-    loads, patience = [], bootstrap.Patience(60, bootstrap.report_nothing)
+    loads, patience = [], bootstrap.StartupWait(60, bootstrap.report_nothing)
     bootstrap.initialise(Mock(), Options(graph=GRAPH), stand_in(), None, patience)
     [load] = loads
     assert ("edges", "directed") in load.description.schema.conventions

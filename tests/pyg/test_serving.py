@@ -3,6 +3,7 @@
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from operator import methodcaller
 
 import numpy as np
 import pyarrow as pa
@@ -13,10 +14,11 @@ from torch_geometric import nn, utils
 
 import graphtide
 from graphtide.cluster.graph_files import find_pieces, read_piece
-from graphtide.connectors.mapping import Edges, Mapping, check_mapping
+from graphtide.connectors.mapping import EdgeMapping, Mapping, check_mapping
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.graph.partition import Partition
 from graphtide.protocol.json_updates import Update, updates_from_objects
+from graphtide.pyg import serving
 from tests.cluster.waiting import eventually
 from tests.interrupts import is_interrupted
 from tests.pyg.graphs import VERTICES, WIDTH, Form
@@ -94,6 +96,38 @@ def test_after_a_failure_in_the_middle_of_changing_the_graph_every_call_is_refus
             client.read(IDS)
 
 
+def test_frequent_small_writes_share_windows_and_every_call_sees_them(monkeypatch):
+    random = np.random.default_rng(0)
+    with serve() as other, monkeypatch.context() as patch:
+        patch.setattr(serving, "WINDOWS_BEFORE_HOLDING", 0)
+        client = serve()
+        patch.undo()
+        for position in range(1, 91):
+            op, (src, dst) = random.choice([0, 0, 1, 2, 4]), random.integers(9, size=(2, 1))
+            update = graphtide.Updates(op, src, dst, features=random.random((1, WIDTH)))
+            assert client.write(update) == other.write(update) == position
+            assert client.read(dst).positions == [position]
+            looks = [methodcaller("read", IDS[:9])] * 7 + [methodcaller("features", src)]
+            looks += [methodcaller("read", dst, assuming=graphtide.Updates(0, src, dst))]
+            look = [*looks, methodcaller("edges", src[0])][position % 10]
+            assert np.array_equal(look(client)[0], look(other)[0])
+        assert client._worker.counters.windows < 35 < 90 < other._worker.counters.windows
+
+
+def test_a_caller_may_reuse_its_arrays_once_a_held_write_has_returned(monkeypatch):
+    monkeypatch.setattr(serving, "WINDOWS_BEFORE_HOLDING", 0)
+    ids, features = np.zeros(1, np.int64), np.zeros((1, WIDTH), np.float32)
+    with serve() as client, serve() as other:
+        for vertex in range(3):
+            ids[:], features[:] = vertex, vertex + 1
+            client.set_features(ids, features)
+            client.add_edges(ids, [7])
+            other.set_features([vertex], features.tolist())
+            other.add_edges([vertex], [7])
+        assert client.read(IDS[:9]).embeddings.tobytes() == other.read(IDS[:9]).embeddings.tobytes()
+        assert client.features(IDS[:3]).features[:, 0].tolist() == [1, 2, 3]
+
+
 def test_closing_ends_a_read_that_waits():
     with serve() as client, ThreadPoolExecutor(1) as pool:
         reading = pool.submit(client.read, IDS, at_least=5, timeout=30)
@@ -122,7 +156,7 @@ def test_a_model_that_tells_kinds_apart_takes_no_edge_without_one(tmp_path):
         schema, edges = client.schema, pa.table({"src": [1], "dst": [2]})
         (tmp_path / "edges").mkdir()
         pq.write_table(edges, tmp_path / "edges" / "0.parquet")
-        mapped = Mapping("kafka", {}, {"orders": [Edges(topic="orders", src="a", dst="b")]})
+        mapped = Mapping("kafka", {}, {"orders": [EdgeMapping(topic="orders", src="a", dst="b")]})
         for write in (
             lambda: client.add_edges([1], [2]),
             lambda: client.write(edges),

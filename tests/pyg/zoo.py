@@ -14,8 +14,7 @@ import graphtide
 from graphtide.model.checking import schema_of
 from graphtide.model.files import read_program
 from graphtide.protocol.updates import check
-from graphtide_lab.checkers.oracle import Reference
-from graphtide_lab.checkers.program_oracle import ProgramOracle
+from graphtide_lab.checkers.oracle import Oracle, Reference
 
 WIDTH = 7
 KINDS = 3
@@ -124,7 +123,7 @@ class Trained:
         omit = ["edge_weight"] if isinstance(model, nn.GCN) else []
         graphtide.export(model, path, direction=self._direction, omit=omit)
         assert model.training  # export has left it alone
-        self.oracle = ProgramOracle(read_program(path.read_bytes()))
+        self.oracle = Oracle(read_program(path.read_bytes()))
         self._model = copy.deepcopy(model).double().eval()
         for module in self._model.modules():
             if isinstance(module, nn.GCNConv):

@@ -12,7 +12,7 @@ import numpy as np
 
 from graphtide.protocol.arrays import Int32s
 from graphtide_lab.checkers.replay import Checked, saved_batches, thinned
-from graphtide_lab.checkers.sliced_oracle import SlicedOracle
+from graphtide_lab.checkers.sampling_oracle.sliced import SlicedOracle
 from graphtide_lab.runners.bench.records import NOT_SAVED, Recording, Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
 from graphtide_lab.workloads import giants

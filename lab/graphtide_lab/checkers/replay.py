@@ -18,13 +18,13 @@ import numpy as np
 
 from graphtide import Op
 from graphtide.model.files import read_program
+from graphtide.model.program import Program
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s
-from graphtide_lab.checkers.chain_reference import TOLERANCE
+from graphtide.pyg.reference import TOLERANCE
 from graphtide_lab.checkers.freshness import acknowledged_before, saved
-from graphtide_lab.checkers.large_oracle import LargeOracle
-from graphtide_lab.checkers.latest_oracle import LatestOracle
+from graphtide_lab.checkers.oracle.older_models import read_sage
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
-from graphtide_lab.checkers.sliced_oracle import SlicedOracle
+from graphtide_lab.checkers.sampling_oracle.sliced import SlicedOracle
 from graphtide_lab.runners.bench.children import child, receive
 from graphtide_lab.runners.bench.records import MOVED_CLOCK, Assumed, Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
@@ -42,7 +42,7 @@ _BATCHES_PER_MESSAGE = 50
 _MESSAGES_AHEAD = 16  # so that batches go on being made while the oracle works
 _FEWEST_SAMPLED, _ONE_SAMPLED_IN = 100, 500  # rows that are checked, of a model from a file
 
-AnyOracle = LargeOracle | SamplingOracle | SlicedOracle
+AnyOracle = SamplingOracle | SlicedOracle
 
 
 @dataclass
@@ -91,18 +91,18 @@ class Replay:
         self._advance(position)
         if self._scenario.expires:
             self._expire(rows, position)
-        if isinstance(self._oracle, LatestOracle | SlicedOracle):
+        oracle = self._oracle
+        if isinstance(oracle, SlicedOracle) or self._scenario.latest:
             random = self._scenario.random(Purpose.SAMPLES, position)
             rows = thinned(rows, every_landmark(self._scenario), SAMPLED_ROWS, random)
-        if isinstance(self._oracle, LargeOracle):
-            checked.compare(rows.embeddings, self._oracle.embeddings(rows.numbers))
-        elif isinstance(self._oracle, SlicedOracle):
-            expected = self._oracle.embeddings(rows.numbers)
+        elif isinstance(oracle.model, Program):
+            rows = _some_of(rows, position)
+        if isinstance(oracle, SlicedOracle):
+            expected = oracle.embeddings(rows.numbers)
             assert expected is not None
             checked.compare(rows.embeddings, expected)
         else:
-            rows = _some_of(rows, position)
-            checked.compare(rows.embeddings, *self._oracle.reference(rows.numbers))
+            checked.compare(rows.embeddings, *oracle.reference(rows.numbers))
 
     def check_assumed(self, assumed: Assumed, position: int, checked: Checked) -> None:
         """As `check`, with the edges added for the while. The model must have no `keep`."""
@@ -121,7 +121,7 @@ class Replay:
         writes = iter(self._left[:count][["writer", "batch"]].tolist())
         self._left, due = self._left[count:], islice(self._batches, count)
         while some := list(islice(due, _BATCHES_AT_ONCE)):
-            if isinstance(self._oracle, LargeOracle) and self._scenario.market.has_times:
+            if isinstance(self._oracle, SamplingOracle) and self._scenario.market.has_times:
                 ticks = [self._ticks[writer][batch] for writer, batch in islice(writes, len(some))]
                 times = TICK_MS * np.array(ticks, np.int32).repeat([len(each.op) for each in some])
                 self._oracle.apply(concatenate(some), times)
@@ -134,7 +134,7 @@ class Replay:
         A move of the clock that was retried may have taken effect before the position that it was
         told. But it came after every write that had been acknowledged when it began.
         """
-        assert isinstance(self._oracle, LargeOracle)
+        assert isinstance(self._oracle, SamplingOracle)
         times = (1000 * self._moves["due"]).round().astype(np.int64)
         have_happened = np.isin(times, rows.clocks) & (self._moved_after < position)
         have_happened |= self._moves["position"] <= position
@@ -178,24 +178,14 @@ def quiet_vertices(scenario: Scenario) -> Int32s:
 def loaded_oracle(scenario: Scenario, model_bytes: bytes) -> AnyOracle:
     """At position 0, with room for the vertices of this run and of those before it."""
     market, numbers = scenario.market, scenario.numbers
-    if market.has_times:
-        timed = (
-            LatestOracle(model_bytes, market.ids(np.arange(numbers)), scenario.latest)
-            if scenario.latest
-            else LargeOracle(model_bytes, numbers, has_times=True)
-        )
-        for changes in _base_graph(scenario):
-            timed.apply(changes, market.times(Edges(changes.src, changes.dst, changes.kind)))
-        return timed
-    if is_sampled(scenario):
+    if is_sampled(scenario) and not market.has_times:
         return SlicedOracle(Team(0, {}), model_bytes, market, numbers)
-    oracle: AnyOracle
-    if scenario.model_file:
-        oracle = SamplingOracle(read_program(model_bytes), market, numbers)
-    else:
-        oracle = LargeOracle(model_bytes, numbers)
+    is_program = scenario.model_file and not market.has_times
+    model = read_program(model_bytes) if is_program else read_sage(model_bytes)
+    oracle = SamplingOracle(model, market, numbers)
     for changes in _base_graph(scenario):
-        oracle.apply(changes)
+        edges = Edges(changes.src, changes.dst, changes.kind)
+        oracle.apply(changes, market.times(edges) if market.has_times else None)
     return oracle
 
 

@@ -15,7 +15,7 @@ from graphtide.cli import parsing
 from graphtide_lab.workloads.choices import Blow, Handicap, RigSize, Victim, Workload
 
 if TYPE_CHECKING:
-    from graphtide_lab.faults.timed import Fault
+    from graphtide_lab.faults.outages import PlannedOutage
     from graphtide_lab.runners.bench.outcome import Outcome
     from graphtide_lab.runners.bench.rig import Rig
     from graphtide_lab.workloads.scenario import Scenario
@@ -163,7 +163,7 @@ def bench(
     ] = 12,
 ) -> None:
     """Run a workload on a new cluster, check the answers, and say whether it holds."""
-    from graphtide_lab.faults.timed import Fault
+    from graphtide_lab.faults.outages import PlannedOutage
     from graphtide_lab.runners.bench.rig import plan_large_rig, plan_rig
 
     is_large = size is RigSize.LARGE
@@ -203,7 +203,9 @@ def bench(
         rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores)
     at_second = scenario.warm_up_seconds + fault_at
     fault = (
-        Fault(victim, handicap or blow, at_second, fault_for, workers=victims) if victim else None
+        PlannedOutage(victim, handicap or blow, at_second, fault_for, workers=victims)
+        if victim
+        else None
     )
     outcomes = _run(
         scenarios, replace(rig, tls=tls or has_network, has_network=has_network), fault, keep
@@ -347,7 +349,7 @@ def serving(
 def _run(
     scenarios: "list[Scenario]",
     rig: "Rig",
-    fault: "Fault | None" = None,
+    fault: "PlannedOutage | None" = None,
     keep: Path | None = None,
     is_brief: bool = False,
 ) -> "list[Outcome]":

@@ -3,7 +3,16 @@
 import typer
 
 from graphtide.cli.main import run
-from graphtide_lab.cli import bench, bench_fleet, chaos, simulate, soak, summarise, windows
+from graphtide_lab.cli import (
+    bench,
+    bench_fleet,
+    chaos,
+    interfaces,
+    simulate,
+    soak,
+    summarise,
+    windows,
+)
 
 app = typer.Typer(
     help="Try, measure and break Graphtide, on clusters that these commands start themselves.",
@@ -16,6 +25,7 @@ app.command()(bench.bench)
 app.command()(bench.rated)
 app.command()(windows.windows)
 app.command()(windows.yardstick)
+app.command()(interfaces.interfaces)
 app.add_typer(bench_fleet.app, name="bench-fleet")
 app.command()(soak.soak)
 app.add_typer(chaos.app, name="chaos")

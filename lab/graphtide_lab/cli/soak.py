@@ -8,12 +8,13 @@ from graphtide.cli import parsing
 from graphtide_lab.cli import bench
 from graphtide_lab.workloads.choices import Workload
 
-HALF_THE_RATED_LOAD = "100k"
+HALF_THE_RATED_LOAD = "500k"
 
 
 def soak(
     shares: bench.Shares = 8,
-    workers: Annotated[int, typer.Option(min=1, help="The first is only ever paused.")] = 2,
+    workers: bench.Workers = 1,
+    replicas: bench.Replicas = 2,
     cores: bench.Cores = None,
     rate: Annotated[str, typer.Option(help=f"Updates. {bench.RATE_HELP}")] = HALF_THE_RATED_LOAD,
     read_rate: bench.ReadRate = "1x",
@@ -38,7 +39,8 @@ def soak(
     scenario = bench.scenario_of(
         workload, shares, workers, rate, read_rate, faults * every, seed, 16, scale
     )
-    rig = plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)
+    of_workers = max(1, shares // (workers * replicas)) if replicas > 1 else None
+    rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores or of_workers)
     console = Console(highlight=False)
     console.print(report.describe(scenario, rig))
     with report.live_view(scenario) as view:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import product
 
 from graphtide.cluster.config import Shape
-from graphtide_lab.faults.timed import Fault
+from graphtide_lab.faults.outages import PlannedOutage
 from graphtide_lab.workloads.choices import Blow, Victim
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -23,16 +23,19 @@ def period_starts(scenario: Scenario, period_s: int) -> range:
     return range(first, first + int(scenario.seconds) // period_s * period_s, period_s)
 
 
-def draw_faults(scenario: Scenario, period_s: int) -> list[Fault]:
-    rng, shape = random.Random(scenario.market.seed), Shape(workers=scenario.workers)
+def draw_faults(scenario: Scenario, period_s: int, replicas: int = 1) -> list[PlannedOutage]:
+    rng, shape = (
+        random.Random(scenario.market.seed),
+        Shape(workers=scenario.workers, replicas=replicas),
+    )
     veterans = frozenset({shape.log_names()[0], next(iter(shape.assignments()))})
     return [
-        Fault(
+        PlannedOutage(
             victim,
             blow,
             at_second=round(start + rng.uniform(0, _LATEST_START) * period_s, 1),
             down_seconds=round(rng.uniform(0.1, 1) * _LONGEST_DOWN * period_s, 1),
-            worker=rng.randrange(scenario.workers),
+            worker=rng.randrange(scenario.workers * replicas),
             only_paused=veterans,
         )
         for start, (victim, blow) in zip(

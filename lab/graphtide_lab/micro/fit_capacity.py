@@ -106,6 +106,15 @@ def fit_windows(workers: str) -> None:
         print(run["saved"], run["fresh_share"], f"{each.exchanging:.2f}", *ratios.round(2))
 
 
+def compare_with_small_nodes() -> None:
+    print("updates and ids a second, fresh reads, exchanging; planned over measured: bytes, memory")
+    for run in runs_in("small-nodes.csv"):
+        each = estimate(demand_of(run), int(run["workers"]), ONE_CORE)
+        planned = each.received_mb_s, (each.memory_gib + each.reserve_gib) / ONE_CORE.memory_gib
+        ratios = np.divide(planned, [float(run["sent_mb_s"]), float(run["mean_fullness"])]).round(2)
+        print(run["saved"], run["ids_read"], run["fresh_share"], f"{each.exchanging:.2f}", *ratios)
+
+
 if __name__ == "__main__":
     fit_workers(MEMORY_TERMS, "peak_mib", 2**20)
     compare_memory()
@@ -119,3 +128,4 @@ if __name__ == "__main__":
     compare_with_fleet()
     fit_windows("17")
     fit_windows("125")
+    compare_with_small_nodes()

@@ -3,8 +3,9 @@
     python -m graphtide_lab.micro.fleet_model --rate 400e3 750e3
 
 It has three parts. A worker's *prices* were measured by `one_of_many.py`. A *machine* adds the cost
-of a tunnelled network, and has a speed that varies. Those figures were fitted to earlier fleets,
-which two machines explain equally well. The *schedule* is that of the dataflow's rounds and rests.
+of a tunnelled network, and has a speed that varies. Two were fitted to earlier fleets, and
+proved too hopeful. The third is fitted to a run of 467, with few reads and the default snapshots.
+The *schedule* is that of the dataflow's rounds and rests.
 
 It leaves out the latency of acknowledgements and reads, and it never holds a write back. So an
 overload shows as a growing lag. `journal/runs/a-thousand-small-nodes.md` has its checks.
@@ -61,12 +62,14 @@ class Machine(NamedTuple):
     message_s: float = 1e-4  # in the tunnel, for each peer in each round
     busy: float = 0.1  # with reads and upkeep, which go first, at speed 1
     slowness: float = 0.7  # over the busy machine that the prices were measured on
+    saving_s: float = 0.0  # after each window, until the slowest of those that are saving is ready
 
 
 MACHINES = {
     "uneven": Machine(0.005, 0.00097, 3.88e-5, 0.0111, 3, 0.272, 0.249),
     "even": Machine(0.003, 0.000579, 4.44e-5, 0.02, 8, 0.136, 0.0842),
 }
+MACHINES["as run"] = MACHINES["even"]._replace(busy=0.2, slowness=0.85, saving_s=0.3)
 
 
 class Outcome(NamedTuple):
@@ -127,6 +130,7 @@ def simulate(
         reach = giants[(ends_s[-1] < giants_s) & (giants_s <= end_s)].sum() / CELEBRITY
         began_s, done_s = run_window(prices, machine, speeds, ready_s, (updates, reach), random)
         ready_s = done_s + list(map(rest_s, done_s - began_s))
+        ready_s[-1] = max(ready_s[-1], done_s[-1] + machine.saving_s)
         ends_s.append(end_s)
         shown_s.append(done_s.max())
     oldest_s, periods_s = np.subtract(shown_s[1:], ends_s[:-1]), np.diff(shown_s)
@@ -173,14 +177,15 @@ def describe(prices: Prices, machine: Machine, rate: float, seeds: int) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=float, nargs="+", default=[400e3], help="updates a second")
-    parser.add_argument("--slowness", type=float, nargs="+", default=[0.7])
-    parser.add_argument("--busy", type=float, default=0.1, help="cores for reads and upkeep")
+    parser.add_argument("--slowness", type=float, nargs="+", default=[None])
+    parser.add_argument("--busy", type=float, help="cores for reads and upkeep")
     parser.add_argument("--seeds", type=int, default=10)
     options = parser.parse_args()
     for rate in options.rate:
         for name, fitted in MACHINES.items():
-            for slowness in options.slowness:
-                machine = fitted._replace(slowness=slowness, busy=options.busy)
+            for given in options.slowness:
+                slowness = given or fitted.slowness
+                machine = fitted._replace(slowness=slowness, busy=options.busy or fitted.busy)
                 found = describe(Prices(), machine, rate, options.seeds)
                 print(f"{rate:,.0f}/s, {name}, slowness {slowness:g}: {found}", flush=True)
 

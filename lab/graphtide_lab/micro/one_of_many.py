@@ -34,8 +34,9 @@ from graphtide.kernels.threads import Pool
 from graphtide.log.feed import log_readers
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
-from graphtide.node.exchange.mesh import Mesh, Traffic
+from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.exchange.pump import compile_pump
+from graphtide.node.exchange.traffic import Traffic
 from graphtide.node.memory import Memory, resident_bytes, resident_heap_bytes
 from graphtide.node.worker.capacity import Capacity
 from graphtide.node.worker.status import MEMORY

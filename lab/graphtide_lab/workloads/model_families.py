@@ -46,6 +46,17 @@ class Stack(torch.nn.Module):
         return torch.as_tensor(self.second(hidden, edge_index, edge_attr))
 
 
+class Unweighted(torch.nn.Module):
+    """A model that could take the edges' weights, and is not given any."""
+
+    def __init__(self, model: torch.nn.Module) -> None:
+        super().__init__()
+        self.model = model
+
+    def forward(self, x: Tensor, edge_index: Tensor) -> Tensor:
+        return torch.as_tensor(self.model(x, edge_index))
+
+
 def plain(width: int, **attributes: Tensor) -> Data:
     """A ring, with each edge both ways."""
     ends = torch.stack([torch.arange(VERTICES), torch.arange(VERTICES).roll(1)])
@@ -75,6 +86,10 @@ def families() -> Iterator[tuple[str, torch.nn.Module, Data | HeteroData]]:
     yield "gine-16", Stack(*layers), with_features
     layers = (nn.TransformerConv(16, 4, heads=4, edge_dim=4) for _ in range(2))
     yield "transformer-16", Stack(*layers), with_features
+    yield "gin-32", nn.GIN(32, 32, 2), plain(32)
+    yield "gcn-32", Unweighted(nn.GCN(32, 32, 2)), plain(32)
+    yield "three-layer-sage-16", nn.GraphSAGE(16, 16, 3), plain(16)
+    yield "eight-head-gat-64", nn.GAT(64, 64, 2, heads=8), plain(64)
 
 
 def main() -> None:

@@ -27,7 +27,7 @@ Spares = Annotated[
 # and need cores, and 8 workers gave 18 ms without. Add them from a few dozen workers on. See
 # journal/scattered-reads.md.
 Relays = Annotated[int | None, typer.Option(min=0, help="Nodes that merge many clients' reads.")]
-GatewayCores = Annotated[int | None, typer.Option(min=1, help="That serve HTTP (default 1).")]
+GatewayCores = Annotated[int | None, typer.Option(min=1, help="Cores for HTTP (default 1).")]
 Ray = Annotated[str | None, shared.setting("ray", "Run on this Ray cluster.", metavar="ADDRESS")]
 Cpus = Annotated[str | None, typer.Option(metavar="0-7,12", help="Pin all servers to these CPUs.")]
 Hosts = Annotated[
@@ -207,7 +207,7 @@ def watchdog(folder: shared.Folder) -> None:
     """Restart the dead nodes of a cluster on this machine. `up` runs this."""
     from graphtide.cluster.layout import WATCHDOG, ClusterFolder
     from graphtide.cluster.local.watchdog import keep
-    from graphtide.node.logs import log_as_json
+    from graphtide.node.json_logging import log_as_json
 
     log_as_json(WATCHDOG, WATCHDOG)
     keep(ClusterFolder.at(folder))

@@ -15,7 +15,7 @@ def compile(
     model: Annotated[
         Path | None, typer.Option(help="A file from graphtide.export (default: for any model).")
     ] = None,
-    cores: Annotated[int | None, typer.Option(min=1, help="By default, all.")] = None,
+    cores: Annotated[int | None, typer.Option(min=1, help="Cores to use (default: all).")] = None,
     feature_limit: shared.FeatureLimit = None,
 ) -> None:
     """Compile the kernels now, so that no start or export on this machine has to.
@@ -25,10 +25,10 @@ def compile(
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import checked_model
     from graphtide.cluster.cores import allowed_cores
-    from graphtide.node.compiler.child import Compiler, Request
+    from graphtide.node.compiler.child import Compiler, CompileRequest
 
     began_s, folder = time.monotonic(), _writable_cache()
-    request = Request(
+    request = CompileRequest(
         cores or allowed_cores(),
         checked_model(model, None, feature_limit),
         feature_limit or DEFAULT_FEATURE_LIMIT,

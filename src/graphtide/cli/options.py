@@ -76,11 +76,11 @@ Token = Annotated[
 ]
 Workers = Annotated[
     int | None,
-    setting("workers", "That divide each replica, if it outgrows a machine (default 1).", min=1),
+    setting("workers", "Workers per replica, if it outgrows a machine (default 1).", min=1),
 ]
 Cores = Annotated[
     int | None,
-    setting("cores", "Of a worker or a gateway node (default: its part of the machine).", min=1),
+    setting("cores", "Cores of a worker or gateway (default: its part of the machine).", min=1),
 ]
 Replicas = Annotated[
     int | None,
@@ -107,7 +107,7 @@ FeatureLimit = Annotated[
 ]
 Clock = Annotated[
     ClockMode | None,
-    setting("clock", "By which edges expire: real (the default), or manual, for advance_clock."),
+    setting("clock", "The clock that expires edges: real (default), or manual (advance_clock)."),
 ]
 # Snapshots then outlive any number of the nodes' disks. Off because it needs a bucket; a save took
 # 0.69 to 0.80 s, against 0.45 to 0.61 to the stores. Turn it on if several workers' disks may be

@@ -49,17 +49,18 @@ def replay(
     from graphtide.connectors.replay import command
     from graphtide.model.files import load_model
     from graphtide.node.compiler.on_demand import compiling_on_demand
+    from graphtide.node.compiler.signatures import BLOCKS
 
     *more_events, target = files
     bulk.require_parquet_name(target, "the output")
     choices = bulk.column_choices(columns or [], ignored or [], has_moments=True)
     inputs, began_s = (
-        command.Inputs(graph, events + more_events, queries, choices),
+        command.ReplayInputs(graph, events + more_events, queries, choices),
         time.monotonic(),
     )
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
         content = checked_model(model, graph, feature_limit, is_replayed=True)
         loaded = load_model(content, feature_limit or DEFAULT_FEATURE_LIMIT)
-        with compiling_on_demand(loaded, cores := cores or allowed_cores()):
+        with compiling_on_demand(loaded, cores := cores or allowed_cores(), BLOCKS):
             count = command.replay(loaded, inputs, target, cores, report)
     typer.echo(f"Wrote {count:,} embeddings to {target} in {time.monotonic() - began_s:.1f} s.")

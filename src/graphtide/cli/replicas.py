@@ -13,7 +13,7 @@ from graphtide.protocol.tokens import Role
 Workers = Annotated[
     int | None, typer.Option(min=1, help="Workers in each replica (default: as now).")
 ]
-Cores = Annotated[int | None, typer.Option(min=1, help="That each worker uses (default: as now).")]
+Cores = Annotated[int | None, typer.Option(min=1, help="Cores of each worker (default: as now).")]
 Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (default: as now).")]
 Timeout = Annotated[
     float, typer.Option(help="Seconds without progress after which to give up, and go back.")
@@ -76,7 +76,7 @@ def _replace(
     unchecked: bool = False,
 ) -> None:
     from graphtide.cli.display import progress_bar
-    from graphtide.cluster.bootstrap import Patience
+    from graphtide.cluster.bootstrap import StartupWait
     from graphtide.cluster.local import commands as local
     from graphtide.cluster.local.options import read_model_file
     from graphtide.cluster.replacement import Spares, Wish, replace_replicas
@@ -91,7 +91,7 @@ def _replace(
         if folder is not None:
             serving = local.replace(folder, wish, report, timeout_s)
         else:
-            serving = replace_replicas(access, wish, Spares(), Patience(timeout_s, report))
+            serving = replace_replicas(access, wish, Spares(), StartupWait(timeout_s, report))
     typer.echo(f"Serving model {serving.model} on {serving.workers} workers.")
 
 

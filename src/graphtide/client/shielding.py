@@ -6,10 +6,16 @@ Python code takes and releases it. Whoever needs it next then waits for ever. No
 
 import _thread
 from collections.abc import Callable
+from functools import partial
 from queue import SimpleQueue
-from typing import Generic, TypeVar
+from typing import Generic, NoReturn, TypeVar
+
+from graphtide.protocol.forks import Process, this_process
 
 Result = TypeVar("Result")
+
+_Inbox = SimpleQueue[Callable[[], None]]
+_idle: dict[Process, list[_Inbox]] = {}  # by process, since threads do not survive a fork
 
 
 class ThreadOutcome(Generic[Result]):
@@ -31,7 +37,22 @@ class ThreadOutcome(Generic[Result]):
 
 
 def shielded(call: Callable[[], Result]) -> Result:
-    """Make the call on a new thread. It goes to its end even if the caller is interrupted."""
-    outcome = ThreadOutcome[Result]()
-    _thread.start_new_thread(outcome.settle, (call,))  # `Thread.start` waits on an `Event`
+    """Make the call on another thread. It goes to its end even if the caller is interrupted.
+
+    Threads are used again, since starting one takes twice as long as waking one. An interrupt
+    before the call has been handed over leaves one asleep for good, which does no harm.
+    """
+    outcome: ThreadOutcome[Result] = ThreadOutcome()
+    idle = _idle.setdefault(this_process(), [])
+    try:
+        inbox = idle.pop()
+    except IndexError:  # `Thread.start` would wait on an `Event`
+        _thread.start_new_thread(_take_calls, (inbox := _Inbox(), idle))
+    inbox.put(partial(outcome.settle, call))
     return outcome.wait()
+
+
+def _take_calls(inbox: _Inbox, idle: list[_Inbox]) -> NoReturn:
+    while True:
+        inbox.get()()
+        idle.append(inbox)

@@ -16,7 +16,8 @@ import msgspec
 
 from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.local.options import Options, read_model_file
-from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
+from graphtide.cluster.status import what_is_amiss
+from graphtide.cluster.status_requests import NO_ROSTER, Roster
 from graphtide.log.connection import connected
 from graphtide.log.copies import create_streams
 from graphtide.log.registry import Registry
@@ -30,7 +31,7 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
-from graphtide.node.compiler.child import Compiler, Request
+from graphtide.node.compiler.child import Compiler, CompileRequest
 from graphtide.node.worker.status import (
     SETTLING_S,
     WorkerStatus,
@@ -57,14 +58,14 @@ def report_nothing(activity: str, fraction: float | None) -> None:
 
 
 @dataclass(frozen=True)
-class Patience:
+class StartupWait:
     """How long to wait for each step, whom to tell, and a check that raises if it is hopeless."""
 
     timeout_s: float
     report: Report
     check: Callable[[], None] = lambda: None
 
-    def checking(self, check: Callable[[], None]) -> "Patience":
+    def checking(self, check: Callable[[], None]) -> "StartupWait":
         return replace(self, check=check)
 
     def wait(
@@ -154,13 +155,15 @@ def compiling_kernels(
 
     Yields a function that tells whether that is done.
     """
-    with Compiler().running(Request(allowed_cores(), model, _limit(feature_limit))) as is_done:
+    with Compiler().running(
+        CompileRequest(allowed_cores(), model, _limit(feature_limit))
+    ) as is_done:
         yield is_done
         report("compiling kernels", None)
 
 
 def initialise(
-    access: Access, options: Options, model: bytes, scratch: Path | None, patience: Patience
+    access: Access, options: Options, model: bytes, scratch: Path | None, patience: StartupWait
 ) -> None:
     """Create the log's streams, describe the cluster in its registry, and load the graph.
 
@@ -207,7 +210,7 @@ def initialise(
         load.from_nothing()
 
 
-def await_stores(access: Access, workers: int, patience: Patience) -> None:
+def await_stores(access: Access, workers: int, patience: StartupWait) -> None:
     """Wait for the stores that the snapshots belong on, and not just for the first few to start."""
     needed, found = COPIES if workers <= FEW_WORKERS else workers, 0
 
@@ -224,7 +227,7 @@ def await_stores(access: Access, workers: int, patience: Patience) -> None:
     patience.wait(watch(), lambda: f"waiting for {needed} stores, of which {found} have started")
 
 
-def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER) -> None:
+def await_healthy(access: Access, patience: StartupWait, roster: Roster = NO_ROSTER) -> None:
     """Wait until reads are fresh and every node that is not excused has caught up."""
     found: tuple[str | None, float | None] = "the log", None
 
@@ -236,7 +239,7 @@ def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER
     patience.wait(watch(), lambda: f"waiting for {found[0]}", lambda: found[1])
 
 
-def require_room(access: Access, patience: Patience, nodes: int | None, *, is_new: bool) -> None:
+def require_room(access: Access, patience: StartupWait, nodes: int | None, *, is_new: bool) -> None:
     """Raise if a healthy cluster would refuse its first edge for lack of memory.
 
     One that has filled up in use must still start, to be read, emptied or resized. So must its
@@ -265,7 +268,7 @@ def require_room(access: Access, patience: Patience, nodes: int | None, *, is_ne
         )
 
 
-def await_upgrade(access: Access, patience: Patience) -> None:
+def await_upgrade(access: Access, patience: StartupWait) -> None:
     """Wait until a sequencer of this release has raised the log's format, if that is older."""
 
     async def watch() -> None:
@@ -275,19 +278,19 @@ def await_upgrade(access: Access, patience: Patience) -> None:
     patience.wait(watch(), lambda: "waiting for the log")
 
 
-def require_model(access: Access, model: bytes, patience: Patience) -> None:
+def require_model(access: Access, model: bytes, patience: StartupWait) -> None:
     """Raise unless a loaded cluster serves this model. After a rollout, only the log can tell."""
     _require_serving(ask_topology(access, patience), model)
 
 
-def require_graph(access: Access, graph: Path, patience: Patience) -> None:
+def require_graph(access: Access, graph: Path, patience: StartupWait) -> None:
     """Raise if a loaded cluster began with other files than this folder has now."""
     from graphtide.cluster.loading import report
 
     patience.wait(report.require_graph(access, graph), lambda: "comparing the graph")
 
 
-def ask_topology(access: Access, patience: Patience) -> Topology:
+def ask_topology(access: Access, patience: StartupWait) -> Topology:
     async def ask() -> Topology:
         async with connected(access) as log:
             return await current_topology(Registry(log))

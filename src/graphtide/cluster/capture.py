@@ -42,7 +42,7 @@ from graphtide.snapshots.content import InFile
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
-from graphtide.snapshots.stores.patience import run_in_thread
+from graphtide.snapshots.stores.retries import run_in_thread
 
 _POLL_S = 0.02
 _RETRY_PAUSE_S = 0.2

@@ -64,7 +64,7 @@ def initialise(
     model = bootstrap.checked_model(
         options.model, options.graph, options.feature_limit, options.clock
     )
-    patience = bootstrap.Patience(timeout_s, report)
+    patience = bootstrap.StartupWait(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)
     bootstrap.await_healthy(access, patience)
     bootstrap.require_room(access, patience, None, is_new=False)

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
-from graphtide.cluster.bootstrap import Patience
+from graphtide.cluster.bootstrap import StartupWait
 from graphtide.log.connection import Log, connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
@@ -99,7 +99,7 @@ class Spares:
         return set()
 
 
-def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patience) -> Replica:
+def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: StartupWait) -> Replica:
     """Returns one of the replicas that serve afterwards, once no other is left.
 
     Raises `InvalidInput` for a model that does not fit, or `ClusterError`. If that happens before

@@ -20,8 +20,8 @@ from pathlib import Path
 
 from graphtide.cluster.layout import RunFolder
 from graphtide.cluster.locks import claim, exclusive
+from graphtide.node.json_logging import log_as_json
 from graphtide.node.linux import bound_to_this_process
-from graphtide.node.logs import log_as_json
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.files import fingerprint
 

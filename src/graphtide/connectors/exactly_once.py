@@ -133,12 +133,12 @@ class BookmarkedWriter:
         self._sender = sender
         self._name = name
         self._overtaken = f"another process is ingesting {source} too"
-        self._bookmark = b""
+        self.bookmark = b""
 
     async def read_bookmark(self) -> bytes:
         """Empty if nothing has been sent under this name."""
-        self._bookmark = await read_bookmark(self._sender.log, self._name)
-        return self._bookmark
+        self.bookmark = await read_bookmark(self._sender.log, self._name)
+        return self.bookmark
 
     async def is_applied(self, sequence: int) -> bool:
         """If it is not, the process that moved the bookmark may yet apply it. So `repeat` it."""
@@ -161,7 +161,7 @@ class BookmarkedWriter:
             await self._sender.write(record, self._name, sequence, can_shrink)
         except InvalidInput as error:
             # A process that was paused for long finds its sequence too old, or abandoned.
-            if await read_bookmark(self._sender.log, self._name) != self._bookmark:
+            if await read_bookmark(self._sender.log, self._name) != self.bookmark:
                 raise Overtaken(self._overtaken) from error
             raise
 
@@ -172,20 +172,20 @@ class BookmarkedWriter:
 
     async def move(self, bookmark: bytes) -> None:
         """Raises `Overtaken`."""
-        if await move_bookmark(self._sender.log, self._name, self._bookmark, bookmark) != bookmark:
+        if await move_bookmark(self._sender.log, self._name, self.bookmark, bookmark) != bookmark:
             raise Overtaken(self._overtaken)
-        self._bookmark = bookmark
+        self.bookmark = bookmark
 
     async def replace(self, bookmark: bytes, sequence: int) -> bool:
         """Abandon the batch that has this sequence, and name another, which needs a higher one.
 
         False if it is too late, since that batch may have been applied. Raises `Overtaken`.
         """
-        log, old = self._sender.log, self._bookmark
+        log, old = self._sender.log, self.bookmark
         found = await move_bookmark(log, self._name, old, bookmark, sequence)
         if found not in (old, bookmark):
             raise Overtaken(self._overtaken)
-        self._bookmark = found
+        self.bookmark = found
         return found == bookmark
 
     async def _withdraw(self, sequence: int) -> Verdict:

@@ -14,10 +14,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
-from itertools import takewhile
 from pathlib import Path
 from typing import IO, Any, NamedTuple, Protocol
-from urllib.parse import unquote
 
 import msgspec
 import numpy as np
@@ -25,12 +23,11 @@ import pyarrow as pa
 
 from graphtide.cluster.graph_files import is_literal, require_conventions
 from graphtide.cluster.graph_folder import refuse_managed
-from graphtide.cluster.loading import mirrors
+from graphtide.cluster.loading import reverse_edges
+from graphtide.connectors.path_columns import PIPE_NAME, TypeFolder, partition_columns, type_folder
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.arrow import (
-    COLUMNS,
-    OPTIONAL_COLUMNS,
     our_names,
     refuse_unused,
     updates_from_table,
@@ -49,14 +46,11 @@ from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.times import as_times
-from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check, most_updates
 
 STANDARD_INPUT = Path("-")
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
 
-_PIPE_NAME = "standard input"
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _SCANNED_ROWS = 20_000
 _NOT_FINITE = re.compile(rb"[\s\[,:-](NaN|Infinity)\b")
 _READ_BYTES = 1 << 18
@@ -92,7 +86,7 @@ class InputBuffer(Protocol):
 @contextmanager
 def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[InputBuffer]:
     """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
-    name = _PIPE_NAME if path == STANDARD_INPUT else str(path)
+    name = PIPE_NAME if path == STANDARD_INPUT else str(path)
     if path.is_dir():
         raise InvalidInput(f"{name} is a folder: name its files, such as {path / '*.parquet'}")
     with ExitStack() as stack:
@@ -141,10 +135,10 @@ def refuse_mirrored(
     `--graph` folds such a list. Here a row is applied before the next file is seen, and a later
     run must give the same updates, so we only refuse.
     """
-    balances: mirrors.Balances = {}
+    balances: reverse_edges.Balances = {}
     for path in filter(Path.is_file, paths if schema.undirected_kinds else ()):
         with suppress(InvalidInput), open_input(path, choices) as source:
-            balances = mirrors.total(balances, _balances(source, schema))
+            balances = reverse_edges.total(balances, _balances(source, schema))
     _refuse_balanced(balances, schema)
 
 
@@ -154,23 +148,24 @@ def refuse_mirrored_pipe(source: InputBuffer, schema: Schema) -> None:
         _refuse_balanced(_balances(_Table(source.name, source.file), schema), schema)
 
 
-def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
-    balances: mirrors.Balances = {}
+def _balances(source: InputBuffer, schema: Schema) -> reverse_edges.Balances:
+    balances: reverse_edges.Balances = {}
     with suppress(InvalidInput):  # a bad row is reported in its turn, after the rows before it
         while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):
             if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
                 batch = source.peek(rows, schema)
                 source.drop(rows)
-                balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+                balances = reverse_edges.total(balances, reverse_edges.balances_of(batch, schema))
     return {} if source.is_literal else balances
 
 
-def _refuse_balanced(balances: mirrors.Balances, schema: Schema) -> None:
-    if reason := mirrors.doubt_about(balances, schema):
+def _refuse_balanced(balances: reverse_edges.Balances, schema: Schema) -> None:
+    if reason := reverse_edges.doubt_about(balances, schema):
         raise InvalidInput(reason)
-    for relation in mirrors.mirrored(balances):
+    for relation in reverse_edges.mirrored(balances):
         raise InvalidInput(
-            f"all {mirrors.relation_name(relation, schema)} are listed both ways, but the model's "
+            f"all {reverse_edges.relation_name(relation, schema)} "
+            f"are listed both ways, but the model's "
             "are undirected, so each would count twice. Keep only the rows with src <= dst, or "
             "load them with `up --graph`. If each row is an edge of its own, give it an op"
         )
@@ -197,62 +192,6 @@ def _reading(name: str) -> Iterator[None]:
         raise InvalidInput(f"cannot read {name}: {error}") from error
 
 
-def _folders(name: str) -> list[Path]:
-    """Those that an input is in, from its own upwards. Links are followed only to undo a `..`."""
-    if name == _PIPE_NAME:
-        return []
-    path = Path(name).absolute()
-    if last_up := next((each for each in path.parents if each.name == ".."), None):
-        path = last_up.resolve() / path.relative_to(last_up)
-    return list(path.parents)
-
-
-def _partition(name: str) -> dict[str, int | str | None]:
-    """The columns that a partitioned dataset keeps in its folders' names, such as `kind=3`."""
-    names = takewhile(lambda each: "=" in each, (folder.name for folder in _folders(name)))
-    pairs = [each.split("=", 1) for each in names][::-1]
-    cells = {unquote(column): text for column, text in pairs}
-    named = zip(cells, our_names(list(cells)), cells.values(), strict=True)
-    return {
-        theirs if ours == "op" else ours: _cell(ours, text)
-        for theirs, ours, text in named
-        if ours in (*OPTIONAL_COLUMNS, "src") or ours not in COLUMNS
-    }
-
-
-def _cell(column: str, text: str) -> int | str | None:
-    if column != "type" and text.isdecimal() and int(text) <= np.iinfo(np.uint8).max:
-        return int(text)
-    return None if text == _NULL_PARTITION else unquote(text)
-
-
-class _TypeFolder(NamedTuple):
-    """A folder of a graph's, which names the type of those rows that name none themselves."""
-
-    column: str  # that it stands for
-    number: int | None  # None if the model has no such type
-    complaint: str
-
-    def type_number(self) -> int:
-        if self.number is None:
-            raise InvalidInput(self.complaint)
-        return self.number
-
-
-def _type_folder(name: str, schema: Schema) -> _TypeFolder | None:
-    """Further up than the file's own folder, a name must look like a type's to be taken for one."""
-    for depth, folder in enumerate(_folders(name)):
-        if (table := folder.parent.name) not in ("vertices", "edges"):
-            continue
-        known = type_folders(table, schema) if schema.is_typed else []
-        number = known.index(folder.name) if folder.name in known else None
-        is_triple = table == "edges" and folder.name.count(SEPARATOR) == 2
-        if number is not None or is_triple or (schema.is_typed and not depth):
-            complaint = f"{table}/{folder.name}: {no_such_folder(table, folder.name, schema)}"
-            return _TypeFolder("type" if table == "vertices" else "kind", number, complaint)
-    return None
-
-
 @contextmanager
 def _naming(name: str) -> Iterator[None]:
     try:
@@ -267,7 +206,7 @@ class _Table:
         self.is_ended = False
         self.is_literal = is_literal(file.columns)
         columns = file.columns.names
-        if "dst" in columns and "src" not in columns and "src" in _partition(name):
+        if "dst" in columns and "src" not in columns and "src" in partition_columns(name):
             raise InvalidInput("it is partitioned by src: keep that column in the file")
         if "src" not in columns and "id" not in columns:
             raise InvalidInput(
@@ -293,7 +232,7 @@ class _Table:
         with _reading(self.name), _naming(self.name):
             require_conventions(lasting(schema.conventions), self.file.columns)
             table = self._held[:rows]
-            for column, cell in _partition(self.name).items():
+            for column, cell in partition_columns(self.name).items():
                 if column.strip().lower() not in ("src", *our_names(table.column_names)):
                     table = table.append_column(column, pa.repeat(pa.scalar(cell), len(table)))
             try:
@@ -331,7 +270,7 @@ class _Table:
         return self._removed / self.file.rows if self.file.rows else None
 
     def _typed_by_folder(self, updates: Updates, columns: list[str], schema: Schema) -> Updates:
-        folder = _type_folder(self.name, schema)
+        folder = type_folder(self.name, schema)
         if not folder or folder.column in columns:
             return updates
         named: dict[str, Any] = {folder.column: folder.type_number()}
@@ -384,9 +323,9 @@ class _JsonLines:
             each.op is not msgspec.UNSET and OPS[each.op] in EDGE_OPS for each in objects
         )
         with _naming(self.name):
-            if partition := _partition(self.name):
+            if partition := partition_columns(self.name):
                 _fill_in_partition(objects, partition, schema)
-            if folder := _type_folder(self.name, schema):
+            if folder := type_folder(self.name, schema):
                 _fill_in_type(objects, folder)
         try:
             return check(updates_from_objects(objects, schema), schema)
@@ -480,7 +419,7 @@ def _fill_in_partition(objects: list[Update], partition: dict[str, Any], schema:
         refuse_unused(list(partition), schema)
 
 
-def _fill_in_type(objects: list[Update], folder: _TypeFolder) -> None:
+def _fill_in_type(objects: list[Update], folder: TypeFolder) -> None:
     for each in objects:
         if getattr(each, folder.column) is None:
             setattr(each, folder.column, folder.type_number())

@@ -55,7 +55,7 @@ class MappingEntry:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Edges(MappingEntry):
+class EdgeMapping(MappingEntry):
     """Each row is one copy of an edge, unless either end is null."""
 
     src: str
@@ -85,7 +85,7 @@ class Edges(MappingEntry):
 
 
 @dataclass(frozen=True, kw_only=True)
-class Vertices(MappingEntry):
+class VertexMapping(MappingEntry):
     """Each row holds the features of a vertex, in columns of numbers or of arrays of numbers."""
 
     id: str
@@ -112,7 +112,7 @@ class Mapping:
 
 _BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
 _UNESCAPED = re.compile(r"[@/? ]|%(?![0-9A-Fa-f]{2})")  # a password may have been escaped already
-_SECTIONS = {"updates": MappingEntry, "edges": Edges, "vertices": Vertices}
+_SECTIONS = {"updates": MappingEntry, "edges": EdgeMapping, "vertices": VertexMapping}
 
 
 def read_mapping(path: Path) -> Mapping:
@@ -125,7 +125,7 @@ def read_mapping(path: Path) -> Mapping:
 
 def has_edges(entries: list[MappingEntry]) -> bool:
     """Whether it matters if their source is applied twice."""
-    return not all(isinstance(entry, Vertices) for entry in entries)
+    return not all(isinstance(entry, VertexMapping) for entry in entries)
 
 
 def keeps_state(entries: list[MappingEntry]) -> bool:
@@ -143,10 +143,10 @@ def check_mapping(mapping: Mapping, schema: Schema) -> None:
     for source, entries in mapping.sources.items():
         for entry in entries:
             try:
-                if isinstance(entry, Edges):
+                if isinstance(entry, EdgeMapping):
                     _check_edges(entry, schema)
                     _check_time(entry, schema)
-                elif isinstance(entry, Vertices):
+                elif isinstance(entry, VertexMapping):
                     vertex_type_number(entry.type, schema)
             except InvalidInput as error:
                 raise InvalidInput(f"the mapping of {source}: {error}") from error
@@ -208,23 +208,23 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
 
 
 def _check_debezium(entry: MappingEntry) -> None:
-    if isinstance(entry, Edges) and not entry.key:
+    if isinstance(entry, EdgeMapping) and not entry.key:
         raise InvalidInput(
             "Debezium's edges need key = [...]: the columns of the table's primary key, which "
             "must be the records' key too. The graph holds the last row of each key"
         )
-    if isinstance(entry, Vertices) and (entry.key or [entry.id]) != [entry.id]:
+    if isinstance(entry, VertexMapping) and (entry.key or [entry.id]) != [entry.id]:
         raise InvalidInput(
             f"Debezium's vertices must have their id, {entry.id}, as their whole key"
         )
-    if isinstance(entry, Vertices) and entry.on_delete == "remove_vertex":
+    if isinstance(entry, VertexMapping) and entry.on_delete == "remove_vertex":
         raise InvalidInput(
             "Debezium repeats old deletes, so remove_vertex could take a vertex's newer edges. "
             "Leave on_delete out: the edges go when their own rows do"
         )
 
 
-def _check_edges(entry: Edges, schema: Schema) -> None:
+def _check_edges(entry: EdgeMapping, schema: Schema) -> None:
     widths = {each.attribute_width for each in schema.edge_types} or {schema.attribute_width}
     if schema.is_typed and not entry.kind_column:
         widths = {schema.edge_types[edge_type_number(entry.kind, schema)].attribute_width}
@@ -238,7 +238,7 @@ def _check_edges(entry: Edges, schema: Schema) -> None:
         raise InvalidInput("the model takes attributes of these edges: list them in `attributes`")
 
 
-def _check_time(entry: Edges, schema: Schema) -> None:
+def _check_time(entry: EdgeMapping, schema: Schema) -> None:
     rules = schema.keep
     if entry.time and not rules:
         raise InvalidInput(NO_KEEP)

@@ -27,6 +27,13 @@ from graphtide.connectors.exactly_once import (
     TooLarge,
     share_of,
 )
+from graphtide.connectors.refused_times import (
+    Offset,
+    Refusals,
+    is_refused,
+    still_needed,
+    with_refusal,
+)
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import read_bookmark
@@ -36,7 +43,6 @@ from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padde
 
 T = TypeVar("T")
 
-Offset = tuple[int, int]  # the source's own number, and a count of the records that share it
 BEGINNING: Offset = (0, 0)
 
 # A place where a batch could end. There is one for each record, and a named tuple is too slow.
@@ -74,6 +80,7 @@ class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     end: Offset
     memo: Any = None  # the stream's, at `end`
     first_memo: Any = None  # and at `first`
+    refusals: Refusals = ()  # of records from `first` on, which may be beyond `end`
 
     @property
     def has_begun(self) -> bool:
@@ -129,7 +136,7 @@ class Stream:
     ) -> None:
         """`origin` must never change, and `terms` not once the source's own number is past 0."""
         self.source = source
-        self.out = BatchBuilder(destination.schema, destination.accepts_time)
+        self.out = BatchBuilder(destination.schema, self._accepts_time)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
         self.bookmarked = BEGINNING  # where the bookmark was found to end
         self.memo: object = None
@@ -148,6 +155,7 @@ class Stream:
         self._writer = BookmarkedWriter(destination.sender, self.writer, source)
         self._origins = checksum(origin), checksum(origin + terms)
         self._sequence = 0
+        self._refusals: Refusals = ()
         self._end_to_repeat: Offset | None = None
         self._sending: Future[None] | None = None
         self._sent_s = 0.0
@@ -236,13 +244,35 @@ class Stream:
         bookmark = msgspec.msgpack.decode(encoded, type=OffsetBookmark)
         if not self.shares_origin(bookmark):
             raise another_source(self.source)
-        self.bookmarked, self.memo = bookmark.end, bookmark.memo
+        self.bookmarked, self.memo, self._refusals = bookmark.end, bookmark.memo, bookmark.refusals
         if bookmark.first == bookmark.end or await self._writer.is_applied(bookmark.sequence):
             self.applied, self._sequence = bookmark.end, bookmark.sequence + 1
             self.saved, self.first_memo = bookmark, bookmark.memo
         else:
             self.applied, self._sequence = bookmark.first, bookmark.sequence
             self._end_to_repeat, self.first_memo = bookmark.end, bookmark.first_memo
+
+    def _accepts_time(self, time: int) -> bool:
+        """For the record that was last reached. A dead letter's refusal is bookmarked first."""
+        destination, offset = self._destination, self._latest[0]
+        if destination.accepts_time(time) and not self._refusals:
+            return True
+        known = self._refusals = still_needed(self._refusals, self._first)
+        if not is_refused(known, offset, time, latest_time := destination.sender.latest_time):
+            return True
+        refusals = with_refusal(known, offset, time, latest_time)
+        if destination.dead_letters and refusals != known:
+            self._bookmark_refusals(refusals)
+        return False
+
+    def _bookmark_refusals(self, refusals: Refusals) -> None:
+        self.wait()
+        bookmark = self._at(self._first, self._sequence, self.first_memo)
+        if self._writer.bookmark:
+            bookmark = msgspec.msgpack.decode(self._writer.bookmark, type=OffsetBookmark)
+        bookmark = msgspec.structs.replace(bookmark, refusals=refusals)
+        self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
+        self._refusals = refusals
 
     def _mark(self, offset: Offset, length: Length, is_boundary: bool) -> None:
         self._latest = offset, length, self.memo
@@ -259,7 +289,8 @@ class Stream:
 
     def _at(self, offset: Offset, sequence: int, memo: object) -> OffsetBookmark:
         """A bookmark without records."""
-        return OffsetBookmark(1, self._origin_at(offset), sequence, offset, offset, memo)
+        origin, refusals = self._origin_at(offset), still_needed(self._refusals, offset)
+        return OffsetBookmark(1, origin, sequence, offset, offset, memo, None, refusals)
 
     def _is_oversize(self, length: Length) -> bool:
         size_bytes = encoded_size(*length, has_times=self._has_times)
@@ -293,9 +324,16 @@ class Stream:
         self._destination.sync_dead_letters()
         self.check_source()
         self.wait()
-        memo = self.finish_memo(memo)
+        memo, refusals = self.finish_memo(memo), still_needed(self._refusals, self._first)
         bookmark = OffsetBookmark(
-            1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo
+            1,
+            self._origin_at(end),
+            self._sequence,
+            self._first,
+            end,
+            memo,
+            self.first_memo,
+            refusals,
         )
         is_repeat = self._end_to_repeat is not None
         start = self._at(self._first, self._sequence, self.first_memo)

@@ -49,6 +49,7 @@ class Reserve(NamedTuple):
     doublings: Doublings
     of_hubs_per_end: float = 0  # the bytes that each further end of an edge may take in hubs
     optional_bytes: int = 0  # of `state_bytes`: for old values, if that is only a share
+    cache_bytes: int = 0  # that the caches have, or that `state_bytes` keeps for them
 
 
 def reserve_for(worker: Worker) -> Reserve:
@@ -76,6 +77,7 @@ def reserve_for(worker: Worker) -> Reserve:
         stored.doublings(of_links, keeps_old=share == 1),
         stored.hub_bytes_per_end(),
         optional_bytes,
+        sum(layer.cache.claimed_bytes for layer in worker.layers),
     )
 
 

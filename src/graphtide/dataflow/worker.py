@@ -72,6 +72,7 @@ class Budget(NamedTuple):
     numbers: int = ANY_AMOUNT  # of vertices, with those that it has
     least_additions: int = 0
     old_bytes: int = ANY_AMOUNT  # for readers' old rows and, on a lone worker, lists
+    cache_bytes: int = ANY_AMOUNT  # for all layers' caches
 
     def intake(self, graph: Partition) -> Intake:
         """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
@@ -309,6 +310,7 @@ class Worker:
         if is_idle:
             if self.graph.is_sweep_due:  # a snapshot or a dump has held it up
                 self._sweep()
+            self._fit_caches()
             return
         self._advance_graph(feed, plan)
         passed = plan.mark
@@ -327,6 +329,7 @@ class Worker:
         self.vertex_cuts.survey(self._changes)
         self._publish()
         self._sweep()
+        self._fit_caches()
         if passed:
             self._due_audit = passed._replace(position=plan.end)
 
@@ -497,6 +500,12 @@ class Worker:
     def _sweep(self) -> None:
         self._release(self.graph.idle_vertices())
         self._count_holdings()
+
+    def _fit_caches(self) -> None:
+        caches = [layer.cache for layer in self.layers if layer.cache.tuning.share]
+        for cache in caches:
+            part = cache.tuning.share / sum(each.tuning.share for each in caches)
+            cache.keep_within(part * self.budget.cache_bytes, self.reader.exclusive)
 
     def _release(self, idle: Int64s) -> None:
         for first in range(0, len(idle), _RELEASED_AT_ONCE):

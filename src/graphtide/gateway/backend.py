@@ -21,7 +21,7 @@ from graphtide.client.read.slices import Slices
 from graphtide.gateway.channel import Hold, nearby
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.read_room import Budgets, Rooms
-from graphtide.gateway.sharing import Shared
+from graphtide.gateway.shared_answers import Shared
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.events import happens_within

@@ -8,7 +8,7 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
-from graphtide.gateway.sharing import Shared
+from graphtide.gateway.shared_answers import Shared
 from graphtide.log.connection import Log
 from graphtide.log.copies import StreamHealth, stream_health
 from graphtide.log.health import HealthReport, gather_reports

@@ -13,7 +13,7 @@ from graphtide.metadata.topology import Replica, State
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.worker.phases import WindowTime
-from graphtide.node.worker.status import WorkerStatus, warnings_of
+from graphtide.node.worker.status import MEMORY, WorkerStatus, warnings_of
 from graphtide.protocol.json_updates import Decimal
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 
@@ -37,6 +37,9 @@ class WorkerOverview(msgspec.Struct, kw_only=True):
     phase_s: Annotated[float, msgspec.Meta(description="How long that has lasted.")] = 0.0
     vertices: int = 0
     resident_bytes: int = 0
+    memory_share: Annotated[
+        float | None, msgspec.Meta(description="Of its limit, counting its reserve.")
+    ] = None
     rates: Rates | None = None
 
 
@@ -186,6 +189,7 @@ def _worker(partition: int, status: WorkerStatus | None, rates: dict[str, Rates]
         phase_s=status.phases.current_s,
         vertices=status.counters.vertices,
         resident_bytes=status.resident_bytes,
+        memory_share=status.fullness.get(MEMORY),
         rates=own,
     )
 
@@ -205,7 +209,7 @@ def _longest_window(workers: list[WorkerStatus], earlier: list[WorkerStatus]) ->
         for window in each.phases.recent
         if (each.node, window.ended_s) not in seen
     )
-    return max(new, key=lambda each: each.window.own_s, default=None)
+    return max(new, key=lambda each: each.window.own_s - each.window.rest_s, default=None)
 
 
 def _slow_windows(workers: list[WorkerStatus]) -> list[TimedWindow]:
@@ -264,6 +268,8 @@ def _problems(
         states = [each.state for each in replica.workers]
         problems += [
             f"replica {replica.number} has {states.count(state)} of {len(states)} workers {state}"
+            if len(states) > 1
+            else f"replica {replica.number} is {state}"
             for state in ("silent", "withheld", "starting", "stale")
             if state in states
         ]

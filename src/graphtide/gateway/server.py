@@ -16,7 +16,7 @@ import msgspec
 import pyarrow as pa
 import uvloop
 
-from graphtide.gateway.channel import Channel, Offers, nearby
+from graphtide.gateway.channel import CallChannel, Offers, nearby
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.front import Fork, Front
 from graphtide.gateway.monitor import Monitor
@@ -24,9 +24,9 @@ from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.process import Process
 from graphtide.log.connection import Log
 from graphtide.metadata.description import end_with_cluster
+from graphtide.node.json_logging import exit_at_once, log_as_json
 from graphtide.node.linux import die_with
 from graphtide.node.listener import Listener, raise_descriptor_limit
-from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import exempt_from_collection, keep_some_freed_memory
 from graphtide.protocol import tls
@@ -46,7 +46,7 @@ async def _run_first(config: GatewayConfig, positions: SharedPositions, ends: li
     log, stopping = Log(config.log_urls, config.token), asyncio.Event()
     for number in _STOP_SIGNALS:
         asyncio.get_running_loop().add_signal_handler(number, stopping.set)
-    channels = {await Channel.over(each.calls): each.handover for each in ends}
+    channels = {await CallChannel.over(each.calls): each.handover for each in ends}
     of_front: Offers = {}
     process = Process(config, nearby(of_front), positions)
     forks = (Fork(channel.hold, handover) for channel, handover in channels.items())
@@ -66,7 +66,7 @@ async def _run_first(config: GatewayConfig, positions: SharedPositions, ends: li
 async def _run_fork(config: GatewayConfig, positions: SharedPositions, ends: _Ends) -> None:
     for number in _STOP_SIGNALS:  # which a terminal sends to all. The first passes them on
         signal.signal(number, signal.SIG_IGN)
-    channel = await Channel.over(ends.calls)
+    channel = await CallChannel.over(ends.calls)
     process = Process(config, channel.hold, positions, ends.handover)
     await asyncio.gather(process.run(), channel.serve(process.offers))
 

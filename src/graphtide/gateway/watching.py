@@ -19,7 +19,7 @@ from graphtide.gateway.metrics import (
 )
 from graphtide.gateway.monitor import ANSWER_TIMEOUT_S, Monitor
 from graphtide.gateway.overview import overview
-from graphtide.gateway.sharing import Shared
+from graphtide.gateway.shared_answers import Shared
 from graphtide.node.listener import CONNECTIONS
 from graphtide.protocol.histogram import Histogram
 

@@ -100,6 +100,10 @@ class Expiry:
             if len(arcs.copies):
                 yield arcs
 
+    def may_be_due(self, clock: int) -> bool:
+        """If not, `due` would give nothing. Call it between windows."""
+        return any(len(each.regions_due(clock)) for each in (self._by_vertex, self._by_leaf))
+
     def foresee(self, clock: int) -> Arcs:
         """All that `due` would give, for a caller that does not remove them."""
         arcs = Arcs.join(self._harvest.arcs.first(0), *self.due(clock))

@@ -27,8 +27,8 @@ from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 LINKS_ORDER = 7
-_ARCS_AT_ONCE = 1 << 11
-_BLOCKS_FOR_A_THREAD = 128
+_ARCS_AT_ONCE = 1 << 10
+_BLOCKS_FOR_A_THREAD = 32
 
 
 class Hubs:

@@ -152,6 +152,11 @@ class Index:
         self._free.extend_to(self._free_count)
         self._free.array[first : self._free_count] = numbers[::-1]
 
+    def reuse_lowest_first(self) -> None:
+        """Of the numbers that have been released so far."""
+        free = self._free.array[: self._free_count]
+        free[:] = np.sort(free)[::-1]
+
     def rekey(self, multipliers: Sequence[int]) -> None:
         """Take another index's `multipliers`. If they differ, the table is built again at once."""
         if list(multipliers) != self.multipliers:

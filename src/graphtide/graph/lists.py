@@ -23,7 +23,7 @@ from graphtide.graph.arcs import (
     empty_attributes,
     is_wanted,
 )
-from graphtide.graph.blocks import MOST_REPEATS
+from graphtide.graph.blocks import MOST_REPEATS, is_full
 from graphtide.graph.busy_lists import ARCS_FOR_THREADS, Busy, divide, is_busy, place_if_spread
 from graphtide.graph.cells import (
     CLASS_SHIFT,
@@ -365,7 +365,7 @@ def _is_same_block(head: int, other: int) -> bool:
 def _prefetch_for(heap: Heap, arcs: Arcs, i: int) -> None:
     lists = heap.lists
     block = block_for(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
-    prefetch_block(lists, block, WIDE)  # even an addition reads it all, if it must move
+    prefetch_block(lists, block, WIDE * ((arcs.copies[i] < 0) | is_full(lists, block)))
     prefetch(lists.words, start_of(block) + length_of(block) * stride_of(lists, block))
     prefetch_release(heap, block)
 

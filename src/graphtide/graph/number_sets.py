@@ -12,7 +12,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 
 from graphtide.graph.columns import Column
-from graphtide.kernels.atomics import compare_and_swap
+from graphtide.kernels.atomics import compare_and_swap, prefetch_to_write
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims
@@ -46,6 +46,12 @@ def prefetch_member(members: Members, number: int) -> None:
 
 
 @inline
+def prefetch_to_include(members: Members, number: int) -> None:
+    """For a number that is probably new."""
+    prefetch_to_write(members.bits, number >> _WORD_SHIFT)
+
+
+@inline
 def include(members: Members, number: int) -> bool:
     """Add a number, and say whether it is new. Looking first leaves the cache lines shared."""
     at, bit = number >> _WORD_SHIFT, 1 << (number & _BIT_MASK)
@@ -72,8 +78,9 @@ def exclude(members: Members, number: int) -> None:
 @inline
 def include_in_shard(members: Members, number: int) -> None:
     """Quicker, while each thread adds only to its own `shard_of`, which has whole words."""
-    members.bits[np.uint64(number >> _WORD_SHIFT)] |= 1 << (number & _BIT_MASK)
-    _flag_block(members, number, True)
+    if not is_member(members, number):  # or threads would fight over the hubs' few cache lines
+        members.bits[np.uint64(number >> _WORD_SHIFT)] |= 1 << (number & _BIT_MASK)
+        _flag_block(members, number, True)
 
 
 @inline

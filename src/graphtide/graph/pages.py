@@ -10,6 +10,7 @@ A kernel cannot make an array longer. So before each change `has_room` makes sur
 pages for any change, and a kernel that finds none returns to Python.
 """
 
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -110,6 +111,7 @@ def class_for(words: int) -> int:
     return size_class + last
 
 
+@cache
 def class_words(page_order: int) -> Int64s:
     """The size of each class that fits a page."""
     classes = range(uncompiled(class_for)(1 << page_order) + 1)

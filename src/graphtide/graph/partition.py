@@ -597,7 +597,7 @@ class Partition:
             known = len(self.index)
             self.add_vertices(new_ids)
             self.sweep_for(len(self.index) - known)
-            ends[missing] = self.index.find(ids)
+            ends[missing] = self.numbers_of(ids)
         featured = ends.take(2 * np.flatnonzero(sets_features))
         self.set_features(featured, features)
         self._change_edges(records, ends, changes, is_symmetric)

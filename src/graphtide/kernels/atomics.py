@@ -3,7 +3,9 @@
 from collections.abc import Callable
 from typing import Any
 
+from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 _intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
@@ -55,6 +57,21 @@ def peek(_: Any, cells: Any, offset: Any) -> Any:
         return builder.load_atomic(_cell(context, builder, signature, args), "seq_cst", 8)
 
     return types.int64(cells, types.int64), emit
+
+
+@_intrinsic
+def prefetch_to_write(_: Any, cells: Any, offset: Any) -> Any:
+    """Start taking an element's cache line from other cores. An atomic write would wait."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        byte = builder.bitcast(_cell(context, builder, signature, args), cgutils.voidptr_t)
+        given = [byte, *map(cgutils.int32_t, (1, 3, 1))]
+        kind = ir.FunctionType(ir.VoidType(), [each.type for each in given])
+        builder.call(
+            cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0"), given
+        )
+
+    return types.void(cells, types.int64), emit
 
 
 @_intrinsic

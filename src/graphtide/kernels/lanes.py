@@ -14,7 +14,8 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 from numba import types
-from numba.core import cgutils
+from numba.core import cgutils, config
+from numba.core.codegen import get_host_cpu_features
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 from numpy.typing import DTypeLike, NDArray
 
@@ -25,6 +26,9 @@ LANES = 16
 CACHE_LINE_BYTES = 64
 ROUNDER = 1.5 * 2.0**52  # a float64 of this size has no fraction, and room for 51 bits either way
 BIAS = 1 << 51
+STACK_ROW_WIDTH = 65 * LANES
+# Without AVX-512, four sets of float64 lanes take all registers. Such a loop goes part by part.
+PART = LANES if "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features()) else 4
 Lanes = Any  # such values exist only in compiled code
 
 _INT32 = ir.IntType(32)
@@ -54,16 +58,16 @@ def _aligned(make: Callable[..., Bytes], shape: tuple[int, ...], dtype: DTypeLik
 
 
 class LanesType(types.Type):  # type: ignore[misc]
-    def __init__(self, dtype: Any) -> None:
-        self.dtype = dtype
-        super().__init__(f"lanes({dtype})")
+    def __init__(self, dtype: Any, count: int = LANES) -> None:
+        self.dtype, self.count = dtype, count
+        super().__init__(f"lanes({dtype})" if count == LANES else f"part({dtype})")
 
 
 @register_model(LanesType)
 class _LanesModel(models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, lanes: LanesType) -> None:
         element = manager.lookup(lanes.dtype).get_value_type()
-        super().__init__(manager, lanes, ir.VectorType(element, LANES))
+        super().__init__(manager, lanes, ir.VectorType(element, lanes.count))
 
 
 def _address(context: Any, builder: Any, signature: Any, args: Any, dimensions: int) -> Any:
@@ -141,16 +145,22 @@ def address_of(rows: Any, row: int) -> int:
     return np.int64(rows.ctypes.data) + row * rows.strides[0]  # type: ignore[no-any-return]
 
 
+def _emit_load_at(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+    row = builder.inttoptr(args[0], args[2].type.as_pointer())
+    pointer = context.get_value_type(signature.return_type).as_pointer()
+    return builder.load(builder.bitcast(builder.gep(row, [args[1]]), pointer), align=4)
+
+
 @_intrinsic
 def load_at(_: Any, address: Any, column: Any, example: Any) -> Any:
     """As `load`, from the row at an address. It holds numbers of the type of `example`."""
+    return LanesType(example)(types.int64, types.int64, example), _emit_load_at
 
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        row = builder.inttoptr(args[0], args[2].type.as_pointer())
-        pointer = context.get_value_type(signature.return_type).as_pointer()
-        return builder.load(builder.bitcast(builder.gep(row, [args[1]]), pointer), align=4)
 
-    return LanesType(example)(types.int64, types.int64, example), emit
+@_intrinsic
+def load_part(_: Any, address: Any, column: Any, example: Any) -> Any:
+    """Only `PART` lanes: for operators, `multiply_add`, `convert`, `splat_like` and `store_at`."""
+    return LanesType(example, PART)(types.int64, types.int64, example), _emit_load_at
 
 
 @_intrinsic
@@ -201,6 +211,23 @@ def on_stack(_: Any, number: Any) -> Any:
         return array._getvalue()
 
     return types.int64[::1](types.int64), emit
+
+
+@_intrinsic
+def stack_row(_: Any) -> Any:
+    """Float64 [1, `STACK_ROW_WIDTH`], which lasts as long, and is not cleared."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        array, word = context.make_array(signature.return_type)(context, builder), ir.IntType(64)
+        data = cgutils.alloca_once(builder, ir.DoubleType(), STACK_ROW_WIDTH)
+        data.align = CACHE_LINE_BYTES
+        shape, strides = [word(1), word(STACK_ROW_WIDTH)], [word(8 * STACK_ROW_WIDTH), word(8)]
+        context.populate_array(
+            array, data=data, shape=shape, strides=strides, itemsize=8, meminfo=None
+        )
+        return array._getvalue()
+
+    return types.float64[:, ::1](), emit
 
 
 @_intrinsic
@@ -266,12 +293,12 @@ def splat(_: Any, number: Any) -> Any:
 @_intrinsic
 def splat_like(_: Any, example: Any, number: Any) -> Any:
     """The number in every lane, with the type of `example`: another number, or lanes."""
-    dtype = getattr(example, "dtype", example)
+    dtype, count = getattr(example, "dtype", example), getattr(example, "count", LANES)
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        return _in_every_lane(builder, context.cast(builder, args[1], types.float64, dtype))
+        return _in_every_lane(builder, context.cast(builder, args[1], types.float64, dtype), count)
 
-    return LanesType(dtype)(example, types.float64), emit
+    return LanesType(dtype, count)(example, types.float64), emit
 
 
 def _in_every_lane(builder: Any, number: Any, lanes: int = LANES) -> Any:
@@ -296,7 +323,7 @@ def convert(_: Any, lanes: Any, to: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
         return getattr(builder, instruction)(args[0], context.get_value_type(signature.return_type))
 
-    return LanesType(to.dtype)(lanes, to), emit
+    return LanesType(to.dtype, lanes.count)(lanes, to), emit
 
 
 @_intrinsic
@@ -304,7 +331,7 @@ def multiply_add(_: Any, a: Any, b: Any, c: Any) -> Any:
     """`a * b + c` in float64, rounded once, so that every processor gives the same bits."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        return _call(builder, f"llvm.fma.v{LANES}f64", args[0].type, args)
+        return _call(builder, f"llvm.fma.v{a.count}f64", args[0].type, args)
 
     return a(a, b, c), emit
 

@@ -26,6 +26,7 @@ from numba.extending import intrinsic, lower_builtin, models, register_model
 
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.crew import Crew
+from graphtide.kernels.dispatching import call
 from graphtide.kernels.parcels import Parcel
 from graphtide.protocol.arrays import Int64s
 
@@ -113,13 +114,13 @@ class Pool:
         work = (np.zeros(1, np.int64), count, min(grain, self._largest_grain), thread)
         own = [each[thread] if isinstance(each, PerThread) else each for each in arguments]
         if not (crew and threads > 1 and self._sharing.acquire(blocking=False)):
-            return [kernel(Work(*work), *own)]
+            return [call(kernel, Work(*work), *own)]
         try:
             assert hasattr(kernel, "py_func"), "only a kernel has an entrance"
             self._muster(threads - 1)
             tables = [each.table() if isinstance(each, PerThread) else 0 for each in arguments]
             crew.prepare(threads - 1, tables)
-            first = kernel(Work(*work, crew.job), *own)
+            first = call(kernel, Work(*work, crew.job), *own)
             return [first, *crew.results(first)]
         finally:
             self._sharing.release()

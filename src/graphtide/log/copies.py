@@ -8,14 +8,13 @@ from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.server.presence import inquire
 from graphtide.log.nats.server.raft import caught_up_nodes
 from graphtide.log.nats.server.verification import verified_nodes
-from graphtide.log.nats.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, NatsStream
+from graphtide.log.nats.streams import COPIES, ORDER, REGISTRY, STREAMS, NatsStream
 from graphtide.log.nats.streams import StreamHealth as StreamHealth
 from graphtide.log.rpc import if_answered
 from graphtide.protocol.access import Access, Address
 
 # The streams, by the names that `stream_health` gives them.
 STREAM_NAMES = tuple(stream.name for stream in STREAMS)
-SHARD_NAMES = tuple(shard.name for shard in SHARDS)
 ORDER_NAME, REGISTRY_NAME = ORDER.name, REGISTRY.name
 
 _CATCH_UP_S = 0.2

@@ -21,6 +21,7 @@ from graphtide.log.nats.streams import COPIES
 from graphtide.protocol.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
+OVERFLOW_SUFFIX = ".overflow"  # of an empty file beside a snapshot, if the next can go elsewhere
 LEAST_WORTH_TRIMMING_BYTES = 256 << 20
 REPORT_LIFE_S = 2.0
 GROWTH_LIFE_S = 30.0  # while other workers report: in an outage, the last reports stand

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Awaitable
 
 from graphtide.log.connection import SYSTEM_USER, USERS, Log, endpoint_of
-from graphtide.log.nats.link import HANDSHAKE_S, Link
+from graphtide.log.nats.link import LONGEST_HANDSHAKE_S, Link
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.appends import Appends
 from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection
@@ -78,7 +78,7 @@ class Proxy:
         caller.release()  # `Parties` bounds the guests, who must not take the nodes' places
         server = self._server
         if role is Role.ADMIN:
-            async with asyncio.timeout(HANDSHAKE_S):
+            async with asyncio.timeout(LONGEST_HANDSHAKE_S):
                 ends = await asyncio.open_connection(server.host, server.port, ssl=server.context)
             await connection.splice(line, *ends)
         else:
@@ -96,7 +96,7 @@ class Proxy:
         link = Link(*login, lambda _, reason: connection.send(wire.error(reason)))
         guest = Guest(role, connection, link, self._appends)
         with self._parties.joined(role, host, guest) as party:
-            await link.open(self._server)
+            await link.open(self._server, LONGEST_HANDSHAKE_S)
             try:
                 await guest.serve(party)
             finally:

@@ -6,6 +6,7 @@ import secrets
 import time
 
 import msgspec
+from msgspec.structs import replace
 
 from graphtide.log.connection import Log
 from graphtide.log.nats.streams import COPIES
@@ -19,14 +20,22 @@ _PATIENCE_S = 0.5  # for two answers, which are thus never further apart than th
 _LAST_PATIENCE_S = 0.05  # and then for the third
 
 
-def telling_the_time(log: Log, node: str) -> contextlib.AbstractContextManager[None]:
+def telling_the_time(
+    log: Log, node: str, machine: str, keeper: Timekeeper
+) -> contextlib.AbstractContextManager[None]:
     """Answer for this log node, for as long as the block runs."""
     incarnation = secrets.token_hex(8)
-    return answering(log, _SUBJECT, lambda: msgspec.msgpack.encode(_read_own(node, incarnation)))
+
+    def tell() -> bytes:
+        clocks, booted_ms = _read_own(node, incarnation), keeper.booted_ms(machine)
+        return msgspec.msgpack.encode(replace(clocks, machine=machine, booted_ms=booted_ms))
+
+    return answering(log, _SUBJECT, tell)
 
 
 def _read_own(node: str, incarnation: str) -> Reading:
-    return Reading(node, incarnation, int(1000 * time.time()), int(1000 * time.monotonic()))
+    monotonic_s = time.clock_gettime(time.CLOCK_BOOTTIME)  # it counts while the machine sleeps
+    return Reading(node, incarnation, int(1000 * time.time()), int(1000 * monotonic_s))
 
 
 async def read_clocks(log: Log) -> list[Reading]:

@@ -16,6 +16,8 @@ from graphtide.model.simplifying import Affine, Block, Graph, Node, inputs_of, r
 from graphtide.model.update import Code, Instruction, Routine, Update
 from graphtide.protocol.arrays import Float64s
 
+_WEIGHTS_AT_ONCE = 128  # rows for one instruction. They take 16 KiB, and stay in the fastest cache
+
 
 def assemble(
     graph: Graph,
@@ -106,7 +108,12 @@ class _Assembler:
             self._product(rows_of(each, max(first, each.at), stop), first) for each in blocks
         ]
         joined = _joined(sorted(products, key=lambda product: product[:2]))
-        for number, (code, source, weights) in enumerate(joined or [(Code.DENSE, 0, bias[:0])]):
+        pieces = [
+            (code, source + row, weights[row : row + _WEIGHTS_AT_ONCE])
+            for code, source, weights in joined
+            for row in range(0, len(weights), _WEIGHTS_AT_ONCE)
+        ]
+        for number, (code, source, weights) in enumerate(pieces or [(Code.DENSE, 0, bias[:0])]):
             at = self._keep(np.vstack([bias, weights]))
             self.instructions.append(Instruction(code, target, source, len(weights), at, 0, number))
 

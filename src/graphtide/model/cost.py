@@ -57,10 +57,11 @@ def cost_of(model: Model) -> Cost:
     """It is counted from the model's layers, and nothing is run."""
     feature_bytes = 4 * model.schema.width if model.encoder else 0
     is_capped = model.schema.has_times and all(rule.latest for rule in model.schema.keep)
-    return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped)
+    return Cost(tuple(map(layer_cost, model.layers)), feature_bytes, is_capped)
 
 
-def _layer_cost(weights: Weights) -> LayerCost:
+def layer_cost(weights: Weights) -> LayerCost:
+    """It is counted from the layer's instructions and shapes."""
     aggregation, size = weights.aggregation, weights.aggregation.row_type.itemsize
     return LayerCost(
         size * weights.input_width,

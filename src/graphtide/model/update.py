@@ -19,6 +19,7 @@ from llvmlite import binding
 from graphtide.kernels import functions
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
     LANES,
     ROUNDER,
     Lanes,
@@ -32,6 +33,7 @@ from graphtide.kernels.lanes import (
     maximum,
     minimum,
     multiply_add,
+    prefetch_at,
     size_of,
     splat,
     splat_like,
@@ -48,7 +50,9 @@ _LARGEST_FLOAT32, _LARGEST_FLOAT64 = float(np.finfo(np.float32).max), 2.0**500
 _SOFTPLUS_LINEAR_FROM = 20.0  # as in torch
 _GELU_SCALE, _GELU_CUBE, _GELU_LINEAR_FROM = 2 * math.sqrt(2 / math.pi), 0.044715, 100.0
 # Vertices that share each load of the weights. More would not fit the processor's registers.
-_TOGETHER = 4 if binding.get_host_cpu_features().get("avx512f") else 2
+_TOGETHER = 6 if binding.get_host_cpu_features().get("avx512f") else 2
+_BYTES_FOR_A_PRODUCT = 3  # about what memory gives a core while it multiplies `LANES` numbers
+_Pair = tuple[int, int, Lanes, Lanes]  # two staged rows, and the sums for each
 
 
 class Code(IntEnum):
@@ -138,6 +142,14 @@ def run_update(update: Update, group: Group, count: int, outputs: Floats) -> Non
 
     An output is never infinite, and never negative zero.
     """
+    update_and_prefetch(update, group, count, outputs, group.members[:0], 0)
+
+
+@inline
+def update_and_prefetch(
+    update: Update, group: Group, count: int, outputs: Floats, upcoming: Int64s, row_bytes: int
+) -> None:
+    """As `run_update`. Memory would be idle meanwhile, so it fetches rows at these addresses."""
     for vertex_type in range(len(update.routines)):
         found = 0
         for i in range(count):
@@ -146,7 +158,8 @@ def run_update(update: Update, group: Group, count: int, outputs: Floats) -> Non
         if found:
             routine, members = update.routines[vertex_type], group.members[:found]
             instructions = update.instructions[routine[0] : routine[1]]
-            _interpret(instructions, update.parameters, group.staged, members)
+            operands = update.parameters, group.staged, members
+            upcoming = upcoming[_interpret(instructions, *operands, upcoming, row_bytes) :]
             for i in members:
                 _write_out(update, group.staged, i, routine[2], routine[3], outputs)
 
@@ -180,12 +193,21 @@ def _first(lanes: Lanes, count: int, rest: float) -> Lanes:
 
 
 @kernel
-def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
+def _interpret(
+    instructions: Int64s,
+    parameters: Float64s,
+    rows: Float64s,
+    members: Int64s,
+    upcoming: Int64s,
+    row_bytes: int,
+) -> int:
+    """Returns how many of the upcoming rows it has prefetched."""
+    fetched = 0
     for n in range(len(instructions)):
         cell = instructions[n]
         does = Instruction(cell[0], cell[1], cell[2], cell[3], cell[4], cell[5], cell[6])
         if does.code == Code.DENSE:
-            _dense(does, parameters, rows, members)
+            fetched += _dense(does, parameters, rows, members, upcoming[fetched:], row_bytes)
         elif does.code == Code.DIAGONAL:
             _diagonal(does, parameters, rows, members)
         elif does.code <= Code.RELU:
@@ -195,6 +217,7 @@ def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, membe
         else:
             for row in members:
                 _normalize(does, parameters[does.at, 0], rows, row)
+    return fetched
 
 
 @inline
@@ -203,26 +226,58 @@ def _start(does: Instruction, parameters: Float64s, rows: Float64s, row: int) ->
 
 
 @inline
-def _dense(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
+def _dense(
+    does: Instruction,
+    parameters: Float64s,
+    rows: Float64s,
+    members: Int64s,
+    upcoming: Int64s,
+    row_bytes: int,
+) -> int:
     """Where members run out, the last is computed several times over, which changes nothing."""
-    last = len(members) - 1
+    fetched = due_bytes = 0
     for i in range(0, len(members), _TOGETHER):
-        p, q = members[i], members[min(i + 1, last)]
-        r, s = members[min(i + 2, last)], members[min(i + 3, last)]
-        a, b = _start(does, parameters, rows, p), _start(does, parameters, rows, q)
-        c, d = _start(does, parameters, rows, r), _start(does, parameters, rows, s)
+        due_bytes += does.width * _TOGETHER * _BYTES_FOR_A_PRODUCT
+        while due_bytes > 0 and fetched < len(upcoming):
+            for line in range(0, row_bytes, CACHE_LINE_BYTES):
+                prefetch_at(upcoming[np.uint64(fetched)] + line)
+            fetched, due_bytes = fetched + 1, due_bytes - row_bytes
+        first = _begin_pair(does, parameters, rows, members, i)
+        second = _begin_pair(does, parameters, rows, members, i + 2)
+        third = _begin_pair(does, parameters, rows, members, i + 4)
         for k in range(does.width):
-            weights, cell = load(parameters, does.at + 1 + k, 0), np.uint64(does.source + k)
-            a = multiply_add(splat(rows[np.uint64(p), cell]), weights, a)
-            b = multiply_add(splat(rows[np.uint64(q), cell]), weights, b)
-            if _TOGETHER == 4:
-                c = multiply_add(splat(rows[np.uint64(r), cell]), weights, c)
-                d = multiply_add(splat(rows[np.uint64(s), cell]), weights, d)
-        store(rows, p, does.target, a)
-        store(rows, q, does.target, b)
-        if _TOGETHER == 4:
-            store(rows, r, does.target, c)
-            store(rows, s, does.target, d)
+            weights = load(parameters, does.at + 1 + k, 0)
+            first = _add_products(first, rows, does.source + k, weights)
+            second = _add_products(second, rows, does.source + k, weights)
+            third = _add_products(third, rows, does.source + k, weights)
+        _store_pair(first, rows, does.target)
+        if _TOGETHER == 6:  # or else the compiler drops all work on these
+            _store_pair(second, rows, does.target)
+            _store_pair(third, rows, does.target)
+    return fetched
+
+
+@inline
+def _begin_pair(
+    does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s, first: int
+) -> _Pair:
+    last = len(members) - 1
+    p, q = members[np.uint64(min(first, last))], members[np.uint64(min(first + 1, last))]
+    return p, q, _start(does, parameters, rows, p), _start(does, parameters, rows, q)
+
+
+@inline
+def _add_products(pair: _Pair, rows: Float64s, column: int, weights: Lanes) -> _Pair:
+    (p, q, a, b), cell = pair, np.uint64(column)
+    a = multiply_add(splat(rows[np.uint64(p), cell]), weights, a)
+    return p, q, a, multiply_add(splat(rows[np.uint64(q), cell]), weights, b)
+
+
+@inline
+def _store_pair(pair: _Pair, rows: Float64s, column: int) -> None:
+    p, q, a, b = pair
+    store(rows, p, column, a)
+    store(rows, q, column, b)
 
 
 @inline

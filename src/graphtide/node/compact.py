@@ -9,7 +9,7 @@ import threading
 from threading import Thread
 
 from graphtide.log.config import ServerConfig
-from graphtide.node.logs import log_as_json
+from graphtide.node.json_logging import log_as_json
 from graphtide.node.logserver import process as logserver
 from graphtide.node.sequencer import process as sequencer
 from graphtide.node.sequencer.config import SequencerConfig

@@ -10,7 +10,7 @@ from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
-from graphtide.node.logs import exit_at_once
+from graphtide.node.json_logging import exit_at_once
 
 Config = TypeVar("Config", bound=msgspec.Struct)
 

@@ -18,8 +18,8 @@ from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.casts import LISTS, TEXT, as_integers, as_rows, plain
 from graphtide.protocol.column_choices import FIELDS
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
+from graphtide.protocol.data_frames import as_table
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.frames import as_table
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR

@@ -54,7 +54,8 @@ class Batches:
         """One after the other."""
         if len(runs) == 1:
             return runs[0]
-        sizes = np.concatenate([np.diff(each.bounds, axis=0) for each in runs])
+        sizes = np.concatenate([each.bounds[1:] for each in runs])
+        sizes -= np.concatenate([each.bounds[:-1] for each in runs])
         columns = zip(*(each.updates for each in runs), strict=True)
         positions = np.concatenate([each.positions for each in runs])
         clocks = np.concatenate([each.clocks for each in runs])

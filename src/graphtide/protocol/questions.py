@@ -52,7 +52,7 @@ class Topic(IntEnum):
     FEATURES = 2  # the proof. The reply has float32 [ids, their type's width]
 
 
-class Outcome(IntEnum):
+class ReplyKind(IntEnum):
     """With any but the first, a reply's body is the reason."""
 
     DONE = 0
@@ -92,7 +92,7 @@ class Reply(NamedTuple):
         return Reply._make([*_REPLY.unpack_from(frame), frame[_REPLY.size :]])
 
     @staticmethod
-    def failure(outcome: Outcome, reason: object) -> "Reply":
+    def failure(outcome: ReplyKind, reason: object) -> "Reply":
         return Reply(outcome, body=str(reason).encode())
 
 

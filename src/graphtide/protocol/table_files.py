@@ -17,8 +17,8 @@ from graphtide.protocol import text_tables
 from graphtide.protocol.arrow import noticed_columns, our_names
 from graphtide.protocol.casts import as_numbers, plain
 from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices
+from graphtide.protocol.data_frames import index_ranges
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import index_ranges
 from graphtide.protocol.parquet import open_parquet, read_rows, watched_columns
 from graphtide.protocol.unused_columns import watched_names
 

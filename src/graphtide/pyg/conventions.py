@@ -10,11 +10,11 @@ from graphtide.protocol import conventions as words
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions, topic
 from graphtide.pyg.directions import Direction
-from graphtide.pyg.example import Owner, Slot
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.example import Owner, TensorPlace
+from graphtide.pyg.layout import GraphLayout
 
 
-def of_model(layout: Layout, has_example: bool) -> Conventions:
+def of_model(layout: GraphLayout, has_example: bool) -> Conventions:
     """Its operations tell the rest: how it counts self loops, and whether it needs kinds.
 
     Without an example nothing says that (a, b) is (b, a), so a removal must find its own order.
@@ -27,7 +27,7 @@ def of_model(layout: Layout, has_example: bool) -> Conventions:
     return (*_features(layout), *(_direction(layout, each) for each in edge_types), *loops)
 
 
-def of_graph(layout: Layout) -> Conventions:
+def of_graph(layout: GraphLayout) -> Conventions:
     """It is silent on what it has none of, since any model reads that alike."""
     example, decided = layout.example, list(_features(layout))
     for edge_type, direction in layout.directions.of.items():
@@ -36,7 +36,7 @@ def of_graph(layout: Layout) -> Conventions:
             decided.append(_direction(layout, edge_type))
         if direction.way == "both" and (src == dst).any():
             decided.append(_self_loops(direction))
-        if len(src) and edge_type is None and Slot(None, "edge_type") not in example.tensors:
+        if len(src) and edge_type is None and TensorPlace(None, "edge_type") not in example.tensors:
             decided.append((words.KINDS, words.LEFT_OUT))
     return words.merged(tuple(decided))
 
@@ -46,7 +46,7 @@ def _self_loops(direction: Direction) -> tuple[str, str]:
     return topic(words.SELF_LOOPS, direction.written), count
 
 
-def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:
+def _direction(layout: GraphLayout, edge_type: Owner) -> tuple[str, str]:
     written, way, _ = layout.directions.of[edge_type]
     if written != edge_type:
         decision = f"the reverse of {written!r}"
@@ -57,7 +57,7 @@ def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:
     return topic(words.EDGES, edge_type), decision
 
 
-def _features(layout: Layout) -> Iterator[tuple[str, str]]:
+def _features(layout: GraphLayout) -> Iterator[tuple[str, str]]:
     for type in layout.example.counts:
         tables = layout.choices.tables.get(type, {})
         parts = [
@@ -66,7 +66,7 @@ def _features(layout: Layout) -> Iterator[tuple[str, str]]:
         ]
         yield topic(words.FEATURES, type), ", then ".join(parts) or "none"
         if tables:
-            x = layout.example.tensors.get(Slot(type, "x"))
+            x = layout.example.tensors.get(TensorPlace(type, "x"))
             yield topic(words.TABLES, type), _identity([*tables.values()], x)
 
 

@@ -23,7 +23,7 @@ from graphtide.pyg.borrowing import exporting
 from graphtide.pyg.layout import batches_of, remember
 from graphtide.pyg.reference import Graph
 from graphtide.pyg.subject import require_equal
-from graphtide.pyg.translation import Options, Translation, translate
+from graphtide.pyg.translation import ExportOptions, Translation, translate
 
 
 class Exported(NamedTuple):
@@ -38,7 +38,7 @@ def export(
     model: torch.nn.Module,
     path: str | os.PathLike[str],
     example: object = None,
-    **options: Unpack[Options],
+    **options: Unpack[ExportOptions],
 ) -> None:
     """Write the file that a cluster needs to serve `model` in eval mode, and describe it.
 
@@ -68,7 +68,7 @@ def export(
 
 @exporting()
 def checked(
-    model: torch.nn.Module, example: object, options: Options, most_bytes: float = np.inf
+    model: torch.nn.Module, example: object, options: ExportOptions, most_bytes: float = np.inf
 ) -> Exported:
     """Translate a model, and hold the real dataflow to it on a trial and on the example."""
     translation = translate(model, example, **options)

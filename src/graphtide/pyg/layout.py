@@ -15,7 +15,7 @@ from graphtide.protocol.schema import KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Op, Updates, check, type_tables
 from graphtide.pyg import edge_times
 from graphtide.pyg.directions import Directions, Override
-from graphtide.pyg.example import Example, Owner, Slot, tensors_in
+from graphtide.pyg.example import Example, Owner, TensorPlace, tensors_in
 from graphtide.pyg.reference import Graph
 
 _BATCH_NUMBERS = 1 << 24
@@ -31,11 +31,11 @@ class Choices(NamedTuple):
     kinds: int = 0  # that an R-GCN tells apart
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
     without_x: Collection[Owner] = ()  # the types of which the model looks only at tables
-    sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
+    sources: Mapping[TensorPlace, int] = {}  # digests of the integers that the tables were made of
     keep: Keeps | None = None
 
 
-class Layout:
+class GraphLayout:
     """A type's features are its x, and then its rows of any tables that the model looks up."""
 
     def __init__(self, example: object, choices: Choices) -> None:
@@ -97,7 +97,7 @@ class Layout:
 
     def graph_of(
         self,
-        tensors: Mapping[Slot, Tensor],
+        tensors: Mapping[TensorPlace, Tensor],
         used: Mapping[Owner, Int64s],
         written: Mapping[Owner, tuple[Int64s, Float64s]],
     ) -> Graph:
@@ -118,11 +118,11 @@ class Layout:
         return Graph(features, np.vstack(all_edges), np.vstack(all_attributes))
 
     def _parts(
-        self, type: Owner, tensors: Mapping[Slot, Tensor], rows: Int64s
+        self, type: Owner, tensors: Mapping[TensorPlace, Tensor], rows: Int64s
     ) -> dict[str, Float32s]:
         parts: dict[str, Any] = dict(self.choices.tables.get(type, {}))
         if self.example.features(type) is not None and type not in self.choices.without_x:
-            x = tensors[Slot(type, "x")]
+            x = tensors[TensorPlace(type, "x")]
             parts = {"x": x.reshape(len(x), x.shape[1:].numel()).float().numpy(), **parts}
         return {name: part[rows].astype(np.float32) for name, part in parts.items()}
 

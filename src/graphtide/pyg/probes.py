@@ -13,7 +13,7 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import calling, trials
 from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
-from graphtide.pyg.subject import SIZES, Run, Subject
+from graphtide.pyg.subject import SIZES, Subject, TracedCall
 from graphtide.pyg.tracing.builder import with_inputs
 from graphtide.pyg.tracing.gate import Line
 from graphtide.pyg.tracing.paths import Path
@@ -52,7 +52,7 @@ _CANCELS = (
 )
 
 
-def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
+def probe(subject: Subject, program: Program, trial: Trial, run: TracedCall, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
     paths = _check_other_settings(subject, program, trial, run)
     _check_its_precision(subject, program, trial, run, paths)
@@ -64,7 +64,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
 
 
 def _check_other_settings(
-    subject: Subject, program: Program, trial: Trial, run: Run
+    subject: Subject, program: Program, trial: Trial, run: TracedCall
 ) -> dict[Setting, Path]:
     """The model is given each other answer to what it asks, and must yield the same program."""
     settings, asked = [Setting()], [run.tracer.asked]
@@ -89,7 +89,7 @@ def _check_other_settings(
 
 
 def _check_its_precision(
-    subject: Subject, program: Program, trial: Trial, run: Run, paths: dict[Setting, Path]
+    subject: Subject, program: Program, trial: Trial, run: TracedCall, paths: dict[Setting, Path]
 ) -> None:
     """In its real dtype, it must take a path that was translated, and yield the same program."""
     dtype = calling.dtype_of(subject.original, subject.example)
@@ -130,7 +130,7 @@ def _are_alike(one: Any, other: Any, rounding: float = _ROUNDING) -> bool:
     return type(one) is type(other) and not isinstance(one, np.ndarray) and bool(one == other)
 
 
-def _check_labels(subject: Subject, trial: Trial, run: Run) -> None:
+def _check_labels(subject: Subject, trial: Trial, run: TracedCall) -> None:
     """They are left out, which is right if they are for a loss, and not if they are an input."""
     if not (labels := subject.optional_labels()):
         return
@@ -144,7 +144,7 @@ def _check_labels(subject: Subject, trial: Trial, run: Run) -> None:
             raise run.tracer.refusal(Refused(_BY_LABELS.format(" and ".join(labels), labels)))
 
 
-def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: TracedCall) -> None:
     """A `squeeze` then drops the axis of the edges. It is tried for each type, and for all."""
     if not run.tracer.sizes.has_squeezed or run.has_decoder:
         return
@@ -159,7 +159,9 @@ def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Ru
             raise run.tracer.refusal(Refused(_SQUEEZED))
 
 
-def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, result: object) -> bool:
+def _is_served(
+    subject: Subject, program: Program, trial: Trial, run: TracedCall, result: object
+) -> bool:
     """Whether the program gives the embeddings that another call has, in the run's places."""
     results: Any = leaves(result)
     try:
@@ -173,7 +175,9 @@ def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, resul
     return True
 
 
-def _check_weights_of_zero(subject: Subject, program: Program, run: Run, limit: float) -> None:
+def _check_weights_of_zero(
+    subject: Subject, program: Program, run: TracedCall, limit: float
+) -> None:
     """The program takes 1 / 0 for 0. That is right where the model masks it, or has no answer."""
     powers = (x for x in program.operations if isinstance(x, Apply) and x.function == "power")
     if any(each.parameter < 0 for each in powers) and run.tracer.builder.used_attributes:
@@ -183,7 +187,9 @@ def _check_weights_of_zero(subject: Subject, program: Program, run: Run, limit: 
                 raise run.tracer.refusal(Refused(_BY_ZERO))
 
 
-def _check_terms_that_cancel(subject: Subject, program: Program, run: Run, limit: float) -> None:
+def _check_terms_that_cancel(
+    subject: Subject, program: Program, run: TracedCall, limit: float
+) -> None:
     """The model never computes those terms, so the tolerance must not grow with them."""
     if run.tracer.builder.cancelling:
         is_summed = run.tracer.builder.sums_what_cancels

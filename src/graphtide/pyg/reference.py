@@ -31,7 +31,7 @@ class Graph(NamedTuple):
     counted: Bools | None = None  # [copies, 2]: whether each counts at its dst and at its src
 
 
-class Rows(NamedTuple):
+class ReferenceRows(NamedTuple):
     """A value of a program: a row for each vertex of one type."""
 
     type: int
@@ -43,13 +43,13 @@ class Rows(NamedTuple):
         """How far each row may be off."""
         return TOLERANCE * np.maximum(1, self.largest / PLAIN_MAGNITUDE)
 
-    def without_products(self, limit: float) -> "Rows":
+    def without_products(self, limit: float) -> "ReferenceRows":
         """With an m that only the features' limit and these rows raise, unless it is infinite."""
         largest = np.minimum(self.largest, np.maximum(_magnitudes(self.rows), limit))
         return self._replace(largest=np.where(np.isinf(self.largest), np.inf, largest))
 
 
-_Values = Mapping[int, Rows]
+_Values = Mapping[int, ReferenceRows]
 
 
 class _Arcs(NamedTuple):
@@ -59,19 +59,19 @@ class _Arcs(NamedTuple):
     attributes: Float64s
 
 
-def forward(program: Program, graph: Graph) -> list[Rows | None]:
+def forward(program: Program, graph: Graph) -> list[ReferenceRows | None]:
     """Each type's embeddings, or None for a type that has none."""
-    evaluate, values = evaluator(program), dict[int, Rows]()
+    evaluate, values = evaluator(program), dict[int, ReferenceRows]()
     for number in range(len(program.operations)):
         values[number] = evaluate(graph, number, values)
     return [None if output is None else values[output] for output in program.outputs]
 
 
-def evaluator(program: Program) -> Callable[[Graph, int, _Values], Rows]:
+def evaluator(program: Program) -> Callable[[Graph, int, _Values], ReferenceRows]:
     """A function that gives one operation's value on a graph, from those of its inputs."""
     unmeasured = _unmeasured(program)
 
-    def evaluate(graph: Graph, number: int, values: _Values) -> Rows:
+    def evaluate(graph: Graph, number: int, values: _Values) -> ReferenceRows:
         value = _evaluate(program, graph, program.operations[number], values)
         if number in unmeasured:
             return value
@@ -168,14 +168,16 @@ def _magnitudes(rows: Float64s) -> Float64s:
     return largest
 
 
-def _evaluate(program: Program, graph: Graph, operation: ops.Operation, values: _Values) -> Rows:
+def _evaluate(
+    program: Program, graph: Graph, operation: ops.Operation, values: _Values
+) -> ReferenceRows:
     match operation:
         case ops.Features(type):
             rows = graph.features[type].astype(np.float64)
-            return Rows(type, rows, np.zeros(len(rows)))
+            return ReferenceRows(type, rows, np.zeros(len(rows)))
         case ops.Constant(type, row):
             count = len(graph.features[type])
-            return Rows(type, np.tile(row, (count, 1)), np.zeros(count))
+            return ReferenceRows(type, np.tile(row, (count, 1)), np.zeros(count))
         case ops.Aggregate():
             return _aggregate(program, graph, operation, values)
         case ops.Attend():
@@ -183,7 +185,7 @@ def _evaluate(program: Program, graph: Graph, operation: ops.Operation, values: 
     inputs = [values[value] for value in inputs_of(operation)]
     assert len({each.type for each in inputs}) == 1, "an operation on rows keeps to one type"
     rows = _on_rows(operation, [each.rows for each in inputs])
-    return Rows(inputs[0].type, rows, np.max([each.largest for each in inputs], axis=0))
+    return ReferenceRows(inputs[0].type, rows, np.max([each.largest for each in inputs], axis=0))
 
 
 def _on_rows(operation: ops.Operation, inputs: list[Float64s]) -> Any:
@@ -293,14 +295,16 @@ def _messages(operation: ops.Aggregate, arcs: _Arcs, values: _Values) -> tuple[A
     return messages, np.maximum(sent.largest[arcs.senders], _magnitudes(messages))
 
 
-def _aggregate(program: Program, graph: Graph, operation: ops.Aggregate, values: _Values) -> Rows:
+def _aggregate(
+    program: Program, graph: Graph, operation: ops.Aggregate, values: _Values
+) -> ReferenceRows:
     arcs = _arcs(program, graph, operation.relation)
     receivers, count = arcs.receivers, len(graph.features[arcs.type])
     messages, magnitudes = _messages(operation, arcs, values)
     largest = _reduce(np.maximum, magnitudes, receivers, count)
     functions: dict[str, np.ufunc] = {"sum": np.add, "max": np.maximum, "min": np.minimum}
     if function := functions.get(operation.aggregator):
-        return Rows(arcs.type, _reduce(function, messages, receivers, count), largest)
+        return ReferenceRows(arcs.type, _reduce(function, messages, receivers, count), largest)
     rows = _mean(messages, receivers, count)
     if operation.aggregator != "mean":
         rows = _mean((messages - rows[receivers]) ** 2, receivers, count)
@@ -309,7 +313,7 @@ def _aggregate(program: Program, graph: Graph, operation: ops.Aggregate, values:
         distances = np.abs(rows - _STD_CUTOFF).min(axis=1)
         largest[distances < np.minimum(_ROUNDING * largest, _STD_CUTOFF / 2)] = np.inf
         rows[rows <= _STD_CUTOFF] = 0
-    return Rows(arcs.type, rows, largest)
+    return ReferenceRows(arcs.type, rows, largest)
 
 
 def _with_loops(arcs: _Arcs, count: int, attributes: Float64s | None) -> _Arcs:
@@ -328,7 +332,9 @@ def _logits(operation: ops.Attend, queries: Float64s, keys: Float64s) -> Any:
     return (activated * (1 if operation.vector is None else operation.vector)).sum(axis=2)
 
 
-def _attend(program: Program, graph: Graph, operation: ops.Attend, values: _Values) -> Rows:
+def _attend(
+    program: Program, graph: Graph, operation: ops.Attend, values: _Values
+) -> ReferenceRows:
     query, parts = values[operation.query], []
     count = len(query.rows)
     for number, source in enumerate(operation.sources):
@@ -346,4 +352,4 @@ def _attend(program: Program, graph: Graph, operation: ops.Attend, values: _Valu
     weights /= _reduce(np.add, weights, receivers, count)[receivers]
     messages = offered * np.repeat(weights, offered.shape[1] // operation.heads, axis=1)
     largest = np.maximum(query.largest, _reduce(np.maximum, largest, receivers, count))
-    return Rows(query.type, _reduce(np.add, messages, receivers, count), largest)
+    return ReferenceRows(query.type, _reduce(np.add, messages, receivers, count), largest)

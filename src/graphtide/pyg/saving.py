@@ -14,8 +14,8 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema, VertexType
 from graphtide.pyg import conventions
 from graphtide.pyg.exporter import only_invalid_input
-from graphtide.pyg.layout import Layout, batches_of, remembered
-from graphtide.pyg.translation import Options, translate
+from graphtide.pyg.layout import GraphLayout, batches_of, remembered
+from graphtide.pyg.translation import ExportOptions, translate
 
 _FILES = "saved-"
 
@@ -24,7 +24,7 @@ def save_graph(
     example: object,
     folder: str | os.PathLike[str],
     model: torch.nn.Module | None = None,
-    **options: Unpack[Options],
+    **options: Unpack[ExportOptions],
 ) -> None:
     """Write the example's features and edges, in place of any that were saved there before.
 
@@ -49,7 +49,7 @@ def save_graph(
         (root / SAVED_LIST).write_bytes(msgspec.json.format(msgspec.json.encode(listed)))
 
 
-def _layout(example: object, options: Options) -> Layout:
+def _layout(example: object, options: ExportOptions) -> GraphLayout:
     choices, omit = remembered(example), options.get("omit")
     if unused := sorted({*options} - {"direction", "omit", "keep"}):
         raise InvalidInput(f"{unused[0]} says how to export a model: pass model= too")
@@ -59,7 +59,7 @@ def _layout(example: object, options: Options) -> Layout:
     choices = choices._replace(keep=options.get("keep", choices.keep))
     if choices.direction == "inverse" and not choices.kinds:
         raise InvalidInput('the direction "inverse" depends on the model: pass model= too')
-    layout = Layout(example, choices)
+    layout = GraphLayout(example, choices)
     layout.refresh_tables()
     for type in layout.example.counts:
         if not layout.widths(type) and not choices.names:
@@ -70,7 +70,7 @@ def _layout(example: object, options: Options) -> Layout:
     return layout
 
 
-def _schema(layout: Layout) -> Schema:
+def _schema(layout: GraphLayout) -> Schema:
     """With no limits: the cluster that loads the graph has its own."""
     widths = {type: sum(layout.widths(type).values()) for type in layout.example.counts}
     edges = map(layout.example.attribute_widths, layout.directions.written)

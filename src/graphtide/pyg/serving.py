@@ -1,8 +1,8 @@
 """`graphtide.serve`: a model and its graph inside this process, behind a client's methods.
 
-One worker runs the real dataflow, a window for each write. So a row has the same bits as a
-cluster's, and is never stale. Nothing is saved. A real clock is looked at by each call, so edges
-expire while nobody writes, with no thread to do it.
+One worker runs the real dataflow. So a row has the same bits as a cluster's, and is never stale.
+Nothing is saved. A real clock is looked at by each call, so edges expire while nobody writes, with
+no thread to do it. Once writes have proved frequent, small ones share a window (`HeldWrites`).
 
 Ctrl-C may strike a caller's thread at any line, so that thread takes no lock and changes nothing.
 It hands a write over in one step, and waits while another thread does the work.
@@ -11,7 +11,8 @@ It hands a write over in one step, and waits while another thread does the work.
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Self, TypeVar, Unpack, get_args
@@ -26,15 +27,21 @@ from graphtide.client.read.inspection import EdgesResult, FeaturesResult, edges_
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import shielded
+from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.overlays.assuming import Assumer
+from graphtide.dataflow.overlays.held_writes import HeldWrites
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.worker import Worker
+from graphtide.graph.partition import Partition
+from graphtide.kernels.caching import filled_on_demand
 from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
-from graphtide.protocol.arrays import Float32s
+from graphtide.node.compiler.on_demand import compiler_for
+from graphtide.node.compiler.signatures import BLOCKS
+from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
@@ -42,7 +49,10 @@ from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
 from graphtide.pyg.layout import batches_of
-from graphtide.pyg.translation import Options
+from graphtide.pyg.translation import ExportOptions
+
+# Loading the kernels of overlays takes as long as so many windows, and compiling them far longer.
+WINDOWS_BEFORE_HOLDING = 100
 
 T = TypeVar("T")
 
@@ -52,7 +62,7 @@ def serve(
     example: object,
     *,
     clock: ClockMode = "real",
-    **options: Unpack[Options],
+    **options: Unpack[ExportOptions],
 ) -> "LocalClient":
     """Serve the model on the example's graph, where a vertex's id is its row number.
 
@@ -119,6 +129,8 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         self._seen = MinPositions(1)
         self._lock = threading.Condition()
         self._handed_over: deque[_Write] = deque()
+        self._held: HeldWrites | None = None
+        self._compile = compiler_for(self._model, allowed_cores(), BLOCKS)
         self._needs_join, self._phase = True, ""
         self._ended = CLOSED  # why there is no worker, if there is none
         self._worker.on_phase = partial(setattr, self, "_phase")
@@ -185,50 +197,70 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         rows, position, clock = self._look(query, partial(self._rows, query))
         return result_at(np.ascontiguousarray(rows[:, :width]), position, clock, self._model_name)
 
-    def _rows(self, query: Query, worker: Worker, base: Base) -> Float32s:
-        if (batch := query.assuming) is None or not len(query.ids):
-            return worker.read(query.ids)[1]
+    def _rows(self, query: Query, worker: Worker) -> Float32s:
+        if query.assuming is not None and len(query.ids):
+            return self._at_end(partial(self._assume, query.ids, query.assuming), worker)
+        if self._held and worker.published != self._feed.end:
+            with (
+                self._ending_on_failure(),
+                filled_on_demand(self._compile),
+                worker.publication.visit() as base,
+            ):
+                assert base is not None
+                if (rows := self._held.read(base, query.ids, self._feed.clock)) is not None:
+                    return rows
+            self._run_windows(worker)
+        return worker.read(query.ids)[1]
+
+    def _assume(self, ids: Int64s, batch: Batch, base: Base, _: Partition) -> Float32s:
         if self._clock_mode == "real":
             refuse_far_ahead(batch.time, base.clock)
-        starts = range(0, len(query.ids), MAX_QUESTION_IDS)
-        pieces = (query.ids[first : first + MAX_QUESTION_IDS] for first in starts)
-        return np.concatenate([self._assumer.read(base, ids, batch) for ids in pieces])
+        starts = range(0, len(ids), MAX_QUESTION_IDS)
+        pieces = (ids[first : first + MAX_QUESTION_IDS] for first in starts)
+        return np.concatenate([self._assumer.read(base, some, batch) for some in pieces])
 
     @cached_property
     def _assumer(self) -> Assumer:
         return Assumer(self._model)
 
     def _edges(self, query: Query, limit: int) -> EdgesResult:
-        found, position, _ = self._look(
-            query, lambda worker, base: stored_edges(base, worker.graph, query.ids[0], limit)
-        )
+        look = partial(stored_edges, vertex_id=query.ids[0], limit=limit)
+        found, position, _ = self._look(query, partial(self._at_end, look))
         return edges_result([found], position, limit, self.schema)
 
     def _features(self, query: Query, width: int) -> FeaturesResult:
-        features, position, _ = self._look(
-            query, lambda worker, base: stored_features(base, worker.graph, query.type, query.ids)
-        )
+        look = partial(stored_features, vertex_type=query.type, ids=query.ids)
+        features, position, _ = self._look(query, partial(self._at_end, look))
         return FeaturesResult(features, np.full(len(features), position))
 
-    def _look(self, query: Query, look: Callable[[Worker, Base], T]) -> tuple[T, int, int]:
+    def _look(self, query: Query, look: Callable[[Worker], T]) -> tuple[T, int, int]:
         """What `look` finds once the query's position is reached, and the position and clock."""
+        feed = self._feed
 
         def once_there() -> tuple[T, int, int]:
             least = max(query.at_least, self._seen[0]) + self._start
             with self._lock:
-                if not self._lock.wait_for(
-                    lambda: self._catch_up().position >= least, query.timeout_s
-                ):
+                if not (worker := self._lock.wait_for(partial(if_at, least), query.timeout_s)):
                     raise Unavailable(f"no write has reached position {least - self._start}")
-                with (worker := self._catch_up()).publication.visit() as base:
-                    assert base is not None
-                    self._seen.lift(0, base.position - self._start)
-                    return look(worker, base), base.position - self._start, base.clock
+                self._seen.lift(0, feed.end - self._start)
+                return look(worker), feed.end - self._start, feed.clock
+
+        def if_at(position: int) -> Worker | None:
+            worker = self._catch_up()
+            return worker if feed.end >= position else None
 
         return shielded(once_there)
 
+    def _at_end(self, look: Callable[[Base, Partition], T], worker: Worker) -> T:
+        """With no write held back."""
+        if worker.published != self._feed.end:
+            self._run_windows(worker)
+        with filled_on_demand(self._compile), worker.publication.visit() as base:
+            assert base is not None
+            return look(base, worker.graph)
+
     def _catch_up(self) -> Worker:
-        """Apply every write that has been handed over, in order."""
+        """Give each write that has been handed over its position, and apply it or hold it."""
         with self._lock:
             if self._worker is None:
                 self._handed_over.clear()
@@ -236,13 +268,10 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             while self._handed_over:
                 self._sequence(self._handed_over.popleft())
             if (now := self._now()) >= self._feed.clock + TICK_MS:
-                self._feed.append(None, now)
-            try:
+                self._append(None, now)
+            is_held = self._held and not self._held.is_window_due
+            if self._needs_join or not (is_held or self._worker.published == self._feed.end):
                 self._run_windows(self._worker)
-            except BaseException as error:
-                if not self._phase.startswith("layer"):  # only rows can be computed again
-                    self._end(f"a write failed half-way with {error!r}: call serve again")
-                raise
             return self._worker
 
     def _sequence(self, write: _Write) -> None:
@@ -251,21 +280,43 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             known = self._writers.setdefault(write.identity.writer, {})
             write.position = known.setdefault(write.identity.sequence, following)
         if write.position == following:
-            self._feed.append(write.batch, write.clock)
+            self._append(write.batch, write.clock)
             self._lock.notify_all()
+
+    def _append(self, batch: Batch | None, clock: int) -> None:
+        self._feed.append(batch, clock)
+        held, self._held = self._held, None  # so that it is not used if it fails to take this one
+        if held:
+            held.add(batch, self._feed.clock)
+        self._held = held
 
     def _run_windows(self, worker: Worker) -> None:
         """After a window that failed, the worker recovers as in a cluster."""
         feed = self._feed
-        if self._needs_join:
-            run_together([worker.join(feed)])
-        while worker.published != feed.end or self._needs_join:
-            self._needs_join = True
-            run_together([worker.window(feed)])
-            self._needs_join = False
-        feed.forget()
+        with self._ending_on_failure():
+            if self._needs_join:
+                run_together([worker.join(feed)])
+            while worker.published != feed.end or self._needs_join:
+                self._needs_join = True
+                run_together([worker.window(feed)])
+                self._needs_join = False
+            feed.forget()
+            if self._held:
+                self._held.clear()
+        if not self._held and worker.counters.windows > WINDOWS_BEFORE_HOLDING:
+            self._held = HeldWrites(self._model, worker.graph.expiry)
+
+    @contextmanager
+    def _ending_on_failure(self) -> Iterator[None]:
+        """Around all that changes the worker. A look at what will expire changes its deadlines."""
+        try:
+            yield
+        except BaseException as error:
+            if not self._phase.startswith("layer"):  # only rows can be computed again
+                self._end(f"a write failed half-way with {error!r}: call serve again")
+            raise
 
     def _end(self, reason: str) -> None:
         with self._lock:
-            self._worker, self._ended = None, reason
+            self._worker, self._held, self._ended = None, None, reason
             self._lock.notify_all()

@@ -19,7 +19,7 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.pyg import calling, latest_trial, reference, trials
 from graphtide.pyg.borrowing import borrowed, exporting
 from graphtide.pyg.directions import Override
-from graphtide.pyg.layout import Choices, Layout
+from graphtide.pyg.layout import Choices, GraphLayout
 from graphtide.pyg.own_output import OwnOutput
 from graphtide.pyg.probes import probe
 from graphtide.pyg.subject import SIZES, Expectation, Subject
@@ -27,7 +27,7 @@ from graphtide.pyg.subject import SIZES, Expectation, Subject
 _MOST_NUMBERS = 5_000_000  # in the example's messages, for it to be a trial too
 
 
-class Options(TypedDict, total=False):
+class ExportOptions(TypedDict, total=False):
     """The keywords of `export`, which `serve` and `save_graph` take too."""
 
     direction: Override
@@ -41,7 +41,7 @@ class Options(TypedDict, total=False):
 
 class Translation(NamedTuple):
     program: Program
-    layout: Layout
+    layout: GraphLayout
     decisions: list[str]  # for people
     expectations: list[Expectation]  # that the engine has yet to meet
     own: OwnOutput
@@ -80,7 +80,9 @@ def translate(
         raise InvalidInput('the direction "inverse" is for a model with R-GCN; pass "both"')
     called = calling.Method(model, method)
     choices = Choices(direction, called.names, omit, kinds or 0, keep=keep)
-    layout = Layout(_invented(width or 0, bool(kinds)) if example is None else example, choices)
+    layout = GraphLayout(
+        _invented(width or 0, bool(kinds)) if example is None else example, choices
+    )
     output = calling.usual_output(model, method) if output is None else output
     invocation = calling.Invocation(layout.example, called.name, output, omit, example is None)
     while True:
@@ -95,7 +97,7 @@ def translate(
 
 
 def _size_lazy_modules(
-    model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
+    model: torch.nn.Module, layout: GraphLayout, invocation: calling.Invocation
 ) -> None:
     if calling.lazy_weights(model):
         with borrowed(model):

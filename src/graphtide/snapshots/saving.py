@@ -30,7 +30,7 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.content import InParts, Source
+from graphtide.snapshots.content import ContentSource, InParts
 from graphtide.snapshots.holds import held_blob_names, holding_blob, holding_turn, is_turn_held
 from graphtide.snapshots.manifest import Manifest, Snapshot
 from graphtide.snapshots.own_disk import NO_DISK, LocalCopy, OwnDisk
@@ -38,7 +38,7 @@ from graphtide.snapshots.ownership import OwnBlobs
 from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError
 from graphtide.snapshots.stores.client import StoreClient
 from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, stored_bytes
-from graphtide.snapshots.stores.patience import run_in_thread
+from graphtide.snapshots.stores.retries import run_in_thread
 
 _RETRY_PAUSE_S = 0.2
 _FIRST_SAVE_PATIENCE_S = 60.0
@@ -68,7 +68,7 @@ class _Progress:
         self.size_bytes = 0
         self._began_s = self._moved_s = time.monotonic()
 
-    def counting(self, source: Source) -> Iterator[memoryview]:
+    def counting(self, source: ContentSource) -> Iterator[memoryview]:
         for piece in source:
             self.size_bytes, self._moved_s = self.size_bytes + len(piece), time.monotonic()
             yield piece
@@ -217,7 +217,7 @@ class Snapshots:
     async def save(
         self,
         partition: int,
-        source: Source,
+        source: ContentSource,
         *,
         is_urgent: bool = False,
         endangered: Blob | None = None,
@@ -256,7 +256,7 @@ class Snapshots:
         await self._sweep(partition, manifest)
         return manifest.saved is not None and manifest.saved.blob == snapshot.blob
 
-    async def save_first(self, partition: int, make_source: Callable[[], Source]) -> None:
+    async def save_first(self, partition: int, make_source: Callable[[], ContentSource]) -> None:
         """Save a new layout's partition, at full speed, and bear with storage for a while.
 
         That counts from the first failure, since one large upload may take longer than all of it.
@@ -274,7 +274,7 @@ class Snapshots:
             await asyncio.sleep(_RETRY_PAUSE_S)
 
     async def upload(
-        self, partition: int, begun: Manifest, source: Source, is_urgent: bool = False
+        self, partition: int, begun: Manifest, source: ContentSource, is_urgent: bool = False
     ) -> Snapshot:
         """Store the source under the last upload id of `begun`. It counts once it is committed."""
         if not await is_own_log(Registry(self._log)):  # only there can this upload be committed

@@ -24,9 +24,9 @@ from graphtide.cluster import backup
 from graphtide.cluster.graph_files import find_pieces, fingerprint, write_batch
 from graphtide.cluster.inventory import list_files
 from graphtide.cluster.loading import builder, coordinator, loader, report, shuffle
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowKind
 from graphtide.cluster.loading.load import Load
-from graphtide.cluster.loading.messages import Failure
+from graphtide.cluster.loading.messages import LoadFailure
 from graphtide.cluster.loading.pool import processes
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import loading as graph_loading
@@ -211,7 +211,9 @@ def test_chunks_whose_transfers_break_are_loaded_exactly_once(cluster, tmp_path,
     monkeypatch.setattr(shuffle.wire, "send", send_or_break)
     expected = write_graph(tmp_path / "graph", seed=7)
     monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
-    monkeypatch.setattr(builder.Builder, "own_part", None)  # so that a lone loader fetches too
+    monkeypatch.setattr(
+        builder.PartitionBuilder, "own_part", None
+    )  # so that a lone loader fetches too
     monkeypatch.setattr("graphtide.cluster.loading.spill._JOINED_BYTES", 1)
     load_with_threads(load, tmp_path / "graph")
     assert next(answers) > 4
@@ -238,12 +240,12 @@ def test_a_whole_copy_is_read_again_from_files_that_must_not_change(cluster, tmp
         return build(*arguments)
 
     log, _, load = cluster
-    load, build = load._replace(design=DESIGN._replace(workers=1)), builder.Builder.build
+    load, build = load._replace(design=DESIGN._replace(workers=1)), builder.PartitionBuilder.build
     monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
     monkeypatch.delattr(CheckedRows, "write")  # it needs no scratch file
     write_graph(tmp_path / "changing", seed=8)
     refused = pytest.raises(ClusterError, match=r"changed while .*b\.parquet has other rows")
-    with patch.object(builder.Builder, "build", change_kinds), refused:
+    with patch.object(builder.PartitionBuilder, "build", change_kinds), refused:
         load_with_threads(load, tmp_path / "changing")
     assert snapshots(log, load) is None
     expected = write_graph(tmp_path / "graph", seed=7)
@@ -544,7 +546,7 @@ def test_a_loader_that_comes_late_hears_that_the_load_has_failed(
     def check(standing):
         standings.append(standing)
         if reason == "a bad row":
-            standing.failure = Failure(reason)
+            standing.failure = LoadFailure(reason)
         else:
             raise ClusterError(reason)
 
@@ -605,7 +607,9 @@ def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path,
     if step == "reading":
         monkeypatch.setattr(loader, "read_piece", read_without_end)
     monkeypatch.setattr(shuffle, "_fetch", refuse)
-    monkeypatch.setattr(builder.Builder, "own_part", None)  # so that a lone loader fetches too
+    monkeypatch.setattr(
+        builder.PartitionBuilder, "own_part", None
+    )  # so that a lone loader fetches too
     part = loader.Part(0, tmp_path / "graph", True, "127.0.0.1", tmp_path)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(load._from_loaders, 1, lambda _: fail_if(is_test_over))
@@ -622,7 +626,7 @@ def test_a_scratch_file_takes_36_bytes_for_each_edge(tmp_path):
     ends, zeros = np.arange(10_000), np.zeros(10_000, np.uint8)
     with (tmp_path / "scratch").open("wb") as file:
         CheckedRows(file, SCHEMA, 50, PARTITIONER).write(
-            Table.EDGES, [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
+            RowKind.EDGES, [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
         )
         assert file.tell() == pytest.approx(36 * len(ends), rel=0.02)
 
@@ -682,3 +686,28 @@ def test_a_real_clock_drops_old_edges_stamps_those_without_a_time_and_refuses_fa
     file.write_text("src,dst,time\n1,2,1970-01-01T11:00\n1,3,1970-01-01T11:01\n1,4,\n")
     load_with_threads(load, tmp_path / "graph")
     assert set(contents(snapshots(log, load))[1]) == {(1, 3, 1), (3, 1, 0), (1, 4, 1), (4, 1, 0)}
+
+
+def test_builders_ask_many_loaders_in_different_orders_and_the_last_row_still_wins(
+    cluster, tmp_path, monkeypatch
+):
+    def noted_fetch(self, graph, request, part):
+        asked.setdefault(request.table, {}).setdefault(graph.worker, []).append(part)
+        return fetch(self, graph, request, part)
+
+    log, _, load = cluster
+    asked, fetch, features, arcs = {}, builder.PartitionBuilder._fetch, {}, Counter()
+    monkeypatch.setattr(builder.PartitionBuilder, "_fetch", noted_fetch)
+    monkeypatch.setattr(builder, "_FETCHES_AT_ONCE", 1)
+    with ThreadPoolExecutor(WORKERS) as threads:
+        for number in range(WORKERS):
+            own_features, own_arcs = write_graph(folder := tmp_path / f"part-{number}", number)
+            repeated = {vertex: [number + 1.0] * 16 for vertex in range(30)}
+            table = pa.table({"id": list(repeated), "features": list(repeated.values())})
+            pq.write_table(table, folder / "vertices" / "c.parquet")
+            features, arcs = features | own_features | repeated, arcs + own_arcs
+            part = loader.Part(number, folder, False, "127.0.0.1", tmp_path, threads=1)
+            threads.submit(loader.load_part, load.access, part, timeout_s=300)
+        load.from_loaders(WORKERS, timeout_s=300)
+    assert [len({parts[0] for parts in each.values()}) > 1 for each in asked.values()] == [True] * 2
+    assert contents(snapshots(log, load)) == (features, arcs)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from graphtide_lab.checkers.replay import Checked
-from graphtide_lab.faults.timed import Outage
+from graphtide_lab.faults.outages import Outage
 from graphtide_lab.runners.bench import figures
 from graphtide_lab.runners.bench.outcome import Measurements, conditions
 from graphtide_lab.runners.bench.rated import RATED_WORKLOADS, find_rated_load

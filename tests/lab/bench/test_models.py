@@ -9,9 +9,8 @@ from graphtide import InvalidInput, Op
 from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.model.checking import schema_of
 from graphtide.protocol.updates import check
-from graphtide_lab.checkers import sampling_oracle
-from graphtide_lab.checkers.program_oracle import ProgramOracle
-from graphtide_lab.checkers.sampling_oracle import SamplingOracle
+from graphtide_lab.checkers.oracle import Oracle
+from graphtide_lab.checkers.sampling_oracle import SamplingOracle, programs
 from graphtide_lab.workloads.changes import edge_changes, vertex_changes
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace, fitted_to
@@ -29,12 +28,12 @@ MARKET = Marketplace(shares=1, seed=3, scale=0.002)
 def test_a_few_rows_computed_in_pieces_are_those_of_the_whole_graph_as_it_was_written(
     build, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(sampling_oracle, "AT_ONCE", 2_000)
+    monkeypatch.setattr(programs, "AT_ONCE", 2_000)
     program = build()
     schema = schema_of(program, 1e4)
     market = fitted_to(MARKET, schema)
     scenario = Scenario(Workload.PURGE, market, 1, 3_000, 0, 1, warm_up_seconds=0)
-    plain, sampling = ProgramOracle(program), SamplingOracle(program, market, scenario.numbers)
+    plain, sampling = Oracle(program), SamplingOracle(program, market, scenario.numbers)
     market.write_parquet(tmp_path)
     for piece in find_pieces(tmp_path, schema):
         for batch in read_piece(piece, schema):

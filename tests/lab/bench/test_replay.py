@@ -1,14 +1,14 @@
-"""The large and the sliced oracle, and the replay that drives them, against the plain oracle."""
+"""The sampling oracle, held and sliced, and the replay that drives it, against the plain oracle."""
 
 import numpy as np
 import pytest
 
 from graphtide import Keep, Op
 from graphtide.model.files import stand_in
-from graphtide_lab.checkers.large_oracle import LargeOracle
-from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.oracle import Oracle
+from graphtide_lab.checkers.oracle.older_models import read_sage
 from graphtide_lab.checkers.replay import check_samples, replaying
+from graphtide_lab.checkers.sampling_oracle import SamplingOracle
 from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Rows
 from graphtide_lab.workloads.changes import Changes, edge_changes, vertex_changes
 from graphtide_lab.workloads.choices import Workload
@@ -18,12 +18,12 @@ from graphtide_lab.workloads.writers import open_stream
 
 
 @pytest.mark.parametrize(("width", "depth", "latest"), [(16, 2, 0), (3, 3, 0), (3, 2, 100)])
-def test_the_large_oracle_agrees_with_the_plain_one(width, depth, latest):
+def test_the_sampling_oracle_agrees_with_the_plain_one(width, depth, latest):
     """Loops, doubled edges, removals of nothing, and lists that outgrow their rows."""
     market = Marketplace(1, 0, width, has_times=latest > 0)
     model = stand_in(width, depth=depth, keep=Keep(latest=latest) if latest else None)
     random, numbers = np.random.default_rng(0), np.arange(400, dtype=np.int32)
-    large = LatestOracle(model, market.ids(numbers), latest) if latest else LargeOracle(model, 400)
+    large = SamplingOracle(read_sage(model), market, 400)
     plain = Oracle(model)
     for time in (3, -1, 3, 7, 0):
         op = random.choice(4, 3_000, p=[0.6, 0.3, 0.098, 0.002]).astype(np.uint8)
@@ -33,7 +33,8 @@ def test_the_large_oracle_agrees_with_the_plain_one(width, depth, latest):
         plain.apply(changes.as_updates(market, time))
         large.apply(changes, np.full(3_000, time, np.int32))
         expected = plain.embeddings(market.ids(numbers))
-        np.testing.assert_allclose(large.embeddings(numbers), expected, rtol=0, atol=1e-12)
+        found = large.reference(numbers).embeddings
+        np.testing.assert_allclose(found, expected, rtol=0, atol=1e-12)
 
 
 class History:
@@ -82,7 +83,7 @@ on_both_rigs = pytest.mark.parametrize("is_large", [False, True], ids=["standard
 @on_both_rigs
 @pytest.mark.parametrize("workload", [Workload.CELEBRITY, Workload.FLASH_SALE, Workload.PURGE])
 def test_right_answers_pass(workload, is_large, monkeypatch):
-    monkeypatch.setattr("graphtide_lab.checkers.graph_slice._UPDATES_AT_ONCE", 500)
+    monkeypatch.setattr("graphtide_lab.checkers.sampling_oracle.graph_slice._UPDATES_AT_ONCE", 500)
     monkeypatch.setattr("graphtide_lab.checkers.replay._BATCHES_AT_ONCE", 7)
     history = History(workload, is_large)
     checked = history.check()

@@ -1,6 +1,6 @@
 """Records written by hand, from a pretend cluster that is right unless a test makes it wrong.
 
-Its rows come from the plain oracle, so the judge's own is compared with that too.
+Its rows come from the plain oracle, so the judge's are compared with that too.
 """
 
 import time
@@ -72,7 +72,7 @@ class Script:
     def back_up(self, name: str, position: int) -> None:
         oracle = self._oracle(position)
         src, dst, kind = np.array(list(oracle.edges.elements())).T
-        rows = [row.astype(np.float32) for row in oracle.features.values()]
+        rows = [np.float32(row) for row in oracle.features.values()]
         tables = {
             "vertices": {"id": list(oracle.features), "features": rows},
             "edges": {"src": src, "dst": dst, "kind": kind},

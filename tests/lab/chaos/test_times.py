@@ -7,7 +7,8 @@ import numpy as np
 from graphtide_lab.checkers.black_box.case import Case
 from graphtide_lab.checkers.black_box.judge import judge
 from graphtide_lab.checkers.black_box.planted import plant
-from graphtide_lab.checkers.black_box.timed_oracle import Clocks, TimedGraph, history_of
+from graphtide_lab.checkers.black_box.timed_graph import Clocks, TimedGraph, history_of
+from graphtide_lab.checkers.oracle.older_models import SageLayer
 from graphtide_lab.faults.scenarios import Scenario
 from graphtide_lab.runners.chaos.run import run
 from graphtide_lab.workloads.checked.batches import ADD, CLEAR, REMOVE, edges, features, join
@@ -54,7 +55,7 @@ def test_a_tie_goes_to_the_higher_id_and_an_edge_may_count_at_one_end() -> None:
     """Vertex 1 has the highest id of all."""
     graph = graph_of([[(ADD, 1, 0, 7), (ADD, 0, 2, 7), (ADD, 3, 0, 6)]], {1: 10}, latest=1)
     graph.advance(1)
-    mean = [(np.array([[1.0, 0.0]]), np.zeros(1), np.array([[10.0]]))]
+    mean = [SageLayer(np.array([[1.0, 0.0, 10.0]]), np.zeros(1))]
     assert graph.embed(mean, np.array([0]))[0].tolist() == [[1]]
     newer = join([edges(ADD, np.array([[3, 0, 0]])), features(np.array([0]), np.array([[5]]))], 1)
     assert graph.assuming(newer).embed(mean, np.array([0, 2]))[0].tolist() == [[53], [25]]

@@ -1,13 +1,17 @@
-from itertools import combinations, groupby
+from itertools import combinations, groupby, islice
 
 import numpy as np
 
 from graphtide import Op
-from graphtide.model.files import stand_in
-from graphtide_lab.checkers.chain_reference import TOLERANCE
+from graphtide.dataflow.worker import Tuning
+from graphtide.model.files import load_model, stand_in
+from graphtide.protocol.updates import check
+from graphtide.pyg.reference import TOLERANCE
 from graphtide_lab.checkers.oracle import Oracle
 from graphtide_lab.workloads.checked import witnessed
 from graphtide_lab.workloads.checked.batches import BALLAST, join
+from graphtide_lab.workloads.checked.social import Workload
+from tests.dataflow.overlays.scenes import Lone
 
 SOURCES = 9
 BATCHES_PER_S = 15
@@ -33,6 +37,15 @@ def test_hubs_rise_and_fall_and_every_op_is_used() -> None:
     for counts in neighbours.values():
         extremes = [count > 400 for count in counts if not 60 <= count <= 400]
         assert len(list(groupby(extremes))) >= 5
+
+
+def test_the_social_workload_promotes_and_demotes_hubs_even_on_a_whole_copy() -> None:
+    workload, model, hubs = Workload(16), load_model(stand_in()), []
+    lone = Lone(model, Tuning())
+    for batch in workload.initial(), *islice(workload.events(), 32):
+        lone.write(check(workload.updates(batch), model.schema))
+        hubs.append(lone.worker.counters.hubs)
+    assert [count for count, _ in groupby(hubs)] == [4, 3, 4, 3, 4]
 
 
 def test_a_witness_looks_different_after_each_application() -> None:

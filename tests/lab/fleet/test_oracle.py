@@ -1,4 +1,4 @@
-"""The sliced oracle and the checks made with it, on teams of threads, against the large oracle."""
+"""The sliced oracle and the checks made with it, on teams of threads, against a held graph."""
 
 import json
 from concurrent.futures import ThreadPoolExecutor
@@ -10,8 +10,9 @@ import pytest
 from graphtide import Op
 from graphtide.model.files import stand_in
 from graphtide_lab.checkers.fleet_sample import Evidence, check, gather_evidence
-from graphtide_lab.checkers.large_oracle import LargeOracle
-from graphtide_lab.checkers.sliced_oracle import SlicedOracle
+from graphtide_lab.checkers.oracle.older_models import read_sage
+from graphtide_lab.checkers.sampling_oracle import SamplingOracle
+from graphtide_lab.checkers.sampling_oracle.sliced import SlicedOracle
 from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Recording, Rows, select_rows
 from graphtide_lab.runners.fleet.checking import check_runs, keep_evidence, unbroken_runs
 from graphtide_lab.runners.fleet.team import TeamBroken, assembled
@@ -38,7 +39,7 @@ def in_a_team(size, work, password=lambda _: b""):
 
 
 def loaded_oracle(market, numbers):
-    large = LargeOracle(stand_in(), numbers)
+    large = SamplingOracle(read_sage(stand_in()), market, numbers)
     for share, own in enumerate(np.split(np.arange(market.vertices, dtype="i4"), market.shares)):
         large.apply(vertex_changes(Op.SET_FEATURES, own, market.features(share)))
         large.apply(edge_changes(Op.ADD_EDGE, market.edges(share)))
@@ -46,7 +47,7 @@ def loaded_oracle(market, numbers):
 
 
 class History:
-    """A run whose batches were overtaken and refused, with the large oracle's answers."""
+    """A run whose batches were overtaken and refused, with a held graph's answers."""
 
     def __init__(self, workload, earlier=None):
         self.scenario = Scenario(workload, MARKET, 2, 4_500, 0, 2, warm_up_seconds=0)
@@ -71,7 +72,7 @@ class History:
                 self.samples[1 if row == 40 else 7] = self.read(everyone, position)
 
     def read(self, numbers, position):
-        answers = self.large.embeddings(numbers).astype(np.float32)
+        answers = self.large.reference(numbers).embeddings.astype(np.float32)
         return Rows(numbers, np.full(len(numbers), position), answers)
 
     def evidence(self, size, read=None):
@@ -96,7 +97,7 @@ def checked(size, *runs):
 
 
 @pytest.mark.parametrize("size", [1, 4, 6])
-def test_every_vertex_agrees_with_the_large_oracle(size):
+def test_every_vertex_agrees_with_a_held_graph(size):
     market = Marketplace(shares=50, seed=0, scale=0.0005)
     numbers = np.arange(market.vertices + 10, dtype=np.int32)[::-1]
 
@@ -104,7 +105,7 @@ def test_every_vertex_agrees_with_the_large_oracle(size):
         oracle = SlicedOracle(team, stand_in(), market, len(numbers))
         return oracle.embeddings(numbers)
 
-    expected = loaded_oracle(market, len(numbers)).embeddings(numbers)
+    expected = loaded_oracle(market, len(numbers)).reference(numbers).embeddings
     np.testing.assert_allclose(in_a_team(size, work), expected, rtol=0, atol=1e-12)
 
 

@@ -5,7 +5,7 @@ import math
 import pytest
 
 from graphtide_lab.checkers.flatness import conditions
-from graphtide_lab.faults.timed import Outage
+from graphtide_lab.faults.outages import Outage
 from graphtide_lab.runners.bench.figures import Recovery
 from graphtide_lab.runners.bench.histogram import Percentiles
 from graphtide_lab.runners.soak.periods import Held, Period

@@ -4,6 +4,8 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 from graphtide_lab.faults.soak_plan import draw_faults
 from graphtide_lab.workloads.choices import Blow, Victim, Workload
 from graphtide_lab.workloads.marketplace import Marketplace
@@ -20,11 +22,12 @@ def test_an_hour_has_a_fault_early_in_every_minute_and_every_blow_for_every_vict
     assert {fault.only_paused for fault in faults} == {frozenset({"log-0", "worker-0"})}
 
 
-def test_a_small_soak_is_right_and_has_a_record_of_each_period(tmp_path):
+@pytest.mark.parametrize("shape", ["--workers 2 --replicas 1", ""], ids=["shards", "copies"])
+def test_a_small_soak_is_right_and_has_a_record_of_each_period(tmp_path, shape):
     figures = tmp_path / "soak.json"
     small = "--shares 2 --scale 0.02 --rate 1x --read-rate 10k --faults 2 --every 8 --seed 58"
-    command = [sys.executable, "-m", "graphtide_lab", "soak", *small.split(), "--json", figures]
-    ended = subprocess.run(command, check=False)
+    command = [sys.executable, "-m", "graphtide_lab", "soak", *f"{small} {shape}".split()]
+    ended = subprocess.run([*command, "--json", figures], check=False)
 
     outcome = json.loads(figures.read_text())
     assert outcome["is_right"]

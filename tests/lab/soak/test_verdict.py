@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphtide_lab.faults.timed import Outage
+from graphtide_lab.faults.outages import Outage
 from graphtide_lab.runners.bench.run import Evidence
 from graphtide_lab.runners.soak import run as soak
 from graphtide_lab.workloads.choices import Blow, Victim

@@ -1,6 +1,7 @@
 """One wrong clock among three moves nothing, whichever node has it."""
 
 import pytest
+from msgspec.structs import replace
 
 from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
 
@@ -56,3 +57,39 @@ def test_one_node_alone_stops_it_within_half_a_second():
     assert not keeper.is_lost(1)
     keeper.note([reading("a", 60)], 60)
     assert (keeper.is_lost(60), keeper.least_ms(60)) == (True, NOW_MS + 500)
+
+
+def on_one_machine(keepers, at_s, error_ms=0, apart_s=0):
+    """Each keeper hears all the nodes, which look at the clock one after another until `at_s`."""
+    readings = [
+        replace(
+            reading(node, at_s - turn * apart_s, error_ms),
+            machine="m",
+            booted_ms=keeper.booted_ms("m"),
+        )
+        for turn, (node, keeper) in enumerate(keepers.items())
+    ]
+    for keeper in keepers.values():
+        keeper.note(readings, at_s)
+    return {keeper.least_ms(at_s) - NOW_MS for keeper in keepers.values()}
+
+
+@pytest.mark.parametrize("nodes", ["abc", "ab"])
+def test_nodes_on_one_machine_do_not_follow_a_leap_of_its_clock(nodes):
+    keepers = {node: real() for node in nodes}
+    assert on_one_machine(keepers, 0) == {0}
+    for at_s, restarted in enumerate(nodes, 1):
+        keepers[restarted] = real()
+        assert on_one_machine(keepers, at_s, YEAR_MS) == {1000 * at_s}
+    assert keepers["a"].errors_ms == dict.fromkeys(nodes, YEAR_MS)
+    on_one_machine(keepers, 5, -YEAR_MS)
+    assert on_one_machine(keepers, 6, 2000) == {8000}  # a small correction is followed
+    assert on_one_machine({node: real() for node in nodes}, 7, YEAR_MS) == {7000 + YEAR_MS}
+
+
+@pytest.mark.parametrize("nodes", ["abc", "ab"])
+def test_after_a_leap_the_clock_gains_nothing_from_nodes_that_answer_late(nodes):
+    keepers = {node: real() for node in nodes}
+    on_one_machine(keepers, 0)
+    for at_s in range(1, 100):
+        assert on_one_machine(keepers, at_s, YEAR_MS, apart_s=0.125) == {1000 * at_s}

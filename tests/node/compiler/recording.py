@@ -21,13 +21,16 @@ from numba.core.typed_passes import NopythonTypeInference
 
 from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.in_process import embed
-from graphtide.dataflow.warmup import _batch, compile_kernels
+from graphtide.dataflow.overlays.held_writes import HeldWrites
+from graphtide.dataflow.warmup import _batch, compile_kernels, compile_questions
 from graphtide.kernels.caching import KernelCache
 from graphtide.kernels.compiling import _OPTIONS
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.node.compiler.parallel import compile_listed
 from graphtide.node.compiler.signatures import (
+    BLOCKS,
     FILE,
+    OVERLAYS,
     WORKER,
     Signature,
     Signatures,
@@ -37,6 +40,7 @@ from graphtide.node.compiler.signatures import (
 from graphtide.node.worker.warmup import compile_all
 from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.updates import Op
+from tests.dataflow.overlays.scenes import Lone
 from tests.programs import FAMILIES
 
 # One for each type of rows, and one that mixes two.
@@ -58,6 +62,15 @@ def as_export_does(model):
     embed(model, batches, batches[0].src)
 
 
+def as_replay_does(model):
+    ids, lone = np.arange(2), Lone(model)
+    lone.write(_batch(Op.ADD_EDGE, ids, ids, model.schema), 0)
+    held = HeldWrites(model, lone.worker.graph.expiry)
+    held.add(_batch(Op.REMOVE_EDGE, ids, ids, model.schema), 0)
+    with lone.worker.publication.visit() as base:
+        held.read(base, ids, 1 << 20)
+
+
 def calls_for(model_file):
     """What Python calls, each with the traits of its first caller."""
     calls, model, load = {}, load_model(model_file), KernelCache.load_overload
@@ -72,6 +85,10 @@ def calls_for(model_file):
     KernelCache.load_overload = record
     traits = traits_of(model)
     as_export_does(model)
+    traits = traits_of(model, OVERLAYS)
+    compile_questions(model)
+    traits = traits_of(model, BLOCKS)
+    as_replay_does(model)
     traits = traits_of(model, WORKER)
     if model_file == next(samples()):
         compile_all()

@@ -14,7 +14,7 @@ from graphtide.node.worker.threads import cpu_s
 from graphtide.protocol import reads
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.reads import BUSY, BUSY_AFTER_S, MAX_IDS, REQUEST, Answer
+from graphtide.protocol.reads import BUSY, BUSY_AFTER_S, MAX_IDS, REQUEST, AnswerKind
 from graphtide.protocol.tls import client_context
 from tests.client.fakes import TOKEN, FakeWorker, RawClient, ids_of, on_loop, until
 from tests.keys import PARTITIONER
@@ -40,7 +40,7 @@ async def serving(token):
         clients.append(client)
         if greet:
             client.writer.write(reads.encode_greeting(token, 0, 0, PARTITIONER))
-            assert (await client.answer())[0] == Answer.STATUS
+            assert (await client.answer())[0] == AnswerKind.STATUS
         return client
 
     try:
@@ -86,7 +86,7 @@ async def test_a_bad_request_is_refused_and_harms_no_other_client(greet, sent, r
         bad.writer.write(reads.encode_greeting(token, *sent) if isinstance(sent, tuple) else sent)
         good.writer.write(reads.encode_read(OWNED[5:9]))
         kind, _, text = await bad.answer()
-        assert kind == Answer.REFUSED
+        assert kind == AnswerKind.REFUSED
         assert reason in text
         assert await bad.reader.read() == b""
         await good.expect_rows(OWNED[5:9])
@@ -100,7 +100,7 @@ async def test_requests_may_arrive_a_byte_at_a_time(token):
         for byte in reads.encode_greeting(token, 0, 0, PARTITIONER) + reads.encode_read(OWNED[:2]):
             client.writer.write(bytes([byte]))
             await asyncio.sleep(0.001)
-        assert (await client.answer())[0] == Answer.STATUS
+        assert (await client.answer())[0] == AnswerKind.STATUS
         await client.expect_rows(OWNED[:2])
 
 
@@ -112,7 +112,7 @@ async def test_a_read_past_its_deadline_is_answered_in_its_place_and_costs_nothi
         for place, deadline_s in enumerate(deadlines_s):
             client.writer.write(reads.encode_read(OWNED[[place]], deadline_s=deadline_s))
         await client.expect_rows(OWNED[[0]])
-        assert await client.answer() == (Answer.EXPIRED, 0, b"")
+        assert await client.answer() == (AnswerKind.EXPIRED, 0, b"")
         await client.expect_rows(OWNED[[2]])
         assert OWNED[1] not in np.concatenate(worker.calls)
         assert worker.server.counters.expired_ids == 1
@@ -201,7 +201,7 @@ async def test_a_watch_ends_when_another_thread_publishes(monkeypatch, token):
         client.writer.write(reads.encode_watch(7) + reads.encode_read(OWNED[:1]))
         await client.expect_rows(OWNED[:1])
         threading.Thread(target=worker.publish, args=[8]).start()
-        assert await client.answer() == (Answer.STATUS, 8, b"")
+        assert await client.answer() == (AnswerKind.STATUS, 8, b"")
 
 
 @on_loop
@@ -209,7 +209,7 @@ async def test_a_watch_ends_at_the_next_heartbeat_if_nothing_is_published(token)
     async with serving(token) as (_, connect):
         client = await connect()
         client.writer.write(reads.encode_watch(7))
-        assert await client.answer() == (Answer.STATUS, 0, b"")
+        assert await client.answer() == (AnswerKind.STATUS, 0, b"")
 
 
 @on_loop

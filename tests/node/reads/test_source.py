@@ -22,7 +22,7 @@ from graphtide.node.worker import freshness
 from graphtide.node.worker.view import ServedView
 from graphtide.protocol import reads
 from graphtide.protocol.partition import UNKEYED
-from graphtide.protocol.reads import MAX_IDS, REQUEST, STALE, UNPUBLISHED, Answer
+from graphtide.protocol.reads import MAX_IDS, REQUEST, STALE, UNPUBLISHED, AnswerKind
 from graphtide.protocol.tls import client_context
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import churn
@@ -65,7 +65,7 @@ class Rig:
         streams = asyncio.open_connection(sock=raw, ssl=context, server_hostname=context and "")
         self.clients.append(client := RawClient(await streams))
         client.writer.write(reads.encode_greeting(self.token, 0, 0))
-        assert (await client.answer())[0] == Answer.STATUS
+        assert (await client.answer())[0] == AnswerKind.STATUS
         return client
 
     async def read_some(self, client):
@@ -74,7 +74,7 @@ class Rig:
 
     async def expect_rows(self, client, ids):
         kind, position, rows = await client.answer()
-        assert (kind, rows) == (Answer.ROWS, self.expected[position][ids].tobytes())
+        assert (kind, rows) == (AnswerKind.ROWS, self.expected[position][ids].tobytes())
         return position
 
 
@@ -162,7 +162,7 @@ async def test_a_bad_request_is_refused_after_the_good_one_before_it(sent, reaso
         client.writer.write(reads.encode_read(OWNED) + sent)
         await rig.expect_rows(client, OWNED)
         kind, _, text = await client.answer()
-        assert kind == Answer.REFUSED and reason in text
+        assert kind == AnswerKind.REFUSED and reason in text
         await rig.connect()
 
 
@@ -178,8 +178,8 @@ async def test_half_a_request_waits_for_its_rest_and_a_watch_may_come_between_re
             await rig.read_some(client)
         client.writer.write(read + reads.encode_watch(1) + read)
         answers = sorted([await client.answer() for _ in range(3)])
-        rows = Answer.ROWS, 1, rig.expected[1][OWNED].tobytes()
-        assert answers == [rows, rows, (Answer.STATUS, 1, b"")]
+        rows = AnswerKind.ROWS, 1, rig.expected[1][OWNED].tobytes()
+        assert answers == [rows, rows, (AnswerKind.STATUS, 1, b"")]
         await rig.read_some(client)
 
 
@@ -238,10 +238,10 @@ async def test_nothing_is_shown_until_the_worker_has_all_that_was_acknowledged_b
     async with serving(read_index=2) as rig:
         client = await rig.connect()
         client.writer.write(reads.encode_read(OWNED[:3]))
-        assert await client.answer() == (Answer.ROWS, UNPUBLISHED, b"")
+        assert await client.answer() == (AnswerKind.ROWS, UNPUBLISHED, b"")
         client.writer.write(reads.encode_watch(0))
         rig.advance()
-        while await client.answer() != (Answer.STATUS, 2, b""):
+        while await client.answer() != (AnswerKind.STATUS, 2, b""):
             client.writer.write(reads.encode_watch(0))
         await rig.read_some(client)
 
@@ -272,4 +272,4 @@ async def test_a_read_of_a_new_position_is_answered_while_the_interpreter_is_loc
             holding = ctypes.PyDLL(None)  # its functions keep the lock
             holding.write(client.stdin.fileno(), b"\n", 1)
             assert holding.poll((ctypes.c_int * 2)(client.stdout.fileno(), POLLIN), 1, 20_000) == 1
-            assert int(client.stdout.readline()) == Answer.ROWS
+            assert int(client.stdout.readline()) == AnswerKind.ROWS

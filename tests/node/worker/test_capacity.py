@@ -55,6 +55,15 @@ def test_room_ends_where_the_memory_and_the_reserve_come_to_95_percent(capacity)
     assert noted(capacity, 100, position=None) is None
 
 
+def test_caches_give_way_before_the_graph_has_no_room(capacity):
+    def allowed_mib(resident_mib):
+        reserve = reserve_of()._replace(cache_bytes=50 * MIB)
+        noted(capacity, resident_mib - ROUTING_MIB, reserve=reserve)
+        return round(capacity.budget(0).cache_bytes / MIB)
+
+    assert [allowed_mib(each) for each in (900, 945, 960, 990)] == [85, 40, 25, 0]
+
+
 def test_far_below_its_limit_a_worker_says_how_many_additions_could_take_it_there(capacity):
     room = noted(capacity, 680 - ROUTING_MIB)
     assert room.reason == (

@@ -1,4 +1,4 @@
-from graphtide.node.worker.growth import STEP_BYTES, Sizes
+from graphtide.node.worker.growth import STEP_BYTES, SizeHistory
 from graphtide.snapshots.manifest import Snapshot
 from graphtide.snapshots.stores.blobs import Blob
 
@@ -8,7 +8,7 @@ def saved(position: int, steps: int) -> Snapshot:
 
 
 def test_growth_counts_from_the_snapshot_and_ends_with_the_next_though_estimates_are_high():
-    sizes = Sizes()
+    sizes = SizeHistory()
     for position, steps in [(10, 30), (20, 45), (30, 60)]:
         sizes.note(position, steps * STEP_BYTES)
     snapshots = saved(5, 15), saved(10, 20), saved(25, 30), saved(30, 40)

@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pytest
@@ -124,6 +125,7 @@ def test_the_room_of_an_upload_that_broke_off_is_offered_before_it_is_freed(
         ({"p0-l0-t1": 1000, "p0-l0-t2": 1000}, 0),
         ({"p0-l0-t1.deleted": 600, "p0-l0-t2": 1000}, 800),
         ({"p0-l0-t1": 1000, "p1-l0-t2.partial": 5000}, 2000),
+        ({"p0-l0-t1": 1000, "p0-l0-t1.overflow": 0, "p0-l1-t1": 10}, 20),
     ],
 )
 def test_the_log_keeps_no_room_for_a_snapshot_that_has_its_own(tmp_path, files, needed_bytes):
@@ -131,3 +133,21 @@ def test_the_log_keeps_no_room_for_a_snapshot_that_has_its_own(tmp_path, files, 
         (tmp_path / name).write_bytes(bytes(size_bytes))
     with_store, without = (LogDisk(tmp_path, each).space() for each in (tmp_path, None))
     assert with_store.needed_bytes - without.needed_bytes == needed_bytes
+
+
+def test_an_overflow_copy_takes_at_most_half_of_the_free_room(tmp_path, parts, monkeypatch):
+    folder = Folder(tmp_path, 0)
+    folder.is_overflow = lambda *_: True
+    disk_bytes = 2 * BLOB.size_bytes - 1
+    monkeypatch.setattr(Folder, "free_bytes", property(lambda _: disk_bytes - folder.upload_bytes))
+    receiving = partial(folder.receiving, BLOB, BLOB.size_bytes, urgent=True)
+    with pytest.raises(StorageError, match="no room"), receiving():
+        pass
+    disk_bytes += 1
+    with receiving() as intake:
+        for part in parts:
+            intake.add(part)
+    assert folder.verified() == {BLOB}
+    assert len({LogDisk(tmp_path, each).space().needed_bytes for each in (tmp_path, None)}) == 1
+    folder.delete(BLOB)
+    assert not list(tmp_path.iterdir())

@@ -11,9 +11,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide_lab.checkers.black_box.oracle import Graph
+from graphtide_lab.checkers.black_box.graph import Graph
 from graphtide_lab.checkers.black_box.record import Answer, FailedRead, Note, Read, Record
-from graphtide_lab.checkers.black_box.timed_oracle import (
+from graphtide_lab.checkers.black_box.timed_graph import (
     NEVER,
     Clocks,
     History,

@@ -28,7 +28,7 @@ import psutil
 import graphtide
 from graphtide import Client
 from graphtide.protocol.formats import PEER_FORMAT
-from graphtide.protocol.reads import ANSWER, Answer, encode_greeting, encode_read
+from graphtide.protocol.reads import ANSWER, AnswerKind, encode_greeting, encode_read
 from graphtide.snapshots.stores.blobs import Blob
 from graphtide_lab.checkers.trials import site
 from graphtide_lab.checkers.trials.site import (
@@ -159,7 +159,10 @@ def no_port_answers_a_stranger(c: Client) -> None:
             say(address, encode_greeting(token, 0, part, key), 1) for part in (0, 1, 2**32 - 1)
         ]
         return (
-            any(each and not len(each) % ANSWER.size and each[0] == Answer.STATUS for each in heard)
+            any(
+                each and not len(each) % ANSWER.size and each[0] == AnswerKind.STATUS
+                for each in heard
+            )
             or b"PONG" in hostile.overhear(address, "read", token)
             or b" 200 " in say(address, asked.encode(), 1)
             or b"refusal\xc0" in say(address, to_store(token, "room", blob), 1)

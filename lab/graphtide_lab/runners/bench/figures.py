@@ -15,7 +15,7 @@ import numpy as np
 from graphtide.node.worker.phases import REST, PhaseTime
 from graphtide.node.worker.status import WorkerStatus
 from graphtide_lab.checkers import freshness
-from graphtide_lab.faults.timed import Outage
+from graphtide_lab.faults.outages import Outage
 from graphtide_lab.runners.bench.histogram import Histogram, Percentiles
 from graphtide_lab.runners.bench.meter import Reading
 from graphtide_lab.runners.bench.records import NOT_SAVED, Recording, Table

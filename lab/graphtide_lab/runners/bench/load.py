@@ -20,7 +20,7 @@ import uvloop
 import graphtide
 from graphtide import AsyncClient
 from graphtide.client.target import Target
-from graphtide.node.tuning import keep_freed_memory
+from graphtide.node.tuning import keep_freed_memory, wake_promptly
 from graphtide_lab.runners.bench.board import Board
 from graphtide_lab.runners.bench.children import child, receive
 from graphtide_lab.runners.bench.meter import peak_resident_bytes
@@ -28,10 +28,17 @@ from graphtide_lab.runners.bench.reader import Reader, Reads
 from graphtide_lab.runners.bench.records import Recording, Rows, join_rows
 from graphtide_lab.runners.bench.scorer import Scorer, Scores
 from graphtide_lab.runners.bench.writer import GiantWriter, Writer, Writes
-from graphtide_lab.workloads.requests import Request, probe_requests, shopper_requests
+from graphtide_lab.workloads.requests import (
+    Request,
+    one_of_each_partition,
+    probe_requests,
+    shopper_requests,
+)
 from graphtide_lab.workloads.scenario import Scenario
 
 _LEAD_S = 0.2
+_WRITERS_NICENESS = 7
+_CONNECTING_S = 100.0  # on a fleet, a thousand clients do so at once
 _OBJECTS_PER_COLLECTION = 20_000  # more than the calls in flight have, which are no garbage
 _SWITCH_INTERVAL_S = 0.0003  # the longest that the thread making traffic keeps the loop waiting
 
@@ -64,7 +71,8 @@ class _Part(NamedTuple):
     began_cpu_s: list[float]
 
     async def connect(self) -> AsyncClient:
-        connecting = graphtide.connect_async(self.duty.target, token=self.duty.token)
+        duty = self.duty
+        connecting = graphtide.connect_async(duty.target, token=duty.token, timeout=_CONNECTING_S)
         return await self.clients.enter_async_context(connecting)
 
     async def await_start(self) -> None:
@@ -176,6 +184,8 @@ async def _write(part: _Part) -> list[Writes]:
         )
         for place, nth in enumerate(own)
     ]
+    if part.scenario.is_large:  # they share few cores with readers, whose limit is far tighter
+        os.nice(_WRITERS_NICENESS)
     await part.await_start()
     return await asyncio.gather(*(writer.run() for writer in writers))
 
@@ -192,7 +202,11 @@ async def _read(part: _Part) -> Reads:
     board, readers = part.board, part.duty.readers_in_all
     reader = Reader(client, part.scenario, lambda ids, _: board.note_reads(part.nth, ids))
     requests = shopper_requests(part.scenario, part.nth, readers, board.recent_parties)
+    if part.scenario.is_on_fleet:  # a client links to a relay only when it first needs it
+        ids = part.scenario.market.ids(one_of_each_partition(part.scenario))
+        await client.read(ids, timeout=_CONNECTING_S)
     await part.await_start()
+    wake_promptly()
     return await reader.run(part.until_cut_short(requests), board.clock(), part.duty.reader_nap_s)
 
 

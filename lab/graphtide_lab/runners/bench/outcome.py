@@ -7,7 +7,7 @@ import msgspec
 from graphtide.cluster.status import ClusterStatus
 from graphtide_lab.checkers.freshness import LAG_GROWTH_SECONDS
 from graphtide_lab.checkers.replay import Checked
-from graphtide_lab.faults.timed import Outage
+from graphtide_lab.faults.outages import Outage
 from graphtide_lab.runners.bench import giants
 from graphtide_lab.runners.bench.discarding import Discarded
 from graphtide_lab.runners.bench.figures import Cost, Dataflow, Recovery, Second, Traffic

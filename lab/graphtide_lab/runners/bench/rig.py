@@ -13,7 +13,7 @@ from graphtide_lab.workloads.scenario import Scenario
 FEWEST_LOAD_CORES = 2
 IDS_PER_READER_SECOND = 100_000  # keeps a reader's process well under half busy
 LARGE_CORES, LARGE_LOG_CORES, LARGE_LOAD_CORES = 32, 3, 5  # the worker has the rest
-LARGE_IDS_PER_READER_SECOND = 850_000
+LARGE_IDS_PER_READER_SECOND = 600_000  # keeps one about half busy
 LARGE_WRITERS_PER_PROCESS = 25
 LARGE_READER_NAP_S = 0.002  # the client then takes a third less CPU
 

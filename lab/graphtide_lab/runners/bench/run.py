@@ -24,7 +24,7 @@ from graphtide_lab.checkers.replay import (
     quiet_vertices,
     replaying,
 )
-from graphtide_lab.faults.timed import Fault, Outage, sabotage
+from graphtide_lab.faults.outages import Outage, PlannedOutage, sabotage
 from graphtide_lab.runners.bench import figures, giants
 from graphtide_lab.runners.bench.board import Progress
 from graphtide_lab.runners.bench.discarding import Discarded
@@ -80,7 +80,7 @@ def run(
     scenarios: Iterable[Scenario],
     rig: Rig,
     watcher: Watcher,
-    fault: Fault | None = None,
+    fault: PlannedOutage | None = None,
     keep_in: Path | None = None,
 ) -> Iterator[Outcome]:
     """One after another, on one cluster. The oracle begins once that has stopped."""
@@ -99,7 +99,11 @@ def run(
 
 
 def gather_evidence(
-    scenario: Scenario, rig: Rig, watcher: Watcher, faults: Sequence[Fault], keep_in: Path | None
+    scenario: Scenario,
+    rig: Rig,
+    watcher: Watcher,
+    faults: Sequence[PlannedOutage],
+    keep_in: Path | None,
 ) -> Evidence:
     with _cluster(scenario, rig, watcher, keep_in) as cluster:
         return _exercise(cluster, scenario, rig, faults, watcher)
@@ -120,7 +124,11 @@ def _cluster(
 
 
 def _exercise(
-    cluster: Started, scenario: Scenario, rig: Rig, faults: Sequence[Fault], watcher: Watcher
+    cluster: Started,
+    scenario: Scenario,
+    rig: Rig,
+    faults: Sequence[PlannedOutage],
+    watcher: Watcher,
 ) -> Evidence:
     folder, load_seconds, store, network = cluster
     if store:

@@ -138,7 +138,8 @@ class _Log(EmptyFeed):
 
     def take(self, position: int) -> list[Batches]:
         taken = self.peek(position)
-        self._cuts = [some for cut in self._cuts if (some := cut.between(position, UNLIMITED))]
+        left = (cut for cut in self._cuts if cut.positions[-1] > position)
+        self._cuts = [cut.between(position, UNLIMITED) for cut in left]
         return taken
 
     def clock_at(self, position: int) -> int:

@@ -16,7 +16,7 @@ from graphtide import InvalidInput
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Address
 from graphtide_lab.checkers.fleet_sample import Evidence, check
-from graphtide_lab.checkers.sliced_oracle import SlicedOracle
+from graphtide_lab.checkers.sampling_oracle.sliced import SlicedOracle
 from graphtide_lab.runners.fleet.summary import CHECKS_SUFFIX, Checks
 from graphtide_lab.runners.fleet.team import assembled
 

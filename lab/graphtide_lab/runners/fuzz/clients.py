@@ -142,7 +142,7 @@ def _converse(server: Server, greeting: bytes, data: bytes) -> bool:
     for piece in (data[: len(data) // 2], data[len(data) // 2 :]):
         connection.data_received(piece)
         server._flush()  # as the loop's next turn would
-    assert data.startswith(greeting) or transport.kinds in ([], [reads.Answer.REFUSED])
+    assert data.startswith(greeting) or transport.kinds in ([], [reads.AnswerKind.REFUSED])
     is_accepted = transport.is_open and bool(transport.kinds)
     server.close()
     return is_accepted
@@ -187,7 +187,7 @@ def _answer_leading_reads(worker: Worker, data: bytes) -> tuple[list[bytes], byt
 def _answers_to_reads(received: bytes) -> Iterator[bytes]:
     while received:
         kind, _, _, size, *_ = reads.ANSWER.unpack_from(received)
-        if kind != reads.Answer.STATUS:
+        if kind != reads.AnswerKind.STATUS:
             yield received[reads.ANSWER.size :][:size]
         received = received[reads.ANSWER.size + size :]
 

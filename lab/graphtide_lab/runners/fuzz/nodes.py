@@ -133,7 +133,7 @@ def exchange_rows() -> Target:
 def loader_segment() -> Target:
     def attempt(data: bytes) -> bool:
         try:
-            edges = shuffle.unpack(_array(data).data, checked_rows.Table.EDGES, SCHEMA)
+            edges = shuffle.unpack(_array(data).data, checked_rows.RowKind.EDGES, SCHEMA)
         except InvalidInput:
             return False
         load(graph := Partition(SCHEMA), Source([], [[edges].copy]))
@@ -147,7 +147,7 @@ def loader_segment() -> Target:
 def loader_vertices() -> Target:
     def attempt(data: bytes) -> bool:
         try:
-            vertices = shuffle.unpack(_array(data).data, checked_rows.Table.VERTICES, SCHEMA)
+            vertices = shuffle.unpack(_array(data).data, checked_rows.RowKind.VERTICES, SCHEMA)
         except InvalidInput:
             return False
         load(graph := Partition(SCHEMA), Source([[vertices].copy], []))

@@ -15,7 +15,7 @@ from graphtide.gateway import arrow_streams, requests
 from graphtide.graph.image import Image, InMemory
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.model.files import load_model, stand_in
-from graphtide.node.reads.desk import QuestionDesk
+from graphtide.node.reads.question_connections import QuestionDesk
 from graphtide.node.worker.answers import Answerer
 from graphtide.protocol import questions, updates
 from graphtide.protocol.arrow import updates_from_table

@@ -15,8 +15,9 @@ import numpy as np
 from graphtide import Op
 from graphtide.model.files import stand_in
 from graphtide.protocol.arrays import Float64s, Int32s
-from graphtide_lab.checkers.chain_reference import TOLERANCE
-from graphtide_lab.checkers.large_oracle import LargeOracle
+from graphtide.pyg.reference import TOLERANCE
+from graphtide_lab.checkers.oracle.older_models import read_sage
+from graphtide_lab.checkers.sampling_oracle import SamplingOracle
 from graphtide_lab.workloads.changes import Changes, concatenate, edge_changes, vertex_changes
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace
@@ -82,9 +83,9 @@ def check(
     scenario: Scenario, ticks: list[Changes], numbers: Int32s, embeddings: Float64s
 ) -> dict[str, float]:
     """Compare the embeddings of these vertices with the oracle's, after these ticks."""
-    oracle = LargeOracle(MODEL, scenario.numbers)
+    oracle = SamplingOracle(read_sage(MODEL), scenario.market, scenario.numbers)
     oracle.apply(concatenate([base_graph(scenario.market), *ticks]))
-    errors = np.abs(oracle.embeddings(numbers) - embeddings).max(axis=1)
+    errors = np.abs(oracle.reference(numbers).embeddings - embeddings).max(axis=1)
     return {
         "rows_checked": len(errors),
         "rows_wrong": int(np.count_nonzero(~(errors <= TOLERANCE))),

@@ -17,7 +17,7 @@ import pathway as pw
 import psutil
 
 from graphtide import Op
-from graphtide_lab.checkers.oracle import SageLayer, read_model
+from graphtide_lab.checkers.oracle.older_models import SageLayer, read_sage
 from graphtide_lab.runners.peers import common
 from graphtide_lab.workloads.changes import Changes
 from graphtide_lab.workloads.scenario import TICKS_PER_SECOND, Scenario
@@ -39,13 +39,12 @@ class Record(pw.Schema):  # type: ignore[misc]
 
 def convolve(layer: SageLayer, arcs: pw.Table, rows: pw.Table, floor: float) -> pw.Table:
     """`rows` has the columns `vertex` and `row`, and so has the result."""
-    weights = np.hstack([layer.neighbours, layer.own])
 
     @pw.udf(deterministic=True)  # type: ignore[untyped-decorator]
     def update(own: bytes, inbox: tuple[bytes, ...] | None) -> bytes:
         messages = np.frombuffer(b"".join(inbox or [ZEROS])).reshape(-1, WIDTH)
         terms = [messages.sum(axis=0) / len(messages), messages.max(axis=0), np.frombuffer(own)]
-        return bytes(np.maximum(weights @ np.concatenate(terms) + layer.bias, floor).tobytes())
+        return bytes(np.maximum(layer.weight @ np.concatenate(terms) + layer.bias, floor).tobytes())
 
     sent = arcs.join(rows, arcs.src == rows.vertex).select(arcs.dst, rows.row)
     inboxes = sent.groupby(sent.dst).reduce(sent.dst, inbox=pw.reducers.tuple(sent.row))
@@ -151,7 +150,7 @@ def build(source: Updates, view: View) -> None:
     edges, vertices, marks = (records.filter(pw.this.what == what) for what in (EDGE, VERTEX, MARK))
     reversed_edges = edges.select(src=edges.dst, dst=edges.src)
     arcs = edges.select(edges.src, edges.dst).concat_reindex(reversed_edges)
-    first_layer, last_layer = read_model(common.MODEL).layers
+    first_layer, last_layer = read_sage(common.MODEL).layers
     features = vertices.select(vertices.row, vertex=vertices.src)
     hidden = convolve(first_layer, arcs, features, floor=0.0)
     embeddings = convolve(last_layer, arcs, hidden, floor=-np.inf)

@@ -10,7 +10,7 @@ import numpy as np
 
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates
-from graphtide_lab.checkers.stored_edges import NOT_GIVEN
+from graphtide_lab.checkers.oracle.stored_edges import NOT_GIVEN
 
 WITHIN_MS = 12  # what a trial's model should keep, roughly
 

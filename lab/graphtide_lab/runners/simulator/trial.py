@@ -24,7 +24,6 @@ from graphtide.protocol.keep import Keep
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import MAX_ID, Batch, Op, Updates, check
 from graphtide_lab.checkers.oracle import Oracle, Reference
-from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
@@ -196,7 +195,7 @@ def _script_for_program(seed: int, setup: Setup, program: Program) -> _Script:
     stream, ids = _draw_stream(random, replace(setup, width=model.schema.width))
     stream, clocks = _timed(random, fit_to_schema(random, stream, model.schema), model, setup)
     batches = [check(each, model.schema) for each in stream]
-    oracle, ids = ProgramOracle(program), typed_ids(ids, model.schema)
+    oracle, ids = Oracle(program), typed_ids(ids, model.schema)
     references = [oracle.reference(ids)]
     for batch, clock in zip(batches, clocks, strict=True):
         oracle.apply(batch, clock)

@@ -6,7 +6,7 @@ from statistics import median
 
 import msgspec
 
-from graphtide_lab.faults.timed import Outage
+from graphtide_lab.faults.outages import Outage
 from graphtide_lab.runners.bench import figures
 from graphtide_lab.runners.bench.figures import MIB, Recovery
 from graphtide_lab.runners.bench.histogram import Percentiles

@@ -12,7 +12,7 @@ from torch_geometric import nn as pyg
 from torch_geometric.data import HeteroData
 
 import graphtide
-from graphtide_lab.checkers.black_box.oracle import Graph
+from graphtide_lab.checkers.black_box.graph import Graph
 from graphtide_lab.workloads.checked import typed as workload
 from graphtide_lab.workloads.checked.typed import (
     CODES,

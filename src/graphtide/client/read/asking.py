@@ -16,8 +16,8 @@ from graphtide.client.read.link import RECONNECT_DELAY_S
 from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
-from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
-from graphtide.protocol.reads import ANY_PARTITION, STALE, Answer
+from graphtide.protocol.questions import ASKS, Question, Reply, ReplyKind
+from graphtide.protocol.reads import ANY_PARTITION, STALE, AnswerKind
 
 LATE_AFTER_S = 0.05
 UNFIT_FOR_S = 1.0
@@ -79,13 +79,13 @@ class QuestionLink(ServerChannel):
         self._depart()
 
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        if kind != Answer.REPLY or number not in self._open:
+        if kind != AnswerKind.REPLY or number not in self._open:
             self._hang_up(GIBBERISH)
             return
         (asked_s, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
         if mark := self._judge_clock(asked_s):
             reply = reply._replace(mark=reply.mark | mark)
-        if reply.outcome == Outcome.LATER or reply.mark & STALE:
+        if reply.outcome == ReplyKind.LATER or reply.mark & STALE:
             self._unfit_until_s = time.monotonic() + UNFIT_FOR_S
         hear(reply)
 
@@ -93,7 +93,7 @@ class QuestionLink(ServerChannel):
         lost, self._open = self._open, {}
         self._gathered.clear()
         for _, hear in lost.values():
-            hear(Reply.failure(Outcome.LATER, self.trouble))
+            hear(Reply.failure(ReplyKind.LATER, self.trouble))
 
 
 class Asker:
@@ -198,7 +198,7 @@ class _Inquiry:
         self._awaited.remove(link)
         if self.reply.done():
             return
-        if reply.outcome == Outcome.LATER:
+        if reply.outcome == ReplyKind.LATER:
             self._reasons[link] = reply.body
         elif not reply.mark & STALE:
             self.reply.set_result(reply)
@@ -213,7 +213,7 @@ class _Inquiry:
             return
         has_asked_all = all(link in self._asked for link in self._links() if link.can_be_asked)
         if is_over or (self._stale and has_asked_all):
-            self.reply.set_result(self._stale or Reply.failure(Outcome.LATER, self._explain()))
+            self.reply.set_result(self._stale or Reply.failure(ReplyKind.LATER, self._explain()))
             return
         if has_asked_all:
             self._asked = self._awaited.copy()

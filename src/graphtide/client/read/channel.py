@@ -24,7 +24,7 @@ from graphtide.protocol.reads import (
     MAX_SILENCE_S,
     REFUSAL,
     STALE,
-    Answer,
+    AnswerKind,
     encode_greeting,
 )
 from graphtide.protocol.times import NO_TIME
@@ -147,7 +147,7 @@ class ServerChannel(ABC):
             end = ANSWER.size
             if len(data) >= end:
                 kind, flags, pause_ms, size, number, log_clock, clock_s = ANSWER.unpack_from(data)
-                end = size + (REFUSAL.size if kind == Answer.REFUSED else ANSWER.size)
+                end = size + (REFUSAL.size if kind == AnswerKind.REFUSED else ANSWER.size)
             if len(data) < end:
                 self._received, self._awaited_bytes = bytearray(data), end
                 return
@@ -159,11 +159,11 @@ class ServerChannel(ABC):
             self.backlog.busy_until_s = now_s + BUSY_FOR_S if flags & BUSY else 0.0
             if flags & BUSY:
                 self._pacer.busy_s = now_s
-            if kind == Answer.STATUS:
+            if kind == AnswerKind.STATUS:
                 self.trouble = None
                 self._greeted.set()
                 self._take_status(number, stale)
-            elif kind == Answer.REFUSED:
+            elif kind == AnswerKind.REFUSED:
                 self._hang_up(f"it refused: {str(body, errors='replace')}")
             else:
                 self._take_rows(kind, number, stale, body)

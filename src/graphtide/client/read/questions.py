@@ -24,9 +24,9 @@ from graphtide.protocol.questions import (
     MAX_REPLY_BYTES,
     SHARDED,
     EdgeList,
-    Outcome,
     Question,
     Reply,
+    ReplyKind,
     Topic,
     admin_proof,
     encode_body,
@@ -35,8 +35,8 @@ from graphtide.protocol.reads import STALE, UNPROVEN
 from graphtide.protocol.schema import Schema
 
 _ERRORS: dict[int, type[Error]] = {
-    Outcome.INVALID: InvalidInput,
-    Outcome.UNAUTHORIZED: Unauthorized,
+    ReplyKind.INVALID: InvalidInput,
+    ReplyKind.UNAUTHORIZED: Unauthorized,
 }
 
 
@@ -113,9 +113,9 @@ class Questions:
         furthest = max(ranges, key=self._seen.__getitem__)  # whose home can answer without waiting
         at_least = max(question.at_least, self._seen[furthest])
         reply = await self.asker.ask(question._replace(at_least=at_least, range=furthest), deadline)
-        if reply.outcome != Outcome.DONE:
+        if reply.outcome != ReplyKind.DONE:
             reason = reply.body.decode(errors="replace")
-            if reply.outcome == Outcome.LATER:
+            if reply.outcome == ReplyKind.LATER:
                 reason = f"the read timed out waiting for partition {question.partition} ({reason})"
             raise _ERRORS.get(reply.outcome, Unavailable)(reason)
         for each in ranges:

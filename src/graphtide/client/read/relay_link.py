@@ -15,7 +15,7 @@ from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.reads import Answer, encode_read
+from graphtide.protocol.reads import AnswerKind, encode_read
 
 CHECKS_AT_ONCE = 3  # nothing here is as urgent as a hedge, and each wakes the client
 MAX_OPEN = 4096  # reads, so 128 MiB at most
@@ -78,19 +78,19 @@ class RelayLink(ServerChannel):
         self._early.clear()
 
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        if kind not in (Answer.SOME_ROWS, Answer.LAST_ROWS) or number not in self._open:
+        if kind not in (AnswerKind.SOME_ROWS, AnswerKind.LAST_ROWS) or number not in self._open:
             self._hang_up(GIBBERISH)
             return
         receiver, count, sent_s = self._open[number]
         # It may have been frozen together with the workers whose clocks it watches.
         is_unproven = bool(self._judge_clock(sent_s))
-        if kind == Answer.LAST_ROWS:
+        if kind == AnswerKind.LAST_ROWS:
             del self._open[number]
             self.backlog.note_answer(count, time.monotonic())
         if body:
             self._asked_s, self._shunned_until_s = math.inf, 0.0
             receiver.rows(bytearray(body), is_unproven)
-        if kind == Answer.LAST_ROWS:
+        if kind == AnswerKind.LAST_ROWS:
             receiver.ended(False)
 
     def _forget_connection(self) -> None:

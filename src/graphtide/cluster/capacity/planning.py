@@ -61,11 +61,12 @@ def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
         sum(prices.total(*layer, priced) for layer in layers)
         for priced in (prices.MEMORY_BYTES, prices.RECEIVED_BYTES, prices.CPU_SECONDS)
     )
-    memory += prices.IDLE_BYTES
+    memory += prices.IDLE_BYTES + prices.crowding(workers) * prices.CROWD_BYTES
     cores *= max(1.0, memory / prices.FITTED_BYTES) ** prices.SIZE_EXPONENT
     cores += prices.UPKEEP_CORES * machine.cores + received * prices.NETWORK_SECONDS
     busy = max(cores, prices.LEAST_CORES) / machine.speed
-    byte_s = 1 / (machine.network_mb_s * 1e6) + prices.WINDOW_SECONDS / machine.speed
+    waiting_s = prices.window_seconds(workers, machine.cores) / machine.speed
+    byte_s = 1 / (machine.network_mb_s * 1e6) + waiting_s
     reserve = prices.reserved_bytes(*layers[0], machine.cores)
     return Estimate(workers, busy, memory / _GIB, reserve / _GIB, received / 1e6, received * byte_s)
 

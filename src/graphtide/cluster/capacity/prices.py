@@ -17,6 +17,10 @@ NETWORK_SECONDS = 5.8e-9  # of CPU, for a byte each way
 # Of a window, for each byte that a worker sends, besides the byte's time on the link. It is mostly
 # spent waiting for whichever of 125 workers is slowest just then; among 17 it was half as much.
 WINDOW_SECONDS = 9e-9
+# Those had eight cores. Among 467 of one core, where reads and the network take the slowest one's
+# core from its dataflow, it was eight times as much. They also counted as fuller than these prices
+# say, by so many bytes. See `journal/runs/a-thousand-small-nodes.md`.
+WINDOW_CORES, CROWD_WORKERS, CROWD_BYTES = 8, 467, 740e6
 # Beyond the sizes that were fitted, rows are fetched from ever farther. The C yardstick took 1.57
 # times as long for each share at 1,000 shares as at 64.
 FITTED_BYTES, SIZE_EXPONENT = 8e9, 0.17
@@ -54,6 +58,16 @@ def total(work: WorkerLoad, widths: WorkerLoad, prices: dict[str, Price]) -> flo
     """What the work costs at these prices."""
     amounts, width_of = work._asdict(), widths._asdict()
     return sum(float(amounts[name] * price.at(width_of[name])) for name, price in prices.items())
+
+
+def crowding(workers: int) -> float:
+    """How much of a crowd's prices applies, from 0 to 1. Its shape below 1 is a guess."""
+    return min(1.0, ((workers - 1) / (CROWD_WORKERS - 1)) ** 2)
+
+
+def window_seconds(workers: int, cores: int) -> float:
+    """For each byte that a worker sends."""
+    return WINDOW_SECONDS * (1 + crowding(workers) * max(0, WINDOW_CORES / cores - 1))
 
 
 def reserved_bytes(work: WorkerLoad, widths: WorkerLoad, cores: int) -> float:

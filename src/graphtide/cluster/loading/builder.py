@@ -1,14 +1,16 @@
 """A loader's second job: building a partition from every loader's rows, as a worker holds it."""
 
 import math
+import random
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.cluster.loading import mirrors, shuffle
-from graphtide.cluster.loading.checked_rows import Table
+from graphtide.cluster.loading import reverse_edges, shuffle
+from graphtide.cluster.loading.checked_rows import RowKind
 from graphtide.cluster.loading.messages import Orders, Sources
 from graphtide.graph.changes import Changes
 from graphtide.graph.features import NoEncoder
@@ -22,7 +24,7 @@ _CHUNK_BYTES = 8 << 20
 _FETCHES_AT_ONCE = 12  # from different loaders, so that a few that are slow hold up no others
 
 
-class Builder(NamedTuple):
+class PartitionBuilder(NamedTuple):
     token: str
     orders: Orders
     sources: Sources
@@ -42,17 +44,22 @@ class Builder(NamedTuple):
         graph.clock = self.sources.clock
         if len(split_ids := np.frombuffer(self.sources.split_ids, np.int64)):
             graph.split(split_ids.copy(), Changes())
-        vertices, edges, loops = (self._chunks(graph, table) for table in Table)
+        vertices, edges, loops = (self._chunks(graph, table) for table in RowKind)
 
         def halved_loops() -> list[Batch]:
             batches = [batch for chunk in loops for batch in chunk()]
-            return mirrors.halved(batches, self.sources.mirrored, schema)
+            return reverse_edges.halved(batches, self.sources.mirrored, schema)
 
         readers = max(pool.cores, min(_FETCHES_AT_ONCE, self.orders.loaders))
+        if self.orders.loaders > readers and workers > readers:
+            # Or else all builders would ask the same few loaders at once, while the others idled.
+            chance = random.Random(partition)
+            vertices = _fetched_in_any_order(vertices, chance, readers)
+            chance.shuffle(edges)
         load(graph, Source(vertices, [*edges, halved_loops]), progress, readers)
         return graph
 
-    def _chunks(self, graph: Partition, table: Table) -> list[Chunk]:
+    def _chunks(self, graph: Partition, table: RowKind) -> list[Chunk]:
         layout, partition, chunks = self.orders.layout, graph.worker, list[Chunk]()
         for part, size_bytes in enumerate(self.sources.size_bytes):
             count = math.ceil(size_bytes[table] / layout.workers / _CHUNK_BYTES)
@@ -70,14 +77,22 @@ class Builder(NamedTuple):
             batches = shuffle.fetch(
                 request, self.sources.addresses[part], schema, self.stop_if_over
             )
-        relations = self.sources.mirrored if request.table is Table.EDGES else []
-        batches = [mirrors.folded(batch, relations, schema) for batch in batches]
-        if request.table is Table.VERTICES or not schema.has_times:
+        relations = self.sources.mirrored if request.table is RowKind.EDGES else []
+        batches = [reverse_edges.folded(batch, relations, schema) for batch in batches]
+        if request.table is RowKind.VERTICES or not schema.has_times:
             return batches
         sifted = [without_expired(batch, graph) for batch in batches]
         chunk = graph.worker, request.table, request.stripe, part
         self.too_old[chunk] = sum(count for _, count in sifted)
         return [batch for batch, _ in sifted if len(batch.op)]
+
+
+def _fetched_in_any_order(chunks: list[Chunk], chance: random.Random, readers: int) -> list[Chunk]:
+    """The same chunks in the same order, since a vertex's last row wins. Each can be read once."""
+    order = chance.sample(range(len(chunks)), len(chunks))
+    with ThreadPoolExecutor(readers, "loading") as threads:
+        fetched = dict(threads.map(lambda at: (at, list(chunks[at]())), order))
+    return [partial(fetched.pop, at) for at in range(len(chunks))]
 
 
 def without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:

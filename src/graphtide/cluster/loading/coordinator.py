@@ -14,13 +14,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from graphtide.cluster.inventory import FileList, FoundFile, discrepancy
-from graphtide.cluster.loading import mirrors
+from graphtide.cluster.loading import reverse_edges
 from graphtide.cluster.loading.messages import (
     LOAD_SUBJECT,
     SAMPLES_OF_A_GIANT,
     SILENCE_S,
     Bulletin,
-    Failure,
+    LoadFailure,
     Orders,
     Sources,
     bulletin_interval_s,
@@ -44,7 +44,7 @@ class LoaderStates:
     """What is known of the loaders. No I/O, and time is an argument."""
 
     def __init__(self, orders: Orders) -> None:
-        self.failure: Failure | None = None
+        self.failure: LoadFailure | None = None
         self.sources: Sources | None = None
         self._orders = orders
         self._bulletins: dict[int, Bulletin] = {}
@@ -75,7 +75,7 @@ class LoaderStates:
     def notice_silence(self, now_s: float) -> None:
         for part, heard_s in self._heard_s.items():
             if now_s - heard_s > SILENCE_S:
-                self.failure = self.failure or Failure(f"loader {part} has fallen silent")
+                self.failure = self.failure or LoadFailure(f"loader {part} has fallen silent")
 
     def missing(self) -> list[int]:
         """The parts that have not been heard from."""
@@ -127,15 +127,15 @@ class LoaderStates:
         of_backups = [each.backup_clock for each in bulletins if each.backup_clock is not None]
         return max(of_backups or [each.latest_time for each in bulletins])
 
-    def _balances(self) -> mirrors.Balances:
+    def _balances(self) -> reverse_edges.Balances:
         """An older backup's files do not say that they are ours."""
         bulletins = self._bulletins.values()
         if any(each.is_backup for each in bulletins):
             return {}
-        return mirrors.total(*(each.balances for each in bulletins))
+        return reverse_edges.total(*(each.balances for each in bulletins))
 
     def _mirrored(self) -> list[int]:
-        return mirrors.mirrored(self._balances())
+        return reverse_edges.mirrored(self._balances())
 
     def _loaded(self) -> Loaded:
         bulletins, schema = self._bulletins.values(), self._orders.description.schema
@@ -144,23 +144,23 @@ class LoaderStates:
             vertex_rows=sum(each.rows for each in bulletins) - edge_rows,
             edge_rows=edge_rows,
             too_old=sum(each.too_old for each in bulletins) if schema.has_times else None,
-            mirrored=tuple(mirrors.relation_name(each, schema) for each in self._mirrored()),
+            mirrored=tuple(reverse_edges.relation_name(each, schema) for each in self._mirrored()),
             other_data=tuple(sorted({name for each in bulletins for name in each.other_data})[:10]),
         )
 
     def _refuse_mixed_lists(self) -> None:
         literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))
-        if reason := mirrors.objection_to(
+        if reason := reverse_edges.objection_to(
             self._balances(), literal, self._orders.description.schema
         ):
-            self.failure = self.failure or Failure(reason, is_invalid_input=True)
+            self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
     def _refuse_foreign_rows(self) -> None:
         """A backup's model vouches for the rows of its tables, whichever loaders have them."""
         bulletins = self._bulletins.values()
         if not any(each.is_backup and of_tables(each.conventions) for each in bulletins):
             for reason in filter(None, (each.foreign_rows for each in bulletins)):
-                self.failure = self.failure or Failure(reason, is_invalid_input=True)
+                self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
     def _note_files(self, bulletin: Bulletin) -> None:
         """A backup may be divided among the loaders, so only all together can have it whole."""
@@ -170,17 +170,17 @@ class LoaderStates:
         if self._orders.is_checked and self.has_routed():
             found = [file for each in self._files.values() for file in each]
             if reason := discrepancy(list(self._lists.values()), found):
-                self.failure = self.failure or Failure(reason, is_invalid_input=True)
+                self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
-    def _objection(self, bulletin: Bulletin) -> Failure | None:
+    def _objection(self, bulletin: Bulletin) -> LoadFailure | None:
         part, loaders = bulletin.part, self._orders.loaders
         if not 0 <= part < loaders:
-            return Failure(f"there are {loaders} loaders, from 0, and so no part {part}")
+            return LoadFailure(f"there are {loaders} loaders, from 0, and so no part {part}")
         if self._bulletins.get(part, bulletin).address != bulletin.address:
-            return Failure(f"loader {part} was started twice")
+            return LoadFailure(f"loader {part} was started twice")
         for fingerprint, name in bulletin.claims.items():
             if (other := self._claimants.setdefault(fingerprint, part)) != part:
-                return Failure(
+                return LoadFailure(
                     f"loaders {other} and {part} have the same files: add --shared if each has the "
                     f"whole graph, or else give {name} to only one"
                 )
@@ -188,7 +188,7 @@ class LoaderStates:
             other, listing = self._first_listing = self._first_listing or (part, bulletin.listing)
             if listing != bulletin.listing:
                 reason = "see different files in a shared graph, or only one has --shared"
-                return Failure(f"loaders {other} and {part} {reason}")
+                return LoadFailure(f"loaders {other} and {part} {reason}")
         return None
 
 
@@ -211,7 +211,7 @@ async def coordinate(
         try:
             await _follow(registry, standing, watch)
         except ClusterError as error:
-            standing.failure = standing.failure or Failure(str(error))
+            standing.failure = standing.failure or LoadFailure(str(error))
         if standing.failure is not None:
             await _bid_farewell(standing, orders.loaders)
             raise standing.failure.as_error()

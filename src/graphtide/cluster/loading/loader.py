@@ -38,9 +38,9 @@ from graphtide.cluster.graph_files import (
 )
 from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.cluster.inventory import take_inventory
-from graphtide.cluster.loading import mirrors, shuffle
-from graphtide.cluster.loading.builder import Builder
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading import reverse_edges, shuffle
+from graphtide.cluster.loading.builder import PartitionBuilder
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowKind
 from graphtide.cluster.loading.chunks import Chunks
 from graphtide.cluster.loading.download import download_share
 from graphtide.cluster.loading.messages import (
@@ -48,7 +48,7 @@ from graphtide.cluster.loading.messages import (
     SAMPLES_OF_A_GIANT,
     SILENCE_S,
     Bulletin,
-    Failure,
+    LoadFailure,
     Orders,
     Sources,
     bulletin_interval_s,
@@ -138,7 +138,7 @@ def _capped(batches: Iterator[Batch]) -> Iterator[Batch]:
 class _Input(NamedTuple):
     """Some of a loader's rows."""
 
-    table: Table
+    table: RowKind
     checked: Chunk  # is called once
     again: Chunk | None  # if the rows need no copy
     name: str
@@ -158,7 +158,10 @@ def _can_be_read_again(piece: FilePiece, schema: Schema) -> bool:
     return (
         piece.path.suffix == ".parquet"
         and encoded_size(piece.rows, numbers, has_times=schema.has_times) <= _LARGEST_READ_AGAIN
-        and (piece.is_literal or not (is_edges and mirrors.counts_loops_twice(piece.type, schema)))
+        and (
+            piece.is_literal
+            or not (is_edges and reverse_edges.counts_loops_twice(piece.type, schema))
+        )
     )
 
 
@@ -277,9 +280,9 @@ class _Loader:
             await self._build(orders, sources, source)
             bulletin.has_saved = True
         except InvalidInput as error:
-            bulletin.failure = Failure(str(error), is_invalid_input=True)
+            bulletin.failure = LoadFailure(str(error), is_invalid_input=True)
         except (OSError, MemoryError, StorageError, Unsound) as error:
-            bulletin.failure = bulletin.failure or Failure(f"loader {bulletin.part}: {error}")
+            bulletin.failure = bulletin.failure or LoadFailure(f"loader {bulletin.part}: {error}")
 
     def _route(self, orders: Orders, rows: CheckedRows) -> Int64s:
         """Check and keep this part's rows. Returns a sample of the ends of its edges."""
@@ -353,7 +356,7 @@ class _Loader:
                 partial(read_piece, piece, schema) if _can_be_read_again(piece, schema) else None
             )
             return _Input(
-                Table[piece.table.upper()], partial(checked, piece), again, str(piece.path)
+                RowKind[piece.table.upper()], partial(checked, piece), again, str(piece.path)
             )
 
         sample = self._keep(map(as_input, pieces), sum(each.rows for each in pieces), orders, rows)
@@ -364,7 +367,7 @@ class _Loader:
     def _keep_chunks(self, chunks: Chunks, orders: Orders, rows: CheckedRows) -> Int64s:
         inputs = (
             _Input(table, chunk, chunk, "a chunk of the graph")
-            for table, every in zip(Table, chunks.source, strict=False)
+            for table, every in zip(RowKind, chunks.source, strict=False)
             for chunk in share_of(every, [1] * len(every), self._part.number, orders.loaders)
         )
         return self._keep(inputs, chunks.rows / orders.loaders, orders, rows)
@@ -420,7 +423,9 @@ class _Loader:
             reason = f"{rows.name} has other rows than before"
         except InvalidInput as error:
             reason = str(error)
-        self._bulletin.failure = Failure(f"the graph changed while it was being loaded: {reason}")
+        self._bulletin.failure = LoadFailure(
+            f"the graph changed while it was being loaded: {reason}"
+        )
         raise OSError(reason)
 
     def _weigh_edges(self, piece: FilePiece, batch: Batch, schema: Schema) -> None:
@@ -429,7 +434,9 @@ class _Loader:
         if piece.is_literal:
             bulletin.literal_relations = bulletin.literal_relations | {piece.type}
         else:
-            bulletin.balances = mirrors.total(bulletin.balances, mirrors.balances_of(batch, schema))
+            bulletin.balances = reverse_edges.total(
+                bulletin.balances, reverse_edges.balances_of(batch, schema)
+            )
 
     def _take_inventory(self, folder: Path, pieces: list[FilePiece]) -> None:
         """Unless it sees the whole graph, it cannot know that no other has a backup's list."""
@@ -444,7 +451,7 @@ class _Loader:
         layout, registry, described = orders.layout, Registry(self._log), orders.description
         storage = open_storage(registry, described.storage, self._token)
         snapshots = Snapshots(registry, layout, storage, described.partitioner)
-        builder = Builder(
+        builder = PartitionBuilder(
             self._token, orders, sources, self._stop_if_over, self._part.number, own, too_old={}
         )
         partitions = range(self._part.number, layout.workers, orders.loaders)

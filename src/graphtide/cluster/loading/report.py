@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from graphtide.cluster.bootstrap import Patience, report_nothing
+from graphtide.cluster.bootstrap import StartupWait, report_nothing
 from graphtide.cluster.graph_files import find_pieces, fingerprint
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
@@ -30,7 +30,7 @@ async def require_graph(access: Access, folder: Path) -> None:
 
 
 def ask_loaded(access: Access, timeout_s: float) -> Loaded | None:
-    patience = Patience(timeout_s, report_nothing)
+    patience = StartupWait(timeout_s, report_nothing)
     return patience.wait(loaded_by(access), lambda: "waiting for the log")
 
 

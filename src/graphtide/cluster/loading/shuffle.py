@@ -8,6 +8,7 @@ keep are dropped before they leave. Sockets block, so all of this belongs in thr
 
 import hmac
 import logging
+import random
 import socket
 import threading
 import time
@@ -19,7 +20,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowKind
 from graphtide.cluster.loading.messages import SILENCE_S
 from graphtide.graph.vertex_cut import Ranks
 from graphtide.metadata.topology import Layout
@@ -34,6 +35,8 @@ from graphtide.snapshots.stores.blobs import StorageError
 _ANSWERS_AT_ONCE = 16
 _TRANSFER_PATIENCE_S = 30.0
 _RETRY_PAUSE_S = 0.1
+_LONGEST_PAUSE_S = 10.0
+_SILENCES_TO_GIVE_UP = 3  # if the loader is dead, its coordinator ends the load after one
 _MAX_SEGMENT_BYTES = 1 << 30
 
 logger = logging.getLogger(__name__)
@@ -42,7 +45,7 @@ logger = logging.getLogger(__name__)
 class ShuffleRequest(wire.Opening, frozen=True):
     layout: int
     partition: int
-    table: Table
+    table: RowKind
     stripe: tuple[int, int]  # as in `CheckedRows.read`
 
 
@@ -110,16 +113,19 @@ def fetch(
     request: ShuffleRequest, address: Address, schema: Schema, stop_if_over: Callable[[], None]
 ) -> list[Batch]:
     """Raises `StorageError` if the loader has given no whole answer for a long time."""
-    deadline_s = time.monotonic() + SILENCE_S
+    deadline_s = time.monotonic() + _SILENCES_TO_GIVE_UP * SILENCE_S
     while True:
         stop_if_over()
+        asked_s = time.monotonic()
         try:
             return _fetch(request, address, schema)
         except (OSError, ValueError, InvalidInput, StorageError) as error:
             if time.monotonic() > deadline_s:
                 raise StorageError(f"the loader at {address[0]}:{address[1]}: {error}") from error
             logger.info("asking %s:%d again: %s", *address, error)
-        time.sleep(_RETRY_PAUSE_S)
+        # One that is slow to fail may be shaking hands with more builders than it has time for.
+        longest_s = min(2 * (time.monotonic() - asked_s), _LONGEST_PAUSE_S)
+        time.sleep(_RETRY_PAUSE_S + random.uniform(0, longest_s))
 
 
 def _fetch(request: ShuffleRequest, address: Address, schema: Schema) -> list[Batch]:
@@ -132,9 +138,9 @@ def _fetch(request: ShuffleRequest, address: Address, schema: Schema) -> list[Ba
     return batches
 
 
-def unpack(content: memoryview, table: Table, schema: Schema) -> Batch:
+def unpack(content: memoryview, table: RowKind, schema: Schema) -> Batch:
     """Raises `InvalidInput` unless the bytes are rows of such a table."""
     batch = decode(content, schema, has_size_limits=False)
-    if (batch.op != int(Op.SET_FEATURES if table is Table.VERTICES else Op.ADD_EDGE)).any():
+    if (batch.op != int(Op.SET_FEATURES if table is RowKind.VERTICES else Op.ADD_EDGE)).any():
         raise InvalidInput("the rows are not those of the table that was asked for")
     return batch

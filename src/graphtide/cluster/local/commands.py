@@ -24,7 +24,11 @@ from graphtide.cluster.config import ClusterConfig, Node, load_config, save_conf
 from graphtide.cluster.copy_identity import separate_from_original
 from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.copies import Arrival, leave_original_its_address, require_separable
+from graphtide.cluster.local.copied_folder import (
+    Arrival,
+    leave_original_its_address,
+    require_separable,
+)
 from graphtide.cluster.local.nodes import LocalNodes, StartingNodes, remove_strays
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.ports import (
@@ -39,7 +43,8 @@ from graphtide.cluster.ray import launch
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.replacement import Wish, replace_replicas
 from graphtide.cluster.settings import GATEWAY, LOOPBACK
-from graphtide.cluster.status import ClusterStatus, NodeStatus, Roster, survey
+from graphtide.cluster.status import ClusterStatus, NodeStatus, survey
+from graphtide.cluster.status_requests import Roster
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.topology import STAND_IN_MODEL, Replica
 from graphtide.protocol import tls
@@ -126,7 +131,7 @@ def status(path: Path | str) -> ClusterStatus:
 def is_untrained(path: Path | str, timeout_s: float = 300) -> bool:
     """Whether a running cluster serves the stand-in model."""
     access = load_config(_own_folder(path).config_file).access
-    topology = bootstrap.ask_topology(access, bootstrap.Patience(timeout_s, report_nothing))
+    topology = bootstrap.ask_topology(access, bootstrap.StartupWait(timeout_s, report_nothing))
     return topology.serving[0].model == STAND_IN_MODEL
 
 
@@ -151,7 +156,7 @@ def replace(
     folder = _own_folder(path)
     access = load_config(folder.config_file).access
     nodes = LocalNodes(folder, timeout_s)
-    patience = bootstrap.Patience(timeout_s, report, nodes.require_up)
+    patience = bootstrap.StartupWait(timeout_s, report, nodes.require_up)
     return replace_replicas(access, wish, nodes, patience)
 
 
@@ -220,7 +225,7 @@ def _up(
     arrival: Arrival | None = None,
 ) -> None:
     _refuse_older_nodes(folder)
-    origin, patience = _read_origin(folder), bootstrap.Patience(timeout_s, report)
+    origin, patience = _read_origin(folder), bootstrap.StartupWait(timeout_s, report)
     if arrival and origin is None:
         raise ClusterError(f"--{arrival} needs a cluster's folder, and {folder.path} is none")
     if arrival is Arrival.COPY:
@@ -280,7 +285,7 @@ def _require_tls(folder: ClusterFolder, options: Options) -> None:
 
 
 def _settle_in(
-    folder: ClusterFolder, origin: Origin, arrival: Arrival | None, patience: bootstrap.Patience
+    folder: ClusterFolder, origin: Origin, arrival: Arrival | None, patience: bootstrap.StartupWait
 ) -> Origin:
     """Make the cluster this folder's own. The stamp comes last, so a failure leaves it refused."""
     if arrival is Arrival.COPY:
@@ -294,7 +299,7 @@ def _settle_in(
     return _save_stamped(folder, origin)
 
 
-def _separate(folder: ClusterFolder, patience: bootstrap.Patience) -> None:
+def _separate(folder: ClusterFolder, patience: bootstrap.StartupWait) -> None:
     _stop_all(folder)  # what an attempt that was killed has left running
     leave_original_its_address(folder)
     config = msgspec.structs.replace(load_config(folder.config_file), format=FOLDER_FORMAT)
@@ -330,7 +335,7 @@ def _refuse_older_nodes(folder: ClusterFolder) -> None:
 
 
 def _withdraw_joining(
-    folder: ClusterFolder, config: ClusterConfig, patience: bootstrap.Patience
+    folder: ClusterFolder, config: ClusterConfig, patience: bootstrap.StartupWait
 ) -> ClusterConfig:
     """Before the workers start, since the new ones may not fit beside the old.
 
@@ -352,7 +357,7 @@ def _withdraw_joining(
 def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:
     """Leave only the serving replicas, and their nodes."""
     config = load_config(folder.config_file)
-    topology = bootstrap.ask_topology(config.access, bootstrap.Patience(timeout_s, report))
+    topology = bootstrap.ask_topology(config.access, bootstrap.StartupWait(timeout_s, report))
     replicas = {replica.number for replica in topology.replicas}
     replicas |= {node.assignment[0] for node in config.worker_nodes if node.assignment}
     if replicas != {replica.number for replica in topology.serving}:
@@ -419,7 +424,7 @@ def _start(
     origin: Origin,
     expected_model: bytes | None,
     unchecked: bool | None,
-    patience: bootstrap.Patience,
+    patience: bootstrap.StartupWait,
 ) -> None:
     options = Options(unchecked=unchecked).over(_existing_options(folder, origin))
     given = read_model_file(options.model) if options.model else b""  # only at the first start

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
@@ -55,8 +55,8 @@ class DebeziumDecoder:
         self._key_columns = sorted(key_of(entries))
         self._unjudged = unjudged_columns(entries)
         self._is_partitioned = partitions > 1
-        self._edges = [RowMapper([each]) for each in entries if isinstance(each, Edges)]
-        self._vertices = [RowMapper([each]) for each in entries if isinstance(each, Vertices)]
+        self._edges = [RowMapper([each]) for each in entries if isinstance(each, EdgeMapping)]
+        self._vertices = [RowMapper([each]) for each in entries if isinstance(each, VertexMapping)]
 
     def read(self, key: bytes | None, value: bytes | None) -> DebeziumChange:
         """Raises `InvalidInput`."""

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 import pyarrow as pa
 
-from graphtide.connectors.mapping import Edges, MappingEntry
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import noticed_columns, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
@@ -51,7 +51,9 @@ def decoder_for(entries: list[MappingEntry]) -> Decoder:
 
 def needs_inserts(entries: list[MappingEntry]) -> bool:
     """Whether each record adds edges, and the mapping has not said that none replaces another."""
-    edges = [each for each in entries if isinstance(each, Edges) and each.format != "debezium"]
+    edges = [
+        each for each in entries if isinstance(each, EdgeMapping) and each.format != "debezium"
+    ]
     return not all(each.inserts_only for each in edges)
 
 

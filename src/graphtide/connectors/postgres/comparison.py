@@ -13,9 +13,9 @@ from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_text
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot, is_running
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
 from graphtide.connectors.postgres.tables import MappedTable, read_rows, reading
+from graphtide.connectors.postgres.visibility import await_flush, current_snapshot, is_running
 from graphtide.connectors.streams import SourceError, Stream
 from graphtide.log.messages import checksum
 

@@ -26,14 +26,15 @@ from graphtide.connectors.postgres.pgoutput import (
     TransactionCommit,
     lsn_text,
 )
-from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
 from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
+from graphtide.connectors.postgres.visibility import current_snapshot, is_older
+from graphtide.connectors.refused_times import Offset
 from graphtide.connectors.rows import Row, RowMapper
-from graphtide.connectors.streams import Offset, Stream
+from graphtide.connectors.streams import Stream
 from graphtide.protocol.errors import Error, InvalidInput
 
 _REDONE = 2**31  # added to the numbers of a redone transaction's net rows, so that none is skipped

@@ -10,7 +10,7 @@ from graphtide.connectors.streams import Stream
 class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """As of the bookmark's end. Bookmarks from before there were memos have only the defaults.
 
-    A bookmark holds two of these, and then has only 4 bytes to spare.
+    A bookmark holds two of these, and then has room for five refusals.
     """
 
     mapping: int = 0  # a checksum of its entries

@@ -10,10 +10,10 @@ from contextlib import nullcontext
 
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
-from graphtide.connectors.postgres.snapshots import await_visibility
 from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyedVertex, SurveyNeeded
 from graphtide.connectors.postgres.tables import find_rows, reading
 from graphtide.connectors.postgres.vertex_tables import VertexTable
+from graphtide.connectors.postgres.visibility import await_visibility
 from graphtide.connectors.rows import Row, is_unchanged
 
 _Cells = tuple[bytes | None, ...]

@@ -15,8 +15,8 @@ from typing import NamedTuple
 import msgspec
 
 from graphtide.connectors.postgres.tables import MappedTable
+from graphtide.connectors.refused_times import Offset
 from graphtide.connectors.rows import Row
-from graphtide.connectors.streams import Offset
 
 _BEGIN, _COMMIT, _RELATION, _INSERT, _UPDATE, _DELETE, _TRUNCATE = b"BCRIUDT"
 _WHOLE_OLD_ROW, _NEW_ROW, _TEXT, _NULL, _FULL = b"ONtnf"

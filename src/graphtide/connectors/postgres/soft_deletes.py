@@ -8,7 +8,7 @@ that it never had.
 from collections.abc import Iterable
 from functools import cache
 
-from graphtide.connectors.mapping import Edges
+from graphtide.connectors.mapping import EdgeMapping
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import Row
 from graphtide.connectors.streams import BadRecord
@@ -19,7 +19,7 @@ from graphtide.protocol.errors import InvalidInput
 def markers_among(columns: Iterable[str], table: MappedTable) -> list[str]:
     """Those that the mapping neither uses nor ignores, if the table holds edges."""
     marking, entries = list(filter(_is_marker, columns)), table.mapper.entries
-    if not marking or not any(isinstance(entry, Edges) for entry in entries):
+    if not marking or not any(isinstance(entry, EdgeMapping) for entry in entries):
         return []
     known = {name for entry in entries for name in (*entry.columns, *(entry.ignore or ()))}
     return sorted(set(marking) - known)

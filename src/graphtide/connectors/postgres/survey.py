@@ -12,13 +12,13 @@ from typing import NamedTuple
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.pgoutput import Change
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import (
+from graphtide.connectors.postgres.tables import find_rows, reading
+from graphtide.connectors.postgres.vertex_tables import VertexTable
+from graphtide.connectors.postgres.visibility import (
     TransactionSnapshot,
     await_flush,
     current_snapshot,
 )
-from graphtide.connectors.postgres.tables import find_rows, reading
-from graphtide.connectors.postgres.vertex_tables import VertexTable
 from graphtide.connectors.rows import Row
 from graphtide.protocol.errors import Error
 

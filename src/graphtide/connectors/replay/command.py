@@ -28,7 +28,7 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 
 
-class Inputs(NamedTuple):
+class ReplayInputs(NamedTuple):
     """`choices` are for the events."""
 
     graph: Path | None
@@ -37,7 +37,7 @@ class Inputs(NamedTuple):
     choices: ColumnChoices = ColumnChoices.of({}, (), has_moments=True)
 
 
-def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Report) -> int:
+def replay(model: Model, inputs: ReplayInputs, target: Path, cores: int, report: Report) -> int:
     """Returns how many queries there were. The target appears only once it is whole and right."""
     _check_names(inputs, target)
     try:
@@ -50,7 +50,7 @@ def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Repor
     return count
 
 
-def _check_names(inputs: Inputs, target: Path) -> None:
+def _check_names(inputs: ReplayInputs, target: Path) -> None:
     events = Counter(each.resolve() for each in inputs.events)
     if repeated := [path for path, count in events.items() if count > 1]:
         raise InvalidInput(f"{repeated[0]} is among the events twice, which would double its edges")
@@ -65,7 +65,7 @@ def _check_names(inputs: Inputs, target: Path) -> None:
             )
 
 
-def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Report) -> int:
+def _replay(model: Model, inputs: ReplayInputs, target: Path, pool: Pool, report: Report) -> int:
     schema, start, clock = model.schema, None, first_clock(model.schema)
     if inputs.graph:
         start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))

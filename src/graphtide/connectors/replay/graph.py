@@ -9,7 +9,7 @@ import numpy as np
 from graphtide.cluster import backup
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
-from graphtide.cluster.loading import mirrors
+from graphtide.cluster.loading import reverse_edges
 from graphtide.cluster.loading.builder import without_expired
 from graphtide.dataflow.worker import Start
 from graphtide.graph.loading import Chunk, Source, load
@@ -33,28 +33,28 @@ def starting_graph(
     if reason := discrepancy([] if listed is None else [listed], found):
         raise InvalidInput(reason)
     edges = [each for each in pieces if each.table == "edges"]
-    balances: mirrors.Balances = {}
+    balances: reverse_edges.Balances = {}
     latest, loops = first_clock(schema), list[Batch]()
     for piece in edges:
         for batch in read_piece(piece, schema):
             latest = int(batch.time.max(initial=latest))
             loops.append(
-                take(batch, np.flatnonzero(mirrors.are_halvable_loops(batch, schema)), schema)
+                take(batch, np.flatnonzero(reverse_edges.are_halvable_loops(batch, schema)), schema)
             )
             if not (piece.is_literal or is_backup):
-                balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+                balances = reverse_edges.total(balances, reverse_edges.balances_of(batch, schema))
     literal = {piece.type for piece in edges if piece.is_literal}
-    if reason := mirrors.objection_to(balances, literal, schema):
+    if reason := reverse_edges.objection_to(balances, literal, schema):
         raise InvalidInput(reason)
-    mirrored = mirrors.mirrored(balances)
+    mirrored = reverse_edges.mirrored(balances)
 
     of_backup = backup.clock_in(folder, is_mode_chosen=True) if schema.has_times else None
     clock = latest if of_backup is None else of_backup
 
     def edges_of(piece: FilePiece) -> Iterator[Batch]:
         for batch in read_piece(piece, schema):
-            others = np.flatnonzero(~mirrors.are_halvable_loops(batch, schema))
-            yield mirrors.folded(take(batch, others, schema), mirrored, schema)
+            others = np.flatnonzero(~reverse_edges.are_halvable_loops(batch, schema))
+            yield reverse_edges.folded(take(batch, others, schema), mirrored, schema)
 
     def fill(graph: Partition, _: object) -> None:
         def lasting(chunk: Chunk) -> Iterator[Batch]:
@@ -64,7 +64,7 @@ def starting_graph(
             return (each for each in kept if len(each.op))
 
         chunks: list[Chunk] = [partial(edges_of, each) for each in edges]
-        chunks.append(partial(mirrors.halved, loops, mirrored, schema))
+        chunks.append(partial(reverse_edges.halved, loops, mirrored, schema))
         vertices = [
             partial(read_piece, each, schema) for each in pieces if each.table == "vertices"
         ]

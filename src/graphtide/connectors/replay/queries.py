@@ -19,8 +19,8 @@ from graphtide.connectors.files import is_json
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.columns import refuse_rows
+from graphtide.protocol.data_frames import index_ranges
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import index_ranges
 from graphtide.protocol.parquet import MAGIC, open_parquet
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.times import NO_TIME, time_text

@@ -5,16 +5,22 @@ by what it sees. A vertex is *used* when its output is needed: in the last layer
 any other by a change. All costs here are counted in rows gathered.
 
 - Folds nominate vertices. A nominee is admitted unless so many of its neighbours keep changing
-  that even a use in every window would not repay their deltas.
+  that even a use in every window would not repay their deltas. With wide rows the last layer is
+  stricter, since each change also costs an output, and most nominees are seldom read.
 - Each delta adds to the vertex's *debt*, and a use clears that. It is evicted once it owes more
   than `_PATIENCE` folds.
 - A full cache charges rent for those that it turns away, to the slots under a clock's hand. A
   nominee displaces one of those if a single fold costs more than that one's remaining credit.
 
+When the worker is short of memory, the highest slots are emptied and their memory is given back.
+
 A worker that has just started has seen nothing, and begins with the longest lists.
 See journal/state-by-use.md.
 """
 
+import sys
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +42,8 @@ from graphtide.graph.views import HUB, OWNED
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Work, claims
+from graphtide.model.cost import layer_cost
+from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 _PATIENCE = 2
@@ -44,6 +52,8 @@ _NOMINEES = 1 << 14  # for each core
 _MOST_DISPLACING = 1 << 8  # for each core, in one window
 _SLOTS_FOR_A_NOMINEE = 8  # that the hand passes
 _LEAST_SLOTS = 16
+_MOST_EMPTIED = 1 << 17  # slots, between two windows
+_TOLERATED = 1 / 64  # of the slots: so many over the limit are not worth emptying
 # Admitting takes a dozen calls. So nominees wait until they are this share of the members, or for
 # so many windows.
 _BATCH, _MOST_WAITED = 1 / 24, 8
@@ -52,10 +62,13 @@ _SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and 
 _LAST_LAYERS_PART = 0.52  # of the memory, if there are other layers
 # In a hidden layer every use brings a delta, so it saves less than a read does.
 _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
+_WIDE_LINES = 4  # cache lines of a row
+_PRODUCTS_FOR_A_LINE = 4096  # take as long as one cache line from each of `least_length` rows
+_WINDOWS_FOR_A_READ = 4  # how seldom a nominee with wide rows may be read, and still repay
 _NEIGHBOURS_SAMPLED = 32
 _LISTS_SAMPLED = 1 << 16
 _NOMINEES_AT_ONCE = 64
-_SLOTS_AT_ONCE = 1 << 13
+_SLOTS_AT_ONCE = 1 << 11
 _AHEAD = 32
 _NONE = np.zeros(0, np.int64)
 
@@ -67,6 +80,7 @@ class CacheTuning(NamedTuple):
     least_length: int = 16  # what computing an output costs, so a shorter list cannot gain
     delta_cost: int = 4
     long_length: int = 256  # there is always room for as many as have longer lists
+    refresh_cost: int = 0  # of computing an embedding that nobody may read
 
     def for_layer(self, layers: int, is_last: bool) -> "CacheTuning":
         """With the share of one of so many."""
@@ -74,6 +88,23 @@ class CacheTuning(NamedTuple):
             return self
         part = _LAST_LAYERS_PART if is_last else (1 - _LAST_LAYERS_PART) / (layers - 1)
         return self._replace(share=self.share * part)
+
+    def for_weights(self, weights: Weights, is_last: bool) -> "CacheTuning":
+        """With the costs of wide rows, if the layer has them. See journal/wide-rows.md.
+
+        Among so many lanes nearly every delta passes a gate, and so must be ranked too. And the
+        cost of an output grows with the square of the width, while that of a row does not.
+        """
+        aggregation, lines = weights.aggregation, weights.aggregation.cache_lines
+        if lines < _WIDE_LINES or aggregation.attends:
+            return self
+        wide = self._replace(delta_cost=self.delta_cost * (2 if aggregation.extremes else 1))
+        if not is_last:
+            return wide
+        products = layer_cost(weights).multiplications / (lines * _PRODUCTS_FOR_A_LINE)
+        return wide._replace(
+            long_length=CacheTuning().long_length, refresh_cost=int(self.least_length * products)
+        )
 
 
 class CachedRows(NamedTuple):
@@ -112,6 +143,7 @@ class Cache:
         self.nominees = nominees if tuning.share else NOBODY
         self._leaving = [_NONE]  # slots, which are evicted once the window is published
         self._hand = self._waited = 0
+        self._top, self._most_slots = 0, sys.maxsize  # the first is the highest that has memory
 
     @property
     def debts(self) -> Int32s:
@@ -127,11 +159,36 @@ class Cache:
     @property
     def room(self) -> int:
         """How many more vertices it may hold, for the graph's present size. Any thread may ask."""
-        graph, tuning = self._graph, self.tuning
-        slots = max(_LEAST_SLOTS, int(tuning.share * graph.owned_bytes) // self.slot_bytes)
-        slots = max(slots, graph.count_long_lists(tuning.long_length))
+        graph = self._graph
+        slots = min(self._most_slots, int(self.tuning.share * graph.owned_bytes) // self.slot_bytes)
+        slots = max(slots, self._least_slots)
         eligible = min(graph.owned_count, graph.arc_count // self.nominees.least_length)
         return max(0, min(slots, eligible) - len(self.members))
+
+    @property
+    def claimed_bytes(self) -> int:
+        """What it has, or may come to have. Any thread may ask."""
+        return max(self._top, len(self.members) + self.room) * self.slot_bytes
+
+    def keep_within(
+        self, size_bytes: float, no_reads: Callable[[], AbstractContextManager[object]]
+    ) -> None:
+        """Between windows: take a step towards this limit, if it is over it."""
+        self._most_slots = int(size_bytes // self.slot_bytes)
+        if self._top <= self._most_slots:
+            return
+        most = max(self._most_slots, self._least_slots)
+        if self._top <= (1 + _TOLERATED) * most:
+            return
+        first = 1 + max(most, self._top - _MOST_EMPTIED)
+        self.members.remove(first + np.flatnonzero(self.members.vertices[first:] != FREE))
+        self.members.index.reuse_lowest_first()
+        self.aggregates.give_back(first)
+        if self.outputs:
+            with no_reads():
+                self.outputs.forget(slice(first, self._top + 1))
+            self.outputs.give_back(first)
+        self._top = first - 1
 
     def admit(self, inputs: Inputs) -> Int64s:
         """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""
@@ -140,7 +197,8 @@ class Cache:
         if is_first:
             nominees, most_arcs = self._longest_lists(), self._graph.arc_count
         elif self.nominees.listed[0] > len(self.members) * _BATCH * (self._waited < _MOST_WAITED):
-            nominees, self._waited = distinct(self.nominees.take()), 0
+            nominees, self._waited = self.nominees.take(), 0
+            nominees = self._worth_refreshing(inputs, nominees)
             most_arcs = _ARCS_ADMITTED * self._graph.pool.cores
         else:
             return _NONE
@@ -148,7 +206,8 @@ class Cache:
         if len(vertices) == 0:
             return _NONE
         slots = self.members.index.next_numbers(len(vertices))
-        self._debts.extend_to(int(slots.max()) + 1)
+        self._top = max(self._top, int(slots.max()))
+        self._debts.extend_to(self._top + 1)
         self.debts[slots] = 0
         if self.outputs:
             self.debts[slots] = _UNREAD_DEBT * self._graph.lengths(vertices) if is_first else 0
@@ -163,6 +222,8 @@ class Cache:
 
     def review(self, slots: Int64s) -> None:
         """Of those that a window has changed, note which are to leave."""
+        if self.tuning.refresh_cost:
+            self.debts[slots] += self.tuning.refresh_cost
         are_leaving = np.empty(len(slots), np.bool_)
         accounts = self.aggregates.totals.counts, self.debts, self.nominees.least_length
         arguments = (*accounts, self._longest, self.outputs is None, slots, are_leaving)
@@ -186,6 +247,11 @@ class Cache:
             self.forget_window()
 
     @property
+    def _least_slots(self) -> int:
+        """A shard would have those with long lists as hubs. Without them reads would be slow."""
+        return max(_LEAST_SLOTS, self._graph.count_long_lists(self.tuning.long_length))
+
+    @property
     def _longest(self) -> int:
         return 1 << self._graph.adjacency.short_order
 
@@ -198,16 +264,29 @@ class Cache:
         least = max(least, *lengths[:1], (self.tuning.long_length + 1) * bool(self.outputs))
         return graph.owned(lambda some: graph.lengths(some) >= least)
 
+    def _worth_refreshing(self, inputs: Inputs, nominees: Int64s) -> Int64s:
+        """Those that would repay, if their neighbours changed as often as all rows do."""
+        graph, refresh_cost = self._graph, self.tuning.refresh_cost
+        if refresh_cost == 0:
+            return nominees
+        lengths = graph.lengths(nominees)
+        changed = np.count_nonzero(inputs.versions.changed[: inputs.versions.cursors[0, 0]])
+        deltas = lengths * (changed / max(1, graph.vertex_count))
+        upkeep = deltas * self.tuning.delta_cost + np.minimum(deltas, 1) * refresh_cost
+        return nominees.compress(_WINDOWS_FOR_A_READ * upkeep <= lengths + refresh_cost)
+
     def _savings(self, inputs: Inputs, nominees: Int64s) -> Int64s:
         """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
         graph, savings = self._graph, np.empty_like(nominees)
         evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots
-        arguments = (*evidence, self.tuning[1:], nominees, savings)
+        arguments = (*evidence, self.tuning[1:4], nominees, savings)
         graph.pool.share(len(nominees), _NOMINEES_AT_ONCE, _appraise, *arguments)
         return savings
 
     def _choose(self, nominees: Int64s, savings: Int64s, most_arcs: int) -> Int64s:
-        ranked = np.sort(savings << NUMBER_SHIFT | nominees)[::-1][: np.count_nonzero(savings)]
+        """Most nominees save nothing, so repeats are dropped only from the others."""
+        saving = np.flatnonzero(savings != 0)
+        ranked = distinct(savings.take(saving) << NUMBER_SHIFT | nominees.take(saving))[::-1]
         if len(ranked) == 0:
             return _NONE
         savings, room = ranked >> NUMBER_SHIFT, self.room
@@ -219,14 +298,18 @@ class Cache:
 
     def _displace(self, savings: Int64s) -> int:
         """Given those of some nominees, the highest first. Returns how many get a place."""
-        vertices, count = self.members.vertices, _SLOTS_FOR_A_NOMINEE * len(savings)
+        vertices, count = (
+            self.members.vertices[: self._top + 1],
+            _SLOTS_FOR_A_NOMINEE * len(savings),
+        )
         first = self._hand if self._hand < len(vertices) else 0
         slots = first + np.flatnonzero(vertices[first : first + count] != FREE)
         self._hand = first + count
         self.debts[slots] += savings.sum() // count
         degrees = np.minimum(self.aggregates.totals.counts[slots, DEGREE], self._longest)
         left = _PATIENCE * degrees - self.debts[slots]
-        poorest = np.argsort(left)[: len(savings)]
+        poor = np.flatnonzero(left < savings[0])  # as a rule, very few
+        poorest = poor[np.argsort(left[poor])[: len(savings)]]
         leaving = slots[poorest[left[poorest] < savings[: len(poorest)]]]
         if len(leaving):
             self._leaving.append(leaving)

@@ -50,7 +50,8 @@ QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
 
 _ARCS_AT_ONCE = 1 << 11
 _PAIRS_BYTES = 2 << 20  # for each core
-_DELTAS_FOR_A_THREAD = 1 << 10
+_DELTAS_FOR_A_THREAD = 1 << 9
+_LEFT_EMPTY = 1  # of `Outbox.sent`: the places in the queues of arcs that had no target
 _STEPS_FOR_AN_OWNER = 128
 _OWNERS_FOR_A_CORE = 8  # so that a giant's owner does not hold up the rest
 _LEAST_OWNERS, _MOST_OWNERS = 64, 256  # of a large window: an owner's hubs should fit the cache
@@ -87,29 +88,49 @@ class Deltas:
         of_pairs = min(_PAIRS_BYTES * self._graph.pool.cores, 2 * deltas * row_bytes)
         return 8 * self._width * (min(deltas, self._room) + 2 * boxed) + of_pairs
 
-    def apply_arcs(self, targets: Targets, arcs: Arcs, *, are_by_slot: bool) -> None:
-        """Those that came or went, by vertex or by the hub's slot. Each gets its own in order."""
+    def apply(
+        self, targets: Targets, arcs: list[Arcs], changed: Int64s, *, are_by_slot: bool
+    ) -> None:
+        """The arcs that came or went, and then these vertices' rows, which are in place.
+
+        The arcs are by vertex or by the hub's slot, and each target gets its own in order. The last
+        of them wait in the queues for the first pushes, so most windows deliver only once.
+        """
+        waiting = None
+        for some in arcs:
+            waiting = self._queue_arcs(targets, some, are_by_slot, len(changed), waiting)
+        if len(changed):
+            self._push(targets, changed, waiting)
+        elif waiting:
+            self._deliver(targets, waiting)
+
+    def _queue_arcs(
+        self, targets: Targets, arcs: Arcs, are_by_slot: bool, pushes: int, waiting: Outbox | None
+    ) -> Outbox | None:
         pool, undo_slots = self._graph.pool, targets.hubs.versions.slots
         grain = pool.grain(_ARCS_AT_ONCE)
-        size = min(self._limit, grain * len(self._queues.starts))
+        size = min(self._limit, grain * (len(self._queues.starts) // 2))  # pushes need runs too
         for first in range(0, len(arcs.copies), size):
             count = min(size, len(arcs.copies) - first)
-            outbox = self._outbox(targets, count // 8)
-            arguments = (arcs, are_by_slot, first, undo_slots, outbox)
+            if waiting:
+                self._deliver(targets, waiting)
+            waiting = self._outbox(targets, count // 8 + pushes)
+            arguments = (arcs, are_by_slot, first, undo_slots, waiting)
             queued = sum(pool.share(count, grain, queue_arcs, *arguments))
-            self._deliver(targets, outbox, -(-count // grain), queued)
+            waiting.sent[0] = -(-count // grain) << RUN_SHIFT | count
+            waiting.sent[_LEFT_EMPTY] = count - queued
+        return waiting
 
-    def push(self, targets: Targets, changed: Int64s) -> None:
-        """These vertices' rows, which are in place."""
+    def _push(self, targets: Targets, changed: Int64s, waiting: Outbox | None) -> None:
         pool, view = self._graph.pool, self._graph.neighbours
         if view.counted:
             walk = walk_short_lists(pool, view.links, changed, len(changed))
         else:
             walk = walk_short_lists(pool, view.lists, changed, len(targets.hubs.hubs.vertices))
-        self._push_along(targets, walk._replace(also=targets.sources), changed, view.sources)
+        self._push_along(targets, walk._replace(also=targets.sources), changed, waiting)
         for links in targets.links if len(hubs := walk.hashed) else ():
             places = hubs if view.counted else view.slots[hubs].astype(np.int64)
-            self._push_along(targets, walk_blocks(pool, links, places), hubs, view.sources)
+            self._push_along(targets, walk_blocks(pool, links, places), hubs, None)
 
     @cached_property
     def _queues(self) -> Queues:
@@ -145,10 +166,12 @@ class Deltas:
         count = 2 * (self._most_pairs(rows) + self._graph.pool.cores * LISTS_AT_ONCE)
         return self._pairs.with_room(count * rows.strides[0]).view(rows.dtype).reshape(count, -1)
 
-    def _push_along(self, targets: Targets, walk: Walk, senders: Int64s, sources: Members) -> None:
-        first, versions = 0, targets.hubs.versions
+    def _push_along(
+        self, targets: Targets, walk: Walk, senders: Int64s, waiting: Outbox | None
+    ) -> None:
+        first, versions, sources = 0, targets.hubs.versions, self._graph.neighbours.sources
         while first < walk.steps:
-            outbox = self._outbox(targets, walk.steps)
+            outbox, waiting = waiting or self._outbox(targets, walk.steps), None
             arguments = (
                 walk,
                 first,
@@ -160,9 +183,10 @@ class Deltas:
             )
             share = self._graph.pool.share
             first += max(share(walk.steps - first, walk.grain, queue_pushes, *arguments))
-            self._deliver(targets, outbox, *divmod(int(outbox.sent[0]), 1 << RUN_SHIFT))
+            self._deliver(targets, outbox)
 
-    def _deliver(self, targets: Targets, outbox: Outbox, runs: int, count: int) -> None:
+    def _deliver(self, targets: Targets, outbox: Outbox) -> None:
+        runs, count = divmod(int(outbox.sent[0] - outbox.sent[_LEFT_EMPTY]), 1 << RUN_SHIFT)
         queues = outbox.queues._replace(owners=outbox.owners)
         self._apply(targets.hubs, queues, runs, count)
         if targets.cached and count:

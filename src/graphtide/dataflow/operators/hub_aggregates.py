@@ -28,7 +28,7 @@ from graphtide.dataflow.operators.hub_state import (
 from graphtide.dataflow.operators.scan import Inputs
 from graphtide.graph.cached import CachedVertices
 from graphtide.graph.cells import Adjacency, count_segments, segment_of
-from graphtide.graph.columns import Column
+from graphtide.graph.columns import Column, give_back
 from graphtide.graph.entries import Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
@@ -107,6 +107,11 @@ class HubAggregates:
         lists = self._graph.inbound
         self._bounds.extend_to((len(lists.directories) // 2 >> uncompiled(region_order)(lists)) + 1)
 
+    def give_back(self, first: int) -> None:
+        """The memory of the slots from this one on, which nobody has."""
+        for column in (*self.totals, self._others.array, self._floors.array):
+            give_back(column[first:])
+
     def rescan(self, inputs: Inputs, slots: Int64s) -> Int64s:
         """Set these hubs' state from their lists, whatever it was. Returns the slots."""
         size = _SCANNED_AT_ONCE * self._graph.pool.cores
@@ -151,6 +156,7 @@ class HubAggregates:
         found = segments.Findings(self._pieces.totals, rankings)
         arguments = (inputs, self.state, pieces, found, self._scratch, is_repair)
         grain = _PIECES_AT_ONCE if self._cached is None else _SHORT_LISTS_AT_ONCE
+        grain = min(grain, 1 + len(pieces.hubs) // (2 * pool.cores))  # most windows have only a few
         read = pool.share(len(pieces.hubs), grain, segments.read_pieces, *arguments)
         for segments_read, cells in read:
             if is_repair:

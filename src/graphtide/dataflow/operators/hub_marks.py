@@ -22,7 +22,6 @@ DUE, LOST, SCANNED = range(3)
 
 _STATES = 3
 _VERTICES_AT_ONCE = 1 << 11
-_VERTICES_FOR_A_THREAD = 1 << 13
 
 
 class Marks(NamedTuple):
@@ -67,9 +66,7 @@ class HubMarks:
         If the set has no slots by vertex, they are looked up in the `table`.
         """
         arguments = (_mark, marks, hubs, table, vertices, state, self._found)
-        self._pool.share(
-            len(vertices), _VERTICES_AT_ONCE, *arguments, per_thread=_VERTICES_FOR_A_THREAD
-        )
+        self._pool.share(len(vertices), _VERTICES_AT_ONCE, *arguments)
 
 
 @inline

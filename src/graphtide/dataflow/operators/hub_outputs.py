@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.columns import Column
+from graphtide.graph.columns import Column, give_back
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Float32s, Int64s
 
@@ -79,6 +79,14 @@ class HubOutputs:
         versions = self._versions.array[slots]
         rows = versions & 1 ^ (versions >> _EDITION_SHIFT != self._edition)
         self._versions.array[slots] = self._edition << _EDITION_SHIFT | rows
+
+    def forget(self, slots: slice) -> None:
+        """Readers will find no row for these. No read may be running."""
+        self._versions.array[slots] = 0
+
+    def give_back(self, first: int) -> None:
+        """The memory of the slots from this one on, which are forgotten."""
+        give_back(self._rows.array[2 * first :])
 
     def publish(self, given_up: Int64s) -> HubRows:
         """For readers, given the slots that have lost their hubs. No read may be running."""

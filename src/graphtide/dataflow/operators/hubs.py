@@ -37,10 +37,11 @@ EARLY_ROWS = 1 << 15  # for each core: fewer that have arrived are not worth a p
 
 _EARLY_PASSES_AT_ONCE = 4  # so that no task goes on for long after the last row has arrived
 _EARLY_ALLOWANCE = 2.5  # early deltas may cost so many scans, on a worker of several cores
-_SAMPLED = 2048  # changed rows, and words of the sources, to tell that a window is dense
+_SAMPLED = 256  # changed rows, and words of the sources, to tell that a window is dense
 # A scan's cost is all in fetching rows, while much of a delta's is the same at any width.
 _WIDTH_EXPONENT, _MOST_LINES = 0.3, 10
 _ATTENTION_FACTOR = 0.5
+_NONE = np.zeros(0, np.int64)
 
 
 class Density:
@@ -120,7 +121,7 @@ class HubUpdate:
     def start_early(self) -> None:
         """Unless the last window was far too dense for it. No thread may be writing a row."""
         if self._arcs is not None and self._density.last_cost < self._early_cost:
-            self._apply_arcs()  # these deltas read published rows, which a writer would move
+            self._apply(_NONE)  # arcs' deltas read published rows, which a writer would move
             self.backlog = deque()
 
     def next_task(self) -> Task[None] | None:
@@ -186,19 +187,16 @@ class HubUpdate:
         if self._arcs is None or cost > 1:
             self._arcs = None
             return
-        self._apply_arcs()
-        if sends and (self._targets.cached or len(self._receivers.hubs.vertices) > 1):
-            self._group.deltas.push(self._targets, changed)
+        has_targets = self._targets.cached or len(self._receivers.hubs.vertices) > 1
+        self._apply(changed if sends and has_targets else _NONE)
 
-    def _apply_arcs(self) -> None:
-        """Those that came or went, which go before any push."""
+    def _apply(self, changed: Int64s) -> None:
+        """The first call also has the arcs that came or went, which go before any push."""
         into_hubs, self._arcs = self._arcs, NO_ARCS
         into_any, self._into_any = self._into_any, []
-        if self._targets.cached:
-            for arcs in into_any:
-                self._group.deltas.apply_arcs(self._targets, arcs, are_by_slot=False)
-        elif into_hubs is not None and len(into_hubs.copies):
-            self._group.deltas.apply_arcs(self._targets, into_hubs, are_by_slot=True)
+        are_by_slot = not self._targets.cached
+        arcs = [into_hubs or NO_ARCS] if are_by_slot else into_any
+        self._group.deltas.apply(self._targets, arcs, changed, are_by_slot=are_by_slot)
 
     def _foretell_cost(self, changed: Int64s) -> float:
         """Of these rows' deltas, in scans. It goes by the share of the sources among them."""

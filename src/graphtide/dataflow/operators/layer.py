@@ -51,6 +51,8 @@ _VERTICES_IN_A_SLICE = 1 << 16  # for each core, when all are computed
 _USUALLY_CHANGED, _CHANGED_BY_A_GIANT = 1 / 32, 1 / 9  # of the rows, in one window
 _VAST = 1 << 26  # vertices. Among so many, fresh pages would add much to a giant's window
 _MOSTLY = 0.25  # with this share of the rows changed, nearly every vertex is reached
+# So it is if they have this many arcs for each vertex, and those are this share of all arcs.
+_ARCS_THAT_REACH, _ARCS_FOLLOWED = 4, 1 / 6
 _NONE = np.zeros(0, np.int64)
 
 
@@ -312,14 +314,25 @@ class Layer:
             share(finishing.write_embeddings, *arguments, embeddings.unpublished, degrees)
         self._counters.outputs += len(slots)
 
+    def _reaches_nearly_all(self, changed: Int64s) -> bool:
+        """After the first layer a few rows may do so, since any new edge changes its hub's row."""
+        graph, most = self._graph, _MOSTLY * self._graph.vertex_count
+        if len(changed) > most and np.count_nonzero(changed) > most:
+            return True
+        if self._upstream is None or graph.latest or graph.workers > 1:
+            return False
+        enough = max(_ARCS_THAT_REACH * graph.vertex_count, _ARCS_FOLLOWED * graph.arc_count)
+        return (
+            self._weights.aggregation.row_width > 0 and int(graph.lengths(changed).sum()) > enough
+        )
+
     def _reach_others(self, changes: Changes, is_incremental: bool) -> None:
         """A vertex whose list changed may be introduced, so its row cannot wait to be streamed."""
         graph, changed, has_peers = self._graph, self.rows.changed, self._graph.workers > 1
         self._deferred, self._flooded, self._are_all_owned = None, _NONE, False
         if not is_incremental:
             return
-        most = _MOSTLY * graph.vertex_count
-        if len(changed) <= most or np.count_nonzero(changed) <= most:
+        if not self._reaches_nearly_all(changed):
             self._deferred = self._reach.find(changed, None if has_peers else changes.touched)
             self._are_all_owned = not has_peers
             if len(hashed := self._reach.hashed):
@@ -352,7 +365,7 @@ def build_layers(
             counters,
             dense_fraction,
             (owned, parts),
-            caching.for_layer(len(outputs), not rows),
+            caching.for_layer(len(outputs), not rows).for_weights(weights, not rows),
         )
         layers.append(Layer(weights, grid, graph, upstream, rows, *shared))
     return layers

@@ -6,7 +6,7 @@ import numpy as np
 
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of, prefetch_list
 from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT, TAG_BITS, Arc
-from graphtide.graph.number_sets import Members, NumberSet, include, is_member, prefetch_member
+from graphtide.graph.number_sets import Members, NumberSet, include, is_member, prefetch_to_include
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import is_listed
 from graphtide.graph.records import TAG_MASK
@@ -21,7 +21,7 @@ from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 _AHEAD = 16
 _LISTS_AHEAD = 6
 _CELLS_PREFETCHED = 32
-_VERTICES_AT_ONCE = 2048
+_VERTICES_AT_ONCE = 1024
 
 # The set, the vertices' flags and the touched vertices. Without flags, no vertex is left out.
 _Marking = tuple[Members, Bytes, Members]
@@ -62,7 +62,7 @@ class Reach:
 
     def _follow(self, walk: Walk, marking: _Marking) -> None:
         arguments = (walk, self._aggregation.relation_of, marking)
-        share = partial(self._graph.pool.share, walk.steps, walk.grain // 2)
+        share = partial(self._graph.pool.share, walk.steps, walk.grain // 8)
         if self._graph.latest:
             share(_mark_where_counted, *arguments, self._graph.inbound)
         else:
@@ -82,7 +82,7 @@ def _prefetch_mark(marking: _Marking, vertex: int) -> None:
     if len(flags):
         prefetch(flags, vertex)
     else:
-        prefetch_member(reached, vertex)
+        prefetch_to_include(reached, vertex)
 
 
 @kernel
@@ -101,7 +101,6 @@ def _mark_neighbours(work: Work, walk: Walk, relation_of: Int32s, marking: _Mark
         for block in blocks:
             for cell in range(length_of(block)):
                 _prefetch_mark(marking, entry_at(walk.lists, block, cell) >> NUMBER_SHIFT)
-        for block in blocks:
             for cell in range(length_of(block)):
                 entry = entry_at(walk.lists, block, cell)
                 if relation_of[np.uint64((entry >> COPY_BITS ^ 1) & TAG_MASK)] >= 0:  # reversed

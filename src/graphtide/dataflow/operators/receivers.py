@@ -101,6 +101,8 @@ def _prefetch_delta(
     for line in range(CACHE_LINE_BYTES, bytes_read(aggregation), CACHE_LINE_BYTES):
         prefetch_at(old + line)
         prefetch_at(new + line)
+    if aggregation.functions is not None and receivers.lists.payload:
+        prefetch_at(deltas[np.uint64(at + 2)])  # the attributes
     prefetch_state(aggregation, receivers.state, word >> SLOT_SHIFT & FIELD_MASK)
 
 

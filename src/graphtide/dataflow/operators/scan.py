@@ -7,6 +7,7 @@ A vertex that is neither a hub nor cached keeps no aggregates. It is scanned whe
 inputs has changed.
 """
 
+import mmap
 from typing import NamedTuple
 
 import numpy as np
@@ -27,13 +28,13 @@ from graphtide.dataflow.operators.nominees import Nominees, nominate
 from graphtide.graph.cells import (
     NARROW_TAG_BITS,
     NARROW_TAG_MASK,
+    WIDE,
     Adjacency,
     attributes_at,
     entry_at,
     length_of,
     prefetch_block,
     start_of,
-    stride_of,
 )
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
@@ -57,11 +58,22 @@ from graphtide.kernels.lanes import (
 )
 from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.update import GROUP, Group, Update, empty_group, run_update, type_of
+from graphtide.model.update import (
+    GROUP,
+    Group,
+    Update,
+    empty_group,
+    run_update,
+    type_of,
+    update_and_prefetch,
+)
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Floats, Int64s
 
 _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
+# Where an update takes about as long as the gathers, vertices are updated so many at a time, while
+# the next ones' rows are fetched. See journal/wide-rows.md.
+_OVERLAPPED, _PARAMETERS_WORTH_OVERLAPPING = 18, 512
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
@@ -100,9 +112,11 @@ def empty_scratch(
 ) -> Scratch:
     """Working space for the layer with these weights."""
     entries, spans = (GROUP << short_order) + 2 * RUN + 1, GROUP * weights.aggregation.relations
+    # Few groups fill more than its start. The heap would clear it, and so make all of it resident.
+    inbox = mmap.mmap(-1, 8 * entries * len(Inbox._fields), mmap.MAP_PRIVATE)
     return Scratch(
         np.zeros(GROUP, np.int64),
-        Inbox._make(np.zeros(entries, np.int64) for _ in Inbox._fields),
+        Inbox._make(np.frombuffer(inbox, np.int64).reshape(-1, entries)),
         np.zeros(1 + spans, np.int64),
         np.zeros(spans, np.int64),
         TotalsTable(weights.aggregation, 1).totals,
@@ -124,6 +138,15 @@ def copy_narrow_cells(lists: Adjacency, block: int, cells: range, target: int) -
 
 
 @inline
+def _copy_with_payload(lists: Adjacency, block: int, cells: range, inbox: Inbox, to: int) -> None:
+    """The cells must be narrow. Saying so leaves no branch in the loop."""
+    for cell in range(cells.start, cells.stop):
+        at = np.uint64(to + cell - cells.start)
+        inbox.entries[at] = entry_at(lists, block & ~WIDE, cell)
+        inbox.attributes[at] = attributes_at(lists, block & ~WIDE, cell)
+
+
+@inline
 def collect(
     aggregation: Aggregation,
     lists: Adjacency,
@@ -134,9 +157,12 @@ def collect(
 ) -> int:
     """Append some cells of a block to the buffer, relation by relation. Returns their copies."""
     inbox, degree = scratch.inbox, cells.stop - cells.start
-    if aggregation.plain_tags > NARROW_TAG_MASK and stride_of(lists, block) == 1:
+    if aggregation.plain_tags > NARROW_TAG_MASK and not block & WIDE:
         filled = scratch.ends[np.uint64(member)]
-        copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
+        if lists.payload:
+            _copy_with_payload(lists, block, cells, inbox, filled)
+        else:
+            copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
         scratch.ends[np.uint64(member + 1)] = filled + degree
         scratch.copies[np.uint64(member)] = degree
         return degree
@@ -153,6 +179,17 @@ def collect(
             degree += entry & MAX_COPIES
         scratch.ends[span + 1], scratch.copies[span] = filled, count
     return degree
+
+
+@inline
+def join_members(aggregation: Aggregation, scratch: Scratch, members: int) -> int:
+    """Of one vertex, so that runs do not end with each. Returns how many there are now."""
+    if aggregation.relations > 1 or members == 0:
+        return members
+    for member in range(1, members):
+        scratch.copies[0] += scratch.copies[np.uint64(member)]
+    scratch.ends[1] = scratch.ends[members]
+    return 1
 
 
 @inline
@@ -257,17 +294,28 @@ def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bo
     """
     aggregation = inputs.weights.aggregation
     if is_one_line(aggregation):
-        _stage_lists(as_one_line(aggregation), inputs, count, scratch, as_published)
+        _find_rows(as_one_line(aggregation), inputs, count, scratch, as_published)
     else:
-        _stage_lists(aggregation, inputs, count, scratch, as_published)
-    run_update(inputs.weights.update, scratch.group, count, scratch.outputs)
+        _find_rows(aggregation, inputs, count, scratch, as_published)
+    update, (staged, types, of_a_type) = inputs.weights.update, scratch.group
+    step = _OVERLAPPED if len(update.parameters) >= _PARAMETERS_WORTH_OVERLAPPING else GROUP
+    for first in range(0, count, step):
+        some = range(first, min(first + step, count))
+        if is_one_line(aggregation):
+            _stage_lists(as_one_line(aggregation), inputs, count, some, scratch, as_published)
+        else:
+            _stage_lists(aggregation, inputs, count, some, scratch, as_published)
+        later = entries_of(aggregation, scratch, range(some.stop, count))
+        upcoming = scratch.inbox.rows[later.start + RUN : later.stop]
+        part = Group(staged[first:], types[first:], of_a_type), len(some), scratch.outputs[first:]
+        update_and_prefetch(update, *part, upcoming, bytes_read(aggregation))
 
 
 @inline
-def _stage_lists(
+def _find_rows(
     aggregation: Aggregation, inputs: Inputs, count: int, scratch: Scratch, as_published: bool
 ) -> None:
-    (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
+    (_, lists, versions), vertices = inputs, scratch.vertices[:count]
     for vertex in vertices:
         prefetch(lists.heads, vertex)
     for vertex in vertices[:_OWN_ROWS_AHEAD]:
@@ -285,7 +333,19 @@ def _stage_lists(
     else:
         locate(aggregation, versions.rows, scratch, span)
     prefetch_first(aggregation, scratch, span)
-    for member in range(count):
+
+
+@inline
+def _stage_lists(
+    aggregation: Aggregation,
+    inputs: Inputs,
+    count: int,
+    some: range,
+    scratch: Scratch,
+    as_published: bool,
+) -> None:
+    (weights, _, versions), vertices = inputs, scratch.vertices
+    for member in range(some.start, some.stop):
         prefetch_row(versions.rows, vertices[np.uint64(min(member + _OWN_ROWS_AHEAD, count - 1))])
         own = address_of(versions.rows, vertices[member])
         if as_published and has_undo(versions):

@@ -32,6 +32,7 @@ from graphtide.dataflow.operators.scan import (
     Scratch,
     collect,
     entries_of,
+    join_members,
     locate,
     prefetch_first,
     reduce,
@@ -144,7 +145,7 @@ def _collect_group(
             members += 1
         is_done = cells.stop == length_of(block)
         half, first_cell = half + is_done, 0 if is_done else cells.stop
-    return members, copies, half, first_cell
+    return join_members(aggregation, scratch, members), copies, half, first_cell
 
 
 @inline

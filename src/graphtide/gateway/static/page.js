@@ -22,16 +22,18 @@ const bytes = known((value) =>
   value < 2 ** 30 ? `${Math.round(value / 2 ** 20)} MiB` : `${(value / 2 ** 30).toFixed(1)} GiB`);
 const whole = known((value) => BigInt(value).toLocaleString("en"));
 
-// A bar is full at `full`, or at the largest value if that is larger.
+// A bar is full at `full`, or at the largest value if that is larger. Whole copies wait for nobody
+// and all apply the same changes, so they lack the measures that are `ofShards`.
 const MEASURES = [
   { name: "CPU", of: (worker) => worker.cpu_share, format: percent, full: 1 },
   { name: "lag", of: (worker) => worker.lag_s, format: seconds, full: PROMISE_S },
   { name: "step", of: (worker) => worker.window_s, format: seconds, full: PROMISE_S / 2 },
   { name: "CPU wait", of: (worker) => worker.rates && worker.rates.core_wait / worker.cores, format: percent, full: 1 },
-  { name: "held up", of: (worker) => worker.rates?.peer_wait, format: percent, full: 1 },
-  { name: "changes/s", of: (worker) => worker.rates?.records, format: count, full: 1 },
-  { name: "reads/s", of: (worker) => worker.rates?.ids, format: count, full: 1 },
-  { name: "memory", of: (worker) => worker.resident_bytes || null, format: bytes, full: 1 },
+  { name: "held up", of: (worker) => worker.rates?.peer_wait, format: percent, full: 1, ofShards: true },
+  { name: "changes/s", of: (worker) => worker.rates?.records, format: count, full: 1, ofShards: true },
+  { name: "ids read/s", of: (worker) => worker.rates?.ids, format: count, full: 1 },
+  { name: "memory", of: (worker) => worker.resident_bytes || null, format: bytes, full: 1, hasNoBar: true },
+  { name: "memory full", of: (worker) => worker.memory_share, format: percent, full: 1 },
 ];
 const TILES = {
   updates: { of: (now) => now.updates_per_s, format: count },
@@ -46,6 +48,7 @@ const PHASE_LABELS = { route: "distribute", apply: "update graph", rest: "idle",
 const byId = (id) => document.getElementById(id);
 let history = []; // the newest is last, and only that one keeps its replicas
 let chosenWindow = null; // to break down, instead of the longest
+const lastNodes = new Map(); // by assignment, to name a worker that has fallen silent
 
 function element(tag, properties, ...children) {
   const { share, ...rest } = properties;
@@ -112,6 +115,7 @@ function showFreshness(now) {
     level("limit", PROMISE_S),
     label(left + 4, y(PROMISE_S) - 6, "start", "above 2 s, answers are marked stale", "limit"),
     label(left, bottom + 16, "start", ago(span_s())),
+    label((left + right) / 2, bottom + 16, "middle", outages.length ? "shaded: no worker reported for some vertices" : ""),
     label(right, bottom + 16, "end", "now"),
   );
   byId("lag").textContent = now.lag_s == null ? "unknown" : seconds(now.lag_s);
@@ -130,6 +134,10 @@ function showTiles(now) {
 
 // A window's phases in their order, except that the rest before it comes last.
 const phasesOf = ({ window }) => Object.entries(window.phases).toSorted(([a], [b]) => (a === "rest") - (b === "rest"));
+// In a quiet cluster the rest is most of a window, and would hide the work.
+const work_s = ({ window }) => window.wall_s - (window.phases.rest?.wall_s ?? 0);
+const workOf = (timed) => phasesOf(timed).filter(([name]) => name !== "rest");
+const areWhole = (now) => now.replicas.every((replica) => replica.workers.length === 1);
 const phaseClass = (name) => `phase ${name.split(" ")[0]} ${name.match(/[02468]$/) ? "even" : ""}`;
 const phaseName = (name) => element("span", { className: phaseClass(name) }, PHASE_LABELS[name] ?? name);
 const isSame = (a, b) => a?.node === b?.node && a?.window.ended_s === b?.window.ended_s;
@@ -141,21 +149,21 @@ function choose(timed) {
 
 function showWindows(now) {
   const chart = byId("windows");
-  const [left, right, bottom] = [36, chart.clientWidth, chart.clientHeight];
+  const [left, right, bottom] = [56, chart.clientWidth, chart.clientHeight];
   const drawn = history.filter((each) => each.longest_window);
-  const longest = drawn.map((each) => each.longest_window).toSorted((a, b) => b.window.wall_s - a.window.wall_s)[0];
+  const longest = drawn.map((each) => each.longest_window).toSorted((a, b) => work_s(b) - work_s(a))[0];
   const shown = chosenWindow ?? longest;
-  const top_s = Math.max(0.02, 1.05 * (longest?.window.wall_s ?? 0));
-  const x = timeScale(left, right);
+  const top_s = Math.max(0.02, longest ? 1.05 * work_s(longest) : 0);
   const y = (time_s) => bottom * (1 - time_s / top_s);
   const width = Math.min(WIDEST_BAR, (0.8 * (right - left)) / span_s());
+  const x = timeScale(left, right - width);
   const step_s = Number((top_s / 3).toPrecision(1));
   const ticks = Array.from({ length: Math.ceil(top_s / step_s) }, (_, index) => Number((index * step_s).toPrecision(2)));
   const bar = ({ taken_s, longest_window: timed }) => {
     const group = shape("g", { class: isSame(timed, shown) ? "chosen" : "" });
     let end_s = 0;
-    group.append(...phasesOf(timed).map(([name, { wall_s }]) => shape("rect", {
-      class: phaseClass(name), x: Math.max(left, x(taken_s) - width), width, y: y(end_s += wall_s), height: bottom - y(wall_s),
+    group.append(...workOf(timed).map(([name, { wall_s }]) => shape("rect", {
+      class: phaseClass(name), x: x(taken_s), width, y: y(end_s += wall_s), height: bottom - y(wall_s),
     })));
     group.onclick = () => choose(timed);
     return group;
@@ -163,32 +171,41 @@ function showWindows(now) {
   chart.replaceChildren(
     ...ticks.flatMap((tick) => [
       shape("line", { class: "grid", x1: left, x2: right, y1: y(tick), y2: y(tick) }),
-      label(left - 6, y(tick) + 4, "end", `${tick} s`),
+      label(left - 6, y(tick) + 4, "end", top_s < 1 ? `${milliseconds(tick)} ms` : `${tick} s`),
     ]),
     ...drawn.map(bar),
   );
   const links = now.slow_windows.map((timed) => element("button", { className: "link", onclick: () => choose(timed) },
-    `${timeOfDay(timed.window.ended_s)}, ${seconds(timed.window.wall_s)}`));
+    `${timeOfDay(timed.window.ended_s)}, ${seconds(work_s(timed))}`));
   byId("slow").replaceChildren(links.length ? "Unusually slow:" : "No step has been unusually slow.", ...links);
-  if (shown) showPhases(shown);
+  if (shown) showPhases(shown, !areWhole(now));
 }
 
-function showPhases(timed) {
+function showPhases(timed, isSharded) {
   const { node, cores, window } = timed;
-  const cell = (time_s) => meter(time_s / window.wall_s, milliseconds(time_s));
+  const columns = {
+    took: (times) => times.wall_s,
+    ran: (times) => times.cpu_s / cores,
+    "CPU wait": (times) => times.core_wait_s / cores,
+    ...(isSharded && { "held up": (times) => times.peer_wait_s }),
+  };
+  const cell = (name, time_s) => meter(name === "rest" ? 0 : time_s / work_s(timed), milliseconds(time_s));
   byId("window-title").textContent = chosenWindow ? "Chosen step" : "Slowest step";
-  byId("window-note").textContent = `${seconds(window.wall_s)} on ${node}, at ${timeOfDay(window.ended_s)}`;
+  byId("window-note").textContent = `${milliseconds(work_s(timed))} ms on ${node}, at ${timeOfDay(window.ended_s)}`;
   byId("phases").replaceChildren(
-    headings(["ms"], ["took", "ran", "CPU wait", "held up"]),
-    ...phasesOf(timed).map(([name, times]) => row(
-      phaseName(name), ...[times.wall_s, times.cpu_s / cores, times.core_wait_s / cores, times.peer_wait_s].map(cell))),
+    headings(["ms"], Object.keys(columns)),
+    ...phasesOf(timed).map(([name, times]) =>
+      row(phaseName(name), ...Object.values(columns).map((of) => cell(name, of(times))))),
   );
-  const means = cores > 1 ? `Running and waiting for CPU are per core, of ${cores}. ` : "";
-  byId("phases-note").textContent = `Held up means waiting for other workers. ${means}Lost to other virtual machines: ${milliseconds(window.stolen_s)} ms.`;
+  byId("phases-note").textContent = [
+    isSharded && "Held up means waiting for other workers.",
+    cores > 1 && `Ran and CPU wait are averages over its ${cores} cores.`,
+    window.stolen_s > 0 && `Other virtual machines took ${milliseconds(window.stolen_s)} ms of its CPUs' time.`,
+  ].filter(Boolean).join(" ");
 }
 
 function workerState(worker) {
-  const stuck = worker.phase_s > STUCK_S ? ` ${PHASE_LABELS[worker.phase] ?? worker.phase} for ${Math.round(worker.phase_s)} s` : "";
+  const stuck = worker.phase_s > STUCK_S ? ` in "${PHASE_LABELS[worker.phase] ?? worker.phase}" for ${Math.round(worker.phase_s)} s` : "";
   return element("span", { className: "quiet" }, badge(worker.state), stuck);
 }
 
@@ -199,30 +216,31 @@ function placeOf(worker, replica) {
 function showWorkers(now) {
   const workers = now.replicas.flatMap((replica) =>
     replica.workers.map((worker) => ({ ...worker, replica, assignment: placeOf(worker, replica) })));
-  const areWhole = now.replicas.every((replica) => replica.workers.length === 1);
+  for (const { assignment, node } of workers) if (node) lastNodes.set(assignment, node);
   const columns = MEASURES.map((measure) => {
     const full = Math.max(measure.full, ...workers.map((worker) => measure.of(worker) ?? 0));
     const share = (worker) => (measure.of(worker) ?? 0) / full;
     return { ...measure, share, text: (worker) => measure.format(measure.of(worker)) };
   });
+  const shown = columns.filter((column) => !(column.ofShards && areWhole(now)));
   const areMany = workers.length > MOST_ROWS;
   const chosen = columns[byId("measure").selectedIndex];
   const urgency = (worker) => chosen.share(worker) + { fresh: 0, stale: 2, starting: 4, withheld: 6, silent: 6 }[worker.state];
   const listed = areMany ? workers.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, EXTREME_ROWS) : workers;
   byId("workers").replaceChildren(
-    headings([areWhole ? "copy" : "partition", "node", "cores", "state"], columns.map((column) => column.name)),
+    headings([areWhole(now) ? "replica" : "replica/partition", "node", "cores", "state"], shown.map((column) => column.name)),
     ...listed.map((worker) => row(
       worker.replica.state === "serving" ? worker.assignment : `${worker.assignment} (${worker.replica.state})`,
-      worker.node ?? "–",
+      lastNodes.get(worker.assignment) ?? "–",
       count(worker.cores),
       workerState(worker),
-      ...columns.map((column) => meter(column.share(worker), column.text(worker))))),
+      ...shown.map((column) => meter(column.hasNoBar ? 0 : column.share(worker), column.text(worker))))),
   );
   byId("maps").replaceChildren(...(areMany ? now.replicas : []).flatMap((replica) =>
     map(replica, workers.filter((worker) => worker.replica === replica), chosen)));
   byId("measure-choice").hidden = !areMany;
   const fresh = workers.filter((worker) => worker.state === "fresh").length;
-  byId("workers-note").textContent = `${whole(fresh)} of ${whole(workers.length)}${areWhole ? " whole copies" : ""} fresh, ${now.spares.length} spare${relaysNote(now.relays)}`;
+  byId("workers-note").textContent = `${whole(fresh)} of ${whole(workers.length)}${areWhole(now) ? " whole copies" : ""} fresh, ${now.spares.length} spare${relaysNote(now.relays)}`;
 }
 
 function relaysNote({ answering, silent }) {
@@ -265,7 +283,7 @@ function showLog(now) {
   byId("log").replaceChildren(...now.log_nodes.map((node) => row(
     node.name,
     badge(node.is_current ? "current" : "behind"),
-    element("span", { className: "quiet" }, duties(node)))));
+    element("span", { className: "quiet" }, duties(node) || (node.is_current ? "" : "or down")))));
   byId("log-size").textContent = now.log_nodes.length ? `${bytes(now.log_bytes)} on each node` : "no node answers";
 }
 
@@ -346,7 +364,7 @@ async function refresh() {
   return PAUSE_MS;
 }
 
-byId("legend").append(...["route", "apply", "layer 1", "layer 2", "publish", "other", "rest"].map(phaseName));
+byId("legend").append(...["route", "apply", "layer 1", "layer 2", "publish", "other"].map(phaseName));
 byId("measure").append(...MEASURES.map((measure) => new Option(measure.name)));
 byId("measure").addEventListener("change", show);
 addEventListener("resize", show);

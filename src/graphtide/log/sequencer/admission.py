@@ -18,7 +18,7 @@ from typing import NamedTuple, Protocol
 from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
 from graphtide.log.messages import ANY_ROOM, Progress, least_room
-from graphtide.log.sequencer.pacing import Pacer
+from graphtide.log.sequencer.pacing import WritePacer
 from graphtide.protocol.updates import most_additions
 
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
@@ -66,7 +66,7 @@ class Admission:
         health: LogHealth | None = None,
         outline: GraphOutline | None = None,
     ) -> None:
-        self.pacer = Pacer()
+        self.pacer = WritePacer()
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`

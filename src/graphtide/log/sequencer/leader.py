@@ -53,7 +53,7 @@ from graphtide.log.messages import (
 from graphtide.log.sequencer.admission import BEHIND, Admission
 from graphtide.log.sequencer.giants import GiantTurns
 from graphtide.log.sequencer.pacing import QUEUE_S
-from graphtide.log.sequencer.recent import Recent
+from graphtide.log.sequencer.recent_positions import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
 from graphtide.log.sequencer.timekeeping import NO_AGREEMENT, Timekeeper
@@ -68,7 +68,7 @@ FULL_QUEUE_S = 1.5  # of the pacer's. Writers are then told to store no more
 LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no ticket
 MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
-MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
+MAX_PER_CUT = 6_400  # outcomes; even with the longest names, so many fit in a record
 
 _ROOM_FOR_A_LIST = 2 * MAX_SOURCES  # of sources or of inherited writers, in outcomes
 _LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which must not run fast

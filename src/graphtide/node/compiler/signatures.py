@@ -16,16 +16,22 @@ import numpy as np
 import xxhash
 from numba import types
 
-from graphtide.kernels.lanes import LanesType
+from graphtide.kernels.lanes import LANES, PART, LanesType
 from graphtide.model.weights import Model
 
 FILE = Path(__file__).with_suffix(".json")
 WORKER = "worker"  # the trait of a cluster's worker, which needs more than `export` and `serve` do
+OVERLAYS = "overlays"  # of whoever computes rows from an overlay, as every worker does
+BLOCKS = "blocks"  # of `replay` and `serve`, whose overlays have removals too
 
 Traits = frozenset[str]
 
 _OTHER_TYPES = {
-    str(each): each for each in (types.range_state64_type, *map(LanesType, types.number_domain))
+    str(each): each
+    for each in (
+        types.range_state64_type,
+        *(LanesType(kind, count) for kind in types.number_domain for count in (LANES, PART)),
+    )
 }
 _ARRAY = re.compile(r"(?P<item>.+)\[(?P<axes>\d)(?P<layout>\w)(?P<readonly> readonly)?\]")
 
@@ -36,7 +42,8 @@ def traits_of(model: Model, *others: str) -> Traits:
     rows = {"functions" if each.functions else each.row_type.name for each in aggregations}
     has_latest = any(rule.latest for rule in model.schema.keep)
     keep = {"times": model.schema.has_times, "latest": has_latest, "no latest": not has_latest}
-    return frozenset((*rows, *filter(keep.get, keep), *others))
+    implied = [OVERLAYS] * (WORKER in others or BLOCKS in others)
+    return frozenset((*rows, *filter(keep.get, keep), *others, *implied))
 
 
 class Signature(msgspec.Struct, frozen=True, order=True, omit_defaults=True):

@@ -5,9 +5,9 @@ from pathlib import Path
 
 from graphtide.log.config import ServerConfig
 from graphtide.log.server import serve
+from graphtide.node.json_logging import log_as_json
 from graphtide.node.linux import bound_to_this_process, place_of
 from graphtide.node.listener import raise_descriptor_limit
-from graphtide.node.logs import log_as_json
 from graphtide.node.startup import read_config
 
 

@@ -7,8 +7,8 @@ import uvloop
 from graphtide.log.proxy import Proxy
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import wait_for_description
+from graphtide.node.json_logging import log_as_json
 from graphtide.node.listener import Listener, descriptor_limit
-from graphtide.node.logs import log_as_json
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
 from graphtide.node.tuning import keep_freed_memory

@@ -12,11 +12,11 @@ from abc import ABC, abstractmethod
 from typing import Any, NamedTuple, cast
 
 from graphtide.node.listener import Caller, Listener, Port
-from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk
 from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
+from graphtide.node.reads.question_connections import Handler, QuestionConnection, QuestionDesk
 from graphtide.protocol import reads
 from graphtide.protocol.questions import ASKS
-from graphtide.protocol.reads import ANSWER, GREETING, ID_BYTES, MAX_IDS, REQUEST, Answer
+from graphtide.protocol.reads import ANSWER, GREETING, ID_BYTES, MAX_IDS, REQUEST, AnswerKind
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.tls import server_context
 
@@ -123,7 +123,12 @@ class Server(ABC):
         return PendingRead(connection.take(size)[REQUEST.size :], number, eager, deadline)
 
     def _answer(
-        self, connection: "ReadConnection", kind: Answer, number: int, flags: int, body: bytes = b""
+        self,
+        connection: "ReadConnection",
+        kind: AnswerKind,
+        number: int,
+        flags: int,
+        body: bytes = b"",
     ) -> None:
         header = ANSWER.pack(
             kind, flags, self.pause_ms, len(body), number, NO_TIME, time.monotonic()

@@ -18,18 +18,23 @@ from graphtide.node.exchange.secure_socket import receive_exactly
 from graphtide.node.listener import Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.node.reads.connections import BEAT_S, is_remote, log_refusal
-from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk, StreamWire
+from graphtide.node.reads.counters import ReadCounters
 from graphtide.node.reads.pausing import next_pause_s, pause_to_ask_ms, worker_costs
+from graphtide.node.reads.question_connections import (
+    Handler,
+    QuestionConnection,
+    QuestionDesk,
+    StreamWire,
+)
 from graphtide.node.reads.threads import (
     MAX_DESCRIPTOR,
     Ending,
     OwnedIds,
-    ReadCounters,
     ReadThreads,
 )
 from graphtide.protocol import reads
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
+from graphtide.protocol.questions import ASKS, Question, Reply, ReplyKind
 from graphtide.protocol.reads import GREETING, MAX_IDS, MAX_SILENCE_S
 from graphtide.protocol.tls import is_encrypted
 
@@ -39,7 +44,7 @@ TURNS_IN_A_PAUSE = 2.5
 PAUSES_BETWEEN_STATUSES = 4
 
 _UNREAD_BYTES = 1 << 18
-_LOADING = Reply.failure(Outcome.LATER, "it is still loading")
+_LOADING = Reply.failure(ReplyKind.LATER, "it is still loading")
 _REASONS = {
     Ending.TOO_MANY_IDS: f"a read has more ids than the limit of {MAX_IDS}",
     Ending.FOREIGN_ID: "an id is negative, or belongs to another partition",

@@ -16,7 +16,6 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, NamedTuple, Self
 
@@ -29,6 +28,7 @@ from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, padded
 from graphtide.node import tuning
 from graphtide.node.reads import system_calls as libc
+from graphtide.node.reads.counters import ReadCounters
 from graphtide.node.reads.openssl import OpenSslFunctions, move_records
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s, Int64s
 from graphtide.protocol.partition import UNKEYED
@@ -41,7 +41,7 @@ from graphtide.protocol.reads import (
     REQUEST,
     STALE,
     UNPUBLISHED,
-    Answer,
+    AnswerKind,
 )
 from graphtide.protocol.times import NO_TIME
 
@@ -63,9 +63,10 @@ _WRITABLE = select.EPOLLOUT | select.EPOLLONESHOT
 _BROKEN = select.EPOLLERR | select.EPOLLHUP
 _SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _CLOCK, _CPU_CLOCK = time.CLOCK_BOOTTIME, time.CLOCK_THREAD_CPUTIME_ID
-_ROWS, _STATUS, _EXPIRED = int(Answer.ROWS), int(Answer.STATUS), int(Answer.EXPIRED)
+_ROWS, _STATUS, _EXPIRED = int(AnswerKind.ROWS), int(AnswerKind.STATUS), int(AnswerKind.EXPIRED)
 _ABSENT, _WAITING, _TAKEN = range(3)  # the states of a connection
 _TURNS, _READS, _IDS, _STALE_IDS, _EXPIRED_IDS, _BUSY_IDS = range(6)
+_EAGER_WATCHES = _BUSY_IDS + 1  # counted like those, but only until it is next looked at
 
 _CONNECTION = np.dtype(
     [
@@ -102,19 +103,6 @@ class Ending(IntEnum):
     HUNG_UP = 1
     TOO_MANY_IDS = 2
     FOREIGN_ID = 3
-
-
-@dataclass
-class ReadCounters:
-    """Totals since the server started."""
-
-    turns: int = 0
-    reads: int = 0
-    ids: int = 0
-    stale_ids: int = 0
-    expired_ids: int = 0  # not read, since their callers had given up
-    busy_ids: int = 0  # answered with word that the worker is overloaded
-    refusals: int = 0  # of connections
 
 
 class SourceCall(NamedTuple):
@@ -197,7 +185,7 @@ class ReadThreads:
 
     @property
     def counters(self) -> ReadCounters:
-        return ReadCounters(*self._shared.totals.tolist())
+        return ReadCounters(*self._shared.totals[:_EAGER_WATCHES].tolist())
 
     def set_source(self, function: Any, argument: int, contexts: Sequence[int]) -> None:
         """Until this is called, once, nothing is published.
@@ -219,6 +207,12 @@ class ReadThreads:
     def set_core_share(self, share: float) -> None:
         """How much of its core each thread may take, beyond `ASSURED_IDS_PER_S`."""
         self._control["core_share"] = share
+
+    def take_hurry(self) -> bool:
+        """Whether an eager watch has come since the last call."""
+        if is_hurried := bool(self._shared.totals[_EAGER_WATCHES]):
+            self._shared.totals[_EAGER_WATCHES] = 0
+        return is_hurried
 
     def add(self, descriptor: int, session: int) -> None:
         """Take over a socket that does not block, and send it a status."""
@@ -287,7 +281,7 @@ def _share(
         ownership,
         width,
         control,
-        totals=np.zeros(_BUSY_IDS + 1, np.int64),
+        totals=np.zeros(_EAGER_WATCHES + 1, np.int64),
         states=_table(np.int64, 1).ravel(),
         connections=_table(_CONNECTION, 1).ravel(),
         inboxes=_table(np.int64, _TURN_WORDS),
@@ -358,6 +352,8 @@ def _parse(shared: _Shared, space: _Space, descriptor: int, now_s: float) -> tup
             break
         if count == 0:
             connection.watched, connection.is_watching = inbox[at + 1], True
+            if inbox[at] >> 32 & 1:  # the header's flag
+                fetch_add(shared.totals, _EAGER_WATCHES, 1)
         elif inbox.view(np.float64)[at + 2] < now_s:
             fetch_add(shared.totals, _EXPIRED_IDS, count)
             space.counts[reads], reads = 0, reads + 1

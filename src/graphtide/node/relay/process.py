@@ -18,8 +18,8 @@ from graphtide.log.rpc import answering
 from graphtide.metadata.description import wait_for_description
 from graphtide.metadata.relays import keep_listed, set_relay, status_subject
 from graphtide.node import tuning
+from graphtide.node.json_logging import log_as_json
 from graphtide.node.listener import CONNECTIONS
-from graphtide.node.logs import log_as_json
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.relay.server import RelayServer
 from graphtide.node.relay.status import RelayStatus, relay_name

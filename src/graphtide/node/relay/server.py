@@ -22,8 +22,8 @@ from graphtide.client.read.direct import Addresses, DirectRoute
 from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.node.reads.connections import ReadConnection, Server
-from graphtide.node.reads.desk import Handler
 from graphtide.node.reads.pausing import RELAY_COSTS
+from graphtide.node.reads.question_connections import Handler
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.questions import Question, Reply
 from graphtide.protocol.reads import (
@@ -33,7 +33,7 @@ from graphtide.protocol.reads import (
     ID_BYTES,
     STALE,
     UNSURE,
-    Answer,
+    AnswerKind,
     relayed_row,
     token_digest,
 )
@@ -62,7 +62,7 @@ class _Read(NamedTuple):
     deadline: float
 
 
-_Send = Callable[[_Read, Answer, bytes], None]
+_Send = Callable[[_Read, AnswerKind, bytes], None]
 
 
 class RelayServer(Server):
@@ -119,7 +119,7 @@ class RelayServer(Server):
 
     def _welcome(self, connection: ReadConnection, replica: int) -> None:
         self._desk_of[connection] = self._desks[replica]
-        self._answer(connection, Answer.STATUS, 0, 0)
+        self._answer(connection, AnswerKind.STATUS, 0, 0)
 
     def _handler(self, replica: int) -> Handler:
         return self._desks[replica].pass_on
@@ -137,7 +137,7 @@ class RelayServer(Server):
         self.pause_ms = max(self.pause_ms, passed_on_ms)
         self._open_reads = +self._open_reads
         for connection in [*self._open_reads, *self._kept_waiting]:
-            self._answer(connection, Answer.STATUS, 0, self._flags(connection))
+            self._answer(connection, AnswerKind.STATUS, 0, self._flags(connection))
 
     def _tick(self, due_s: float, had_run_s: float) -> None:
         """Reads that queue in its sockets show in nothing but the lateness of its loop.
@@ -176,12 +176,12 @@ class RelayServer(Server):
             if read.deadline >= time.monotonic():
                 self._desk_of[connection].take(read)
             else:
-                self._send(read, Answer.LAST_ROWS, b"")
+                self._send(read, AnswerKind.LAST_ROWS, b"")
         self._kept_waiting[connection] = None
 
-    def _send(self, read: _Read, kind: Answer, body: bytes) -> None:
+    def _send(self, read: _Read, kind: AnswerKind, body: bytes) -> None:
         self._answer(read.connection, kind, read.ticket, self._flags(read.connection), body)
-        if kind == Answer.LAST_ROWS:
+        if kind == AnswerKind.LAST_ROWS:
             self._open_reads[read.connection] -= 1
             self.open_ids -= len(read.ids) // ID_BYTES
             if self._kept_waiting:
@@ -290,7 +290,7 @@ class _Convoy:
         for index, stop in enumerate(new.searchsorted(self._stops).tolist()):
             if start < stop:
                 self._owed[index] -= stop - start
-                kind = Answer.SOME_ROWS if self._owed[index] else Answer.LAST_ROWS
+                kind = AnswerKind.SOME_ROWS if self._owed[index] else AnswerKind.LAST_ROWS
                 self._send(self._reads[index], kind, packed[start * size : stop * size])
             start = stop
 
@@ -316,4 +316,4 @@ class _Convoy:
         self.lookup.close()
         for read, owed in zip(self._reads, self._owed, strict=True):
             if owed:
-                self._send(read, Answer.LAST_ROWS, b"")
+                self._send(read, AnswerKind.LAST_ROWS, b"")

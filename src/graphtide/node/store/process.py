@@ -19,9 +19,9 @@ from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import check_format, end_with_cluster
 from graphtide.metadata.stores import Store
+from graphtide.node.json_logging import log_as_json
 from graphtide.node.linux import boot_id
 from graphtide.node.listener import CONNECTIONS, Listener
-from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash, read_config
 from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer

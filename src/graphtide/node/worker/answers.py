@@ -20,14 +20,14 @@ from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.worker import Worker
 from graphtide.model.weights import Model
-from graphtide.node.reads.desk import QuestionDesk
+from graphtide.node.reads.question_connections import QuestionDesk
 from graphtide.node.startup import crash
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.view import ServedView
 from graphtide.protocol import questions
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import Error, InvalidInput, Unauthorized
-from graphtide.protocol.questions import HOLD_S, PROOF_BYTES, Outcome, Question, Reply, Topic
+from graphtide.protocol.questions import HOLD_S, PROOF_BYTES, Question, Reply, ReplyKind, Topic
 from graphtide.protocol.reads import STALE
 from graphtide.protocol.updates import Batch, decode
 
@@ -62,7 +62,7 @@ class Answerer:
         threading.Thread(target=self._run, name="questions", daemon=True).start()
 
     def handle(self, question: Question, reply: Callable[[Reply], None]) -> None:
-        """See `graphtide.node.reads.desk`."""
+        """See `graphtide.node.reads.question_connections`."""
         self._begin(_Job(question, reply, time.monotonic() + HOLD_S))
 
     def review(self) -> None:
@@ -162,15 +162,15 @@ def _attempt(compute: _Compute, base: Base, mark: int) -> Reply | None:
         body = compute(base)
     except Error as error:
         return _refusal(error)
-    return None if body is None else Reply(Outcome.DONE, mark, base.position, base.clock, body)
+    return None if body is None else Reply(ReplyKind.DONE, mark, base.position, base.clock, body)
 
 
 def _refusal(error: Error) -> Reply:
     if isinstance(error, InvalidInput):
-        return Reply.failure(Outcome.INVALID, error)
+        return Reply.failure(ReplyKind.INVALID, error)
     is_unauthorized = isinstance(error, Unauthorized)
-    return Reply.failure(Outcome.UNAUTHORIZED if is_unauthorized else Outcome.TOO_COSTLY, error)
+    return Reply.failure(ReplyKind.UNAUTHORIZED if is_unauthorized else ReplyKind.TOO_COSTLY, error)
 
 
 def _later(reason: str) -> Reply:
-    return Reply.failure(Outcome.LATER, reason)
+    return Reply.failure(ReplyKind.LATER, reason)

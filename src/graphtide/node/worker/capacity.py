@@ -54,6 +54,7 @@ _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there i
 _FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
 _SPARED_FOR_A_DUMP = 0.8  # of what is spare. Without the rest, writes would be refused meanwhile
 _FOR_OLD_ROWS = 0.99  # of the limit: a window that would go beyond it gives up the readers' view
+_CLEAR_OF_CACHES = 0.015  # of the limit: they give way before the graph's room is less
 _WORTH_TRIMMING = 0.01  # of the limit
 
 
@@ -122,7 +123,7 @@ class Capacity:
         self.room: Room | None = None  # unknown while the derived state is missing or behind
         self.fullness: dict[str, float] = {}
         self.limit_bytes = 0
-        self._old_bytes = ANY_AMOUNT
+        self._old_bytes = self._cache_bytes = ANY_AMOUNT
         self.dump_bytes = 0  # what one that begins now may take
         self.question_bytes = 0  # likewise
         self.window = WindowSize(0, 0, 0)
@@ -177,6 +178,9 @@ class Capacity:
         self.dump_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
         self.question_bytes = int(spare_bytes - self.dump_bytes) // 2
         self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
+        self._cache_bytes = max(
+            0, int(reserve.cache_bytes + spare_bytes - _CLEAR_OF_CACHES * limit_bytes)
+        )
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
         reason = describe_fullness(self._node, limit, self.fullness[limit])
@@ -199,7 +203,13 @@ class Capacity:
     def budget(self, numbers: int) -> Budget:
         """For the next windows, given how many numbers the graph had before it was measured."""
         least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
-        return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, self._old_bytes)
+        return Budget(
+            self.window.intake_bytes,
+            numbers + self._spare_ends,
+            least,
+            self._old_bytes,
+            self._cache_bytes,
+        )
 
     def recent_bytes(self, kept_bytes: int) -> int:
         """How much a feed may keep of the batches that it has given out, if it has kept so much."""

@@ -22,7 +22,7 @@ _LOOK_INTERVAL_S = 0.2
 _REPEAT_AFTER_S = 5.0
 
 
-class Sizes:
+class SizeHistory:
     """A partition's estimated sizes since its snapshot. No I/O.
 
     Estimates are compared with each other where possible, so that their error cancels out, and a
@@ -47,7 +47,7 @@ class Sizes:
 
 async def keep_reporting_growth(log: Log, worker: Worker, copies: CopyWatch) -> NoReturn:
     """Go on until cancelled."""
-    sizes, told, told_s = Sizes(), None, -math.inf
+    sizes, told, told_s = SizeHistory(), None, -math.inf
     while True:
         await asyncio.sleep(_LOOK_INTERVAL_S)
         snapshot = copies.newest

@@ -13,7 +13,7 @@ from typing import Self
 import msgspec
 
 from graphtide.dataflow.counters import Counters
-from graphtide.node.exchange.mesh import Traffic
+from graphtide.node.exchange.traffic import Traffic
 from graphtide.node.worker import threads
 
 REST, JOIN = "rest", "join"
@@ -56,6 +56,10 @@ class WindowTime(msgspec.Struct):
     phases: dict[str, PhaseTime]
 
     @property
+    def rest_s(self) -> float:
+        return self.phases[REST].wall_s if REST in self.phases else 0.0
+
+    @property
     def own_s(self) -> float:
         """How long it took, less what it waited for peers."""
         return self.wall_s - sum(each.peer_wait_s for each in self.phases.values())
@@ -66,7 +70,7 @@ class PhaseRecord(msgspec.Struct):
 
     totals: dict[str, PhaseTime] = {}
     stolen_s: float = 0.0
-    recent: list[WindowTime] = []  # the longest that ended in each of the last few seconds
+    recent: list[WindowTime] = []  # of each of the last few seconds, the longest but for its rest
     slow: list[WindowTime] = []
     slow_count: int = 0
     current: str = JOIN
@@ -124,7 +128,7 @@ class PhaseTimer:
             logger.warning("the window to position %d %s", position, _describe(window))
         if not record.recent or int(record.recent[-1].ended_s) != int(window.ended_s):
             record.recent = [*record.recent, window][-RECENT_SECONDS:]
-        elif wall_s > record.recent[-1].wall_s:
+        elif wall_s - window.rest_s > record.recent[-1].wall_s - record.recent[-1].rest_s:
             record.recent = [*record.recent[:-1], window]
 
     def _read_clocks(self) -> PhaseTime:

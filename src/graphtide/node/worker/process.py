@@ -42,8 +42,8 @@ from graphtide.model.files import as_accepted, load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
+from graphtide.node.json_logging import exit_at_once, log_as_json
 from graphtide.node.listener import CONNECTIONS
-from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.source import ViewSource
@@ -190,6 +190,7 @@ class WorkerProcess:
             feed.count_replaying = lambda: worker.replaying_readers
         dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
+        driver.is_hurried = server.threads.take_hurry
         epochs = Epochs(ownership, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())
         copies = CopyWatch(self._log, snapshots, assignment.partition)

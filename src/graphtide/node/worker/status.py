@@ -15,9 +15,9 @@ from graphtide.log.connection import Log
 from graphtide.log.rpc import canvass
 from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.topology import Topology
-from graphtide.node.exchange.mesh import Traffic
+from graphtide.node.exchange.traffic import Traffic
 from graphtide.node.listener import Connections, Port
-from graphtide.node.reads.threads import ReadCounters
+from graphtide.node.reads.counters import ReadCounters
 from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.phases import PhaseRecord
 from graphtide.node.worker.stragglers.diagnosis import Fault
@@ -182,6 +182,8 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
             f"the clock of {node} is {abs(by_ms) / 1000:,.0f} s {'fast' if by_ms > 0 else 'slow'}"
             for node, by_ms in sorted(sequencer.clock_errors_ms.items())
         ]
+        if sum(by_ms > 0 for by_ms in sequencer.clock_errors_ms.values()) > 1:
+            found.append("if that leap of their machine's clock is right, run `down` and `up`")
     found += [
         f"{each.node} cannot save snapshots, so the log goes on growing: {each.save_failure}"
         for each in workers

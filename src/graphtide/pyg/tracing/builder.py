@@ -37,7 +37,7 @@ class Unsupported(Exception):
     """The reason why something cannot be exported, and what to do. The tracer adds where it is."""
 
 
-class Arcs(NamedTuple):
+class ArcColumns(NamedTuple):
     """The columns of an edge_index."""
 
     relation: Relation
@@ -46,7 +46,7 @@ class Arcs(NamedTuple):
     is_matrix: bool = False  # the model takes an adj_t, whose self loops GCN treats differently
 
 
-Domain = int | Arcs  # what a value has rows for: a type's vertices, or arcs
+Domain = int | ArcColumns  # what a value has rows for: a type's vertices, or arcs
 
 
 class Input(Struct, frozen=True):
@@ -210,7 +210,7 @@ class Builder:
 
     def aggregate(
         self,
-        arcs: Arcs,
+        arcs: ArcColumns,
         value: Value | None,
         aggregator: Any = "sum",
         message: Any = "row",

@@ -138,7 +138,7 @@ def _is_alike_from(fewest: int, comparison: Callable[..., Any], bound: Any) -> b
     return bool(bound < fewest or (bound == fewest and comparison in (operator.lt, operator.ge)))
 
 
-class Shape(tuple[Any, ...]):
+class TracedSize(tuple[Any, ...]):
     """In place of a `torch.Size`, which holds only ints."""
 
     __class__ = torch.Size  # type: ignore[assignment]  # for isinstance
@@ -155,7 +155,7 @@ class Shape(tuple[Any, ...]):
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
-        return Shape(part) if isinstance(key, slice) else part
+        return TracedSize(part) if isinstance(key, slice) else part
 
 
 def as_int(*args: Any, **kwargs: Any) -> Any:

@@ -23,7 +23,7 @@ from graphtide.pyg.tracing.authors import is_librarys
 from graphtide.pyg.tracing.builder import (
     DST,
     SRC,
-    Arcs,
+    ArcColumns,
     Builder,
     Carry,
     Gather,
@@ -56,26 +56,26 @@ OTHER_EDGES = (
 )
 
 
-def _arcs_of(edge_index: object) -> Arcs:
+def _arcs_of(edge_index: object) -> ArcColumns:
     """An edge_index as arcs from its first row to its second."""
     if not (isinstance(edge_index, Index) and sorted(edge_index.ends) == [SRC, DST]):
         raise Unsupported(OTHER_EDGES)
     return edge_index.arcs if edge_index.ends[0] == SRC else messages.reverse(edge_index.arcs)
 
 
-def _end_of(index: object) -> tuple[Arcs, int]:
+def _end_of(index: object) -> tuple[ArcColumns, int]:
     if not (isinstance(index, Index) and len(index.ends) == 1):
         raise Unsupported(WHOLE_GRAPH)
     return index.arcs, index.ends[0]
 
 
-def _gather(builder: Builder, value: Value, arcs: Arcs, end: int) -> Value:
+def _gather(builder: Builder, value: Value, arcs: ArcColumns, end: int) -> Value:
     if builder.domains[value] != arcs.types[end]:
         raise Unsupported(OTHER_TYPE)
     return builder.add(Gather(value, end), arcs, builder.widths[value])
 
 
-def _on_arcs(call: Call, argument: Any, arcs: Arcs, dim: int = 0) -> Rows:
+def _on_arcs(call: Call, argument: Any, arcs: ArcColumns, dim: int = 0) -> Rows:
     """The rows that an argument has for these arcs, along `dim`."""
     if not isinstance(argument, Symbol):
         shape, axis = tuple(argument.shape), dim % argument.dim()
@@ -87,7 +87,9 @@ def _on_arcs(call: Call, argument: Any, arcs: Arcs, dim: int = 0) -> Rows:
     return argument
 
 
-def _carry(call: Call, rows: Rows, arcs: Arcs, result: Tensor, fill: Value | None = None) -> Rows:
+def _carry(
+    call: Call, rows: Rows, arcs: ArcColumns, result: Tensor, fill: Value | None = None
+) -> Rows:
     value = call.builder.add(Carry(rows.value, fill), arcs, rows.columns.size)
     return Rows(value, tuple(result.shape))
 
@@ -153,7 +155,7 @@ def _equal(call: Call, input: Any, other: Any) -> Symbol:
 # Self loops. Weights that were not given are refused only if they are used, so they pass through.
 
 
-def _with_loops(arcs: Arcs, self_loops: str | None, has_loops: bool) -> Arcs:
+def _with_loops(arcs: ArcColumns, self_loops: str | None, has_loops: bool) -> ArcColumns:
     if arcs.types[SRC] != arcs.types[DST]:
         raise Unsupported("there are no self loops between two types; pass add_self_loops=False")
     if arcs.has_loops and self_loops is None:
@@ -163,7 +165,11 @@ def _with_loops(arcs: Arcs, self_loops: str | None, has_loops: bool) -> Arcs:
 
 
 def _looped(
-    call: Call, edge_index: Index, edge_attr: Any, arcs: Arcs, fill: Callable[[Rows], Value | None]
+    call: Call,
+    edge_index: Index,
+    edge_attr: Any,
+    arcs: ArcColumns,
+    fill: Callable[[Rows], Value | None],
 ) -> tuple[Index, Any]:
     if edge_attr is not None and not isinstance(edge_attr, Refused):
         rows = _on_arcs(call, edge_attr, edge_index.arcs)
@@ -171,7 +177,7 @@ def _looped(
     return Index(arcs, edge_index.ends), edge_attr
 
 
-def _fill(call: Call, fill_value: Any, arcs: Arcs, rows: Rows) -> Value | None:
+def _fill(call: Call, fill_value: Any, arcs: ArcColumns, rows: Rows) -> Value | None:
     if isinstance(fill_value, str):
         if fill_value != "mean":
             raise Unsupported(

@@ -26,7 +26,7 @@ from graphtide.model.program import (
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.pyg.tracing.builder import (
     DST,
-    Arcs,
+    ArcColumns,
     Attributes,
     Builder,
     Carry,
@@ -83,7 +83,7 @@ class _Affine(NamedTuple):
 def aggregate(builder: Builder, message: Value, end: int, aggregator: str) -> Value:
     """The aggregate of the messages along the arcs that have each vertex at this end."""
     domain = builder.domains[message]
-    assert isinstance(domain, Arcs)
+    assert isinstance(domain, ArcColumns)
     parts = _parts(builder, message)
     builder.used_attributes |= {v for v in parts if isinstance(builder.operations[v], Attributes)}
     return _Aggregation(builder, domain, end).of(message, aggregator)
@@ -92,7 +92,7 @@ def aggregate(builder: Builder, message: Value, end: int, aggregator: str) -> Va
 def on_the_heaviest_loop(builder: Builder, value: Value) -> Value:
     """A value of self loops, for each vertex on its loop of the largest weight, or else 0."""
     loops = builder.domains[value]
-    assert isinstance(loops, Arcs)
+    assert isinstance(loops, ArcColumns)
     expansion, parts = _Expansion(builder, loops, DST, is_on_loops=False), []
     has_any = builder.with_constant(builder.aggregate(loops, None, "sum", "one"), "min", 1)
     for term in expansion.terms(value):
@@ -111,7 +111,7 @@ def on_the_heaviest_loop(builder: Builder, value: Value) -> Value:
     return builder.fold("add", parts)
 
 
-def reverse(arcs: Arcs) -> Arcs:
+def reverse(arcs: ArcColumns) -> ArcColumns:
     """The same arcs, from their dst to their src."""
     directions = {"forward": "reverse", "reverse": "forward", "both": "both"}
     relation = structs.replace(arcs.relation, direction=directions[arcs.relation.direction])
@@ -130,7 +130,7 @@ def _parts(builder: Builder, value: Value) -> set[Value]:
 class _Expansion:
     """Multiplies out values of `arcs`: on the graph's own, or on the loops that were added."""
 
-    def __init__(self, builder: Builder, arcs: Arcs, end: int, is_on_loops: bool) -> None:
+    def __init__(self, builder: Builder, arcs: ArcColumns, end: int, is_on_loops: bool) -> None:
         self._builder, self._arcs, self._end, self._is_on_loops = builder, arcs, end, is_on_loops
         self._sender = arcs.types[1 - end]
 
@@ -269,7 +269,7 @@ class _Expansion:
 class _Aggregation:
     """Of messages along `arcs`, at one of their ends."""
 
-    def __init__(self, builder: Builder, arcs: Arcs, end: int) -> None:
+    def __init__(self, builder: Builder, arcs: ArcColumns, end: int) -> None:
         self._builder = builder
         self._arcs = arcs if end == DST else reverse(arcs)
         self._sender, self._receiver = self._arcs.types

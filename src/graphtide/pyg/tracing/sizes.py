@@ -12,7 +12,7 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
-from graphtide.pyg.tracing.counts import Count, Counts, Shape, counts_in, plain
+from graphtide.pyg.tracing.counts import Count, Counts, TracedSize, counts_in, plain
 from graphtide.pyg.tracing.gate import is_asked_by_the_model
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
@@ -79,7 +79,7 @@ class Step(NamedTuple):
     args: Any
     kwargs: dict[str, Any]
     counts: list[Count]  # among its arguments
-    shapes: list[Shape]
+    shapes: list[TracedSize]
     is_of_constants: bool  # of which one is as long as the graph
 
 
@@ -108,14 +108,14 @@ class Sizes:
         """Whatever else the example has for each of them grows with them."""
         self._given.add(edge_index.shape[1])
 
-    def shape_of(self, tensor: Tensor) -> Shape:
+    def shape_of(self, tensor: Tensor) -> TracedSize:
         """With counts for the lengths that grow."""
         if is_lazy(tensor):
-            return Shape()
+            return TracedSize()
         axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
         is_cut = bool(self.cut) and tensor in self.cut
         axes = (0, 1) if axis == 0 and tensor.layout != torch.strided else (axis,)
-        return Shape(
+        return TracedSize(
             Count(length, self.counts, n in axes, owner=self._owner(tensor, length), is_cut=is_cut)
             if n in axes or (axis is None and length in growing)
             else length
@@ -328,14 +328,14 @@ def _makes_pieces(step: Step) -> bool:
     return not any(isinstance(each, list | tuple) for each in given)
 
 
-def _takes_all_that_grows(key: object, shape: Shape) -> bool:
+def _takes_all_that_grows(key: object, shape: TracedSize) -> bool:
     parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
     if not all(each is ... or isinstance(each, int | slice) for each in parts):
         return False
     return all(_is_everything(part) for part, _ in _along_what_grows(key, shape))
 
 
-def _along_what_grows(key: object, shape: Shape) -> list[tuple[Any, int]]:
+def _along_what_grows(key: object, shape: TracedSize) -> list[tuple[Any, int]]:
     """The parts of an index that apply to such axes, each with the length of its axis."""
     given = key if isinstance(key, tuple | list) else (key,)
     parts = [each for each in given for _ in range(_axes_taken_by(each))]

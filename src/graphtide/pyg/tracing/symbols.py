@@ -9,7 +9,7 @@ from torch import Tensor
 
 from graphtide.model.program import Value
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.pyg.tracing.builder import Arcs, Builder, Domain, Unsupported
+from graphtide.pyg.tracing.builder import ArcColumns, Builder, Domain, Unsupported
 
 WHOLE_GRAPH = (
     "it combines the rows of many vertices other than along edges, as pooling or a norm over the "
@@ -48,7 +48,7 @@ class Rows(Symbol):
 class Index(Symbol):
     """The vertices at one end of each arc or, as an edge_index, at two."""
 
-    arcs: Arcs
+    arcs: ArcColumns
     ends: tuple[int, ...]
 
 
@@ -56,16 +56,16 @@ class Index(Symbol):
 class Kinds(Symbol):
     """An edge_type: arcs of number n are those of the relation `numbered[n]`."""
 
-    arcs: Arcs
-    numbered: Callable[[int], Arcs]
+    arcs: ArcColumns
+    numbered: Callable[[int], ArcColumns]
 
 
 @dataclass(frozen=True)
 class Mask(Symbol):
     """Is true for those arcs of `whole` that are in `part`."""
 
-    whole: Arcs
-    part: Arcs
+    whole: ArcColumns
+    part: ArcColumns
 
 
 OfArcs = Index | Kinds | Mask  # which have a number for each arc, and none for a vertex

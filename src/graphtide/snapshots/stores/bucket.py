@@ -40,7 +40,7 @@ from graphtide.snapshots.stores.blobs import (
     slices,
 )
 from graphtide.snapshots.stores.parts import PART_BYTES, count_parts, is_sound, new_buffer, span_of
-from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread, run_in_thread
+from graphtide.snapshots.stores.retries import Lasting, RetryBudget, in_thread, run_in_thread
 
 _PARTS_IN_FLIGHT = 16  # one connection to S3 carries 50 to 90 MB/s
 _DELETES_PER_REQUEST = 1000
@@ -271,11 +271,11 @@ def _unsound(blob: Blob) -> StorageError:
     return Lasting(f"the bucket's copy of {blob.name} is incomplete or corrupt")
 
 
-def _new_patience() -> Patience:
-    return Patience(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
+def _new_patience() -> RetryBudget:
+    return RetryBudget(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
 
 
-def _insist_on(patience: Patience, request: Callable[[], _Result]) -> _Result:
+def _insist_on(patience: RetryBudget, request: Callable[[], _Result]) -> _Result:
     result = patience.insist_on(talking_to_bucket()(request))
     patience.parts_moved += 1
     return result

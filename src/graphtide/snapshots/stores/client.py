@@ -19,7 +19,7 @@ from graphtide.snapshots.stores import calls
 from graphtide.snapshots.stores.blobs import Blob, Delivery, PartReader, StorageError, checksum
 from graphtide.snapshots.stores.fanout import LONGEST_OUTAGE_S, Fanout
 from graphtide.snapshots.stores.parts import is_sound, new_buffer, span_of
-from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread, run_in_thread
+from graphtide.snapshots.stores.retries import Lasting, RetryBudget, in_thread, run_in_thread
 from graphtide.snapshots.stores.wire import Refusal, Request
 
 _AVOIDED_S = 30.0  # for which a store that has failed a reader is asked last
@@ -91,7 +91,7 @@ class _Reader:
         self._request = Request(token, "get", blob)
         asking = partial(_is_known_to_have, Request(token, "has", blob))
         self._answers = {store: in_thread(partial(asking, store)) for store in stores}
-        self._patience = Patience(0.0, LONGEST_OUTAGE_S)
+        self._patience = RetryBudget(0.0, LONGEST_OUTAGE_S)
         self._counting = threading.Lock()
         self._downloads = Counter[Store]()  # in progress
         self._failed_s = dict.fromkeys(stores, -math.inf)

@@ -18,7 +18,7 @@ from graphtide.metadata.stores import SAFE_COPIES, Store, well_placed
 from graphtide.snapshots.stores import calls
 from graphtide.snapshots.stores.blobs import StorageError
 from graphtide.snapshots.stores.parts import is_last
-from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread
+from graphtide.snapshots.stores.retries import Lasting, RetryBudget, in_thread
 from graphtide.snapshots.stores.wire import Busy, Refusal, Request
 
 LONGEST_OUTAGE_S = 120.0  # of a store, that a transfer outlasts
@@ -35,7 +35,7 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Target:
     store: Store
-    patience: Patience = field(default_factory=lambda: Patience(0.0, LONGEST_OUTAGE_S))
+    patience: RetryBudget = field(default_factory=lambda: RetryBudget(0.0, LONGEST_OUTAGE_S))
     failure: str | None = None  # why it has been left behind
 
     @property

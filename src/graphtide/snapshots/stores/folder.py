@@ -4,6 +4,10 @@ A file that has a blob's name was complete, checked and fsynced before it got th
 that broke off is kept under another name, even across a restart, so that it can be resumed. It goes
 when it is garbage, when it has been idle for long, or when another upload needs its room.
 Deleting a file does not disturb a reader that has it open. Methods block; any thread may call them.
+
+The log keeps room for the successor of each copy, and refuses writes if it cannot. That is not so
+for an *overflow* copy, which a log node holds only for want of workers. Such a copy may take half
+of the free room, so that losing a worker stops no writes.
 """
 
 import errno
@@ -18,9 +22,10 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Self
 
+from graphtide.log.health import OVERFLOW_SUFFIX
 from graphtide.protocol.files import sync
 from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
-from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
+from graphtide.snapshots.stores.intake import IncomingUpload, drop_from_cache, rest
 from graphtide.snapshots.stores.parts import Checker, count_parts, new_buffer, span_of
 from graphtide.snapshots.stores.wire import CHUNK_BYTES, Busy
 
@@ -48,6 +53,7 @@ class Folder:
     """The blobs under `path`, which leave `reserve_bytes` of its disk free."""
 
     def __init__(self, path: Path, reserve_bytes: int) -> None:
+        self.is_overflow: Callable[[Blob, int], bool] = lambda blob, size_bytes: False
         self._path = path
         self._reserve_bytes = reserve_bytes
         self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
@@ -59,7 +65,12 @@ class Folder:
         sync(path.parent)
         for file in path.glob("*.*"):
             is_resumable = (blob := Blob.parse(file.stem)) and blob.seed and blob == blob.begun
-            if file.suffix == _DELETED or (file.suffix == _PARTIAL and not is_resumable):
+            is_stray = file.suffix == OVERFLOW_SUFFIX and not file.with_suffix("").exists()
+            if (
+                is_stray
+                or file.suffix == _DELETED
+                or (file.suffix == _PARTIAL and not is_resumable)
+            ):
                 file.unlink()
 
     @property
@@ -122,6 +133,7 @@ class Folder:
         self._verified.pop(blob, None)
         self._unbroken.discard(blob.begun)
         _delete(self._path / blob.name)
+        self._overflow_mark(blob).unlink(missing_ok=True)
         _delete(self._partial(blob))
 
     def delete_idle_uploads(self, idle_s: float = _LONGEST_IDLE_S) -> None:
@@ -135,7 +147,7 @@ class Folder:
                     _delete(doomed)
 
     @contextmanager
-    def receiving(self, blob: Blob, room_bytes: int, *, urgent: bool) -> Iterator[Intake]:
+    def receiving(self, blob: Blob, room_bytes: int, *, urgent: bool) -> Iterator[IncomingUpload]:
         """Begin an upload, or resume it. Raises at once if the disk is too full for it.
 
         If the block has added the last part, the blob would survive a power cut when it ends.
@@ -144,7 +156,7 @@ class Folder:
         with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0) as file:
             if not (_lock(file, fcntl.LOCK_EX) and _is_named(file, path)):
                 raise Busy(f"{blob.name} is being sent already")
-            intake = Intake(blob, file, self._turn_at_disk, urgent)
+            intake = IncomingUpload(blob, file, self._turn_at_disk, urgent)
             if intake.parts == 0:
                 self._unbroken.add(blob.begun)
             try:
@@ -156,19 +168,20 @@ class Folder:
                     path.unlink(missing_ok=True)
                 raise
             if whole := intake.whole:
+                self.mark_if_overflow(whole, max(room_bytes, whole.size_bytes))
                 path.rename(self._path / whole.name)
                 sync(self._path)
                 if blob.begun in self._unbroken:  # or else it counts once it has been scrubbed
                     self._verified[whole] = _Stamp.of(os.fstat(file.fileno()))
                 self._unbroken.discard(blob.begun)
 
-    def extend(self, intake: Intake, size_bytes: int) -> None:
+    def extend(self, intake: IncomingUpload, size_bytes: int) -> None:
         """See that an upload is still wanted, and has so much room. Or raise `StorageError`."""
         if not _is_named(intake.file, self._partial(intake.blob)):
             raise StorageError(f"{intake.blob.name} has been overtaken, or given up")
         if (more_bytes := size_bytes - os.fstat(intake.file.fileno()).st_size) > 0:
             with self._allocating:
-                self.make_room(more_bytes)
+                self.make_room(more_bytes + self.margin_bytes(intake.blob, size_bytes))
                 os.posix_fallocate(intake.file.fileno(), size_bytes - more_bytes, more_bytes)
 
     def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
@@ -189,6 +202,19 @@ class Folder:
             return "its checksum is wrong"
         self._verified[blob] = stamp
         return None
+
+    def mark_if_overflow(self, blob: Blob, size_bytes: int) -> None:
+        """Tell the log whether to keep room for the copy's successor."""
+        mark = self._overflow_mark(blob)
+        with suppress(OSError):  # the log then keeps that room, as it should on a full disk
+            if not self.is_overflow(blob, size_bytes):
+                mark.unlink(missing_ok=True)
+            elif not mark.exists():
+                mark.touch()
+
+    def margin_bytes(self, blob: Blob, size_bytes: int) -> int:
+        """What a copy of this size must leave free, besides the reserve."""
+        return size_bytes if self.is_overflow(blob, size_bytes) else 0
 
     def make_room(self, size_bytes: int) -> None:
         """Raises `StorageError` if the disk is too full, even without the idle uploads."""
@@ -218,6 +244,9 @@ class Folder:
             return _Stamp.of((self._path / blob.name).stat())
         except OSError:
             return None
+
+    def _overflow_mark(self, blob: Blob) -> Path:
+        return self._path / (blob.name + OVERFLOW_SUFFIX)
 
     def _partial(self, blob: Blob) -> Path:
         return self._path / (blob.begun.name + _PARTIAL)

@@ -140,11 +140,12 @@ def add(
     first = span.start
     while first < span.stop:
         run = range(first, min(first + RUN, span.stop))
-        if aggregation.limbs or aggregation.extremes:
+        if aggregation.limbs > 1:
+            sums.add_limbs(aggregation, _sums_of(totals), row, relation, inbox, run)
+        if aggregation.limbs == 1 or aggregation.extremes:
             _add_tops_and_maxima(aggregation, totals, row, relation, inbox, run)
-        elif aggregation.width:
+        elif aggregation.width and not aggregation.limbs:
             prefetch_rows(inbox, range(run.start + RUN, run.stop + RUN), bytes_read(aggregation))
-        sums.add_below_top(aggregation, _sums_of(totals), row, relation, inbox, run)
         extrema.add_minima(aggregation, totals.maxima, row, relation, inbox, run)
         _add_digits(aggregation.functions, aggregation, totals, row, relation, own, inbox, run)
         first += RUN
@@ -162,7 +163,7 @@ def _add_tops_and_maxima(
             ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
             lanes = lanes_of(aggregation, message_at(inbox, i), column)
             total, largest = total + sums.top_term(aggregation, lanes), maximum(lanes, largest)
-        if aggregation.limbs:
+        if aggregation.limbs == 1:
             sums.add_to_top(aggregation, _sums_of(totals), row, relation, column, total)
         if aggregation.extremes:
             cell = extrema.cell_of(aggregation, relation, 0, column)
@@ -186,9 +187,7 @@ def _add_digits(
         row_bytes = bytes_read(aggregation)
         attention.add(functions, totals.digits, row, relation, own, inbox, run, 1, row_bytes)
     elif functions.has_var or functions.has_std:
-        for i in run:
-            message = message_at(inbox, i)
-            moments.add(aggregation, functions, totals.digits, row, relation, message, 1)
+        moments.add(aggregation, functions, totals.digits, row, relation, inbox, run, 1)
 
 
 @inline
@@ -228,13 +227,14 @@ def _change_digits(
     if functions is None:
         return False
     relation, state = aggregation.relation_of[message.tag] + 0, totals.digits  # as an int64
-    if message.row and functions.heads:
-        entries = on_stack(message.tag << COPY_BITS)
-        one = Inbox(entries, on_stack(message.row), on_stack(message.attributes))
+    if message.row == 0 or state.shape[1] == 0:
+        return False
+    entries = on_stack(message.tag << COPY_BITS)
+    one = Inbox(entries, on_stack(message.row), on_stack(message.attributes))
+    if functions.heads:
         is_emptied = attention.add(functions, state, row, relation, own, one, range(1), copies, 0)
         return is_emptied and totals.counts[row, relation] > 0
-    if message.row and (functions.has_var or functions.has_std):
-        moments.add(aggregation, functions, state, row, relation, message, copies)
+    moments.add(aggregation, functions, state, row, relation, one, range(1), copies)
     return False
 
 

@@ -16,7 +16,7 @@ it is added at the end.
 """
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -26,29 +26,30 @@ from graphtide.dataflow.operators.aggregators.logits import (
     Head,
     activated,
     head_of,
-    logit_of,
+    logit_in,
+    products_of,
     self_loop,
+    sum_of,
     value_of,
 )
 from graphtide.dataflow.operators.aggregators.messages import (
     ATTRIBUTE,
+    Cursor,
     Inbox,
-    Message,
     message_at,
     tag_of,
 )
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.functions import exp
 from graphtide.kernels.lanes import (
-    CACHE_LINE_BYTES,
     LANES,
+    PART,
     ROUNDER,
     Lanes,
     add_lanes,
     any_lane,
     convert,
     first_lanes,
-    fixed_point,
     lane,
     lane_numbers,
     largest_lane,
@@ -57,10 +58,12 @@ from graphtide.kernels.lanes import (
     minimum,
     multiply_add,
     number_at,
+    on_stack,
     padded,
     prefetch_near,
     rounded,
     splat,
+    stack_row,
     store,
     store_at,
     where,
@@ -70,33 +73,54 @@ from graphtide.model.aggregation import (
     DIGIT_BITS,
     LARGEST_WEIGHT,
     Aggregation,
+    Function,
     Functions,
 )
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Float64s, Int64s
 
 _BIN = math.log(BASE)
 _HALF_BIN = _BIN / 2 + 0.5  # with room for the rounding of a huge logit's bin
-_NO_LOGIT = -1e300
+_NO_BIN = -1e300
 _TOP, _IN_TOP = LANES - 1, LANES - 2  # among a head's first lanes. The top is a float64's bits
-_AHEAD = 2 * LANES  # messages
-_PREFETCHED_BYTES = 2 * LANES * 8  # for each set of lanes that is added: a value's and a key's
-_Cursor = tuple[int, int]  # the next message to prefetch, and the byte of its row
+_LONGEST_RUN = 2 * LANES  # messages, whose rows should fit the first level of the cache
+_HEADS_AT_ONCE = 8  # whose logits for a run fit a `stack_row`
 _FURTHEST = 16.0  # bins apart, beyond which the lower weight is as good as none
 
 
 class _Run(NamedTuple):
-    """Up to `LANES` messages of one source, with their weights for one head."""
+    """Some messages of one source to one receiver, and room for their logits, head by head."""
 
     inbox: Inbox
-    arcs: range
-    weights: Lanes
+    first: int
+    length: int
+    source: int
+    own: int
+    bins: Float64s
+    weights: Float64s
+    factors: Float64s  # what the values are multiplied by
+
+
+class _Target(NamedTuple):
+    """The state that so many copies of a run are added to."""
+
+    state: Int64s
+    row: int
+    relation: int
     copies: int
-    row_bytes: int  # to prefetch
 
 
 @inline
 def _whole_lanes(width: int) -> int:
     return (width + LANES - 1) & -LANES
+
+
+@inline
+def _bundle_size(functions: Functions) -> int:
+    """How many heads share their lanes. It divides `_HEADS_AT_ONCE`."""
+    size, width = 1, max(functions.key_width, functions.value_width)
+    while size < _HEADS_AT_ONCE and 2 * size * width <= LANES:
+        size *= 2
+    return size
 
 
 @inline
@@ -164,65 +188,140 @@ def _raise_top(functions: Functions, state: Int64s, row: int, cell: int, top: fl
 
 
 @inline
-def _add_weights(
-    functions: Functions, state: Int64s, row: int, cell: int, logits: Lanes, copies: int
+def _weigh(functions: Functions, run: _Run, first_head: int, example: Any) -> None:
+    """Set the bins and weights of up to `_HEADS_AT_ONCE` heads, which share the exponentials."""
+    heads, size = min(_HEADS_AT_ONCE, functions.heads - first_head), _bundle_size(functions)
+    filled, done = heads * run.length, 0
+    store(run.weights, 0, filled & -LANES, splat(0.0))
+    while done < heads:
+        head, at = head_of(functions, run.source, first_head + done, run.own), done * run.length
+        count = 1 if functions.function == Function.GAT else min(size, heads - done)
+        if functions.function == Function.GAT:
+            for i in range(run.length):
+                message = message_at(run.inbox, run.first + i)
+                run.weights[0, np.uint64(at + i)] = sum_of(functions, head, message, example)
+        else:
+            for i in range(run.length):
+                message = message_at(run.inbox, run.first + i)
+                products = products_of(functions, head, count, message, example)
+                for place in range(count):
+                    logit = logit_in(functions, products, place)
+                    run.weights[0, np.uint64(at + place * run.length + i)] = logit
+        done += count
+    for at in range(0, filled, LANES):
+        bins, weights = _in_bins(activated(functions, load(run.weights, 0, at)))
+        store(run.bins, 0, at, bins)
+        store(run.weights, 0, at, weights)
+
+
+@inline
+def _add_weights(functions: Functions, run: _Run, head: int, target: _Target) -> bool:
+    """One head's, whose factors it sets. Says whether that leaves its top empty."""
+    state, row, relation, copies = target
+    first, cell = head % _HEADS_AT_ONCE * run.length, _cell(functions, relation, head)
+    length, highest = functions.first_moment.length, splat(_NO_BIN)
+    for at in range(0, run.length, LANES):
+        bins = where(first_lanes(run.length - at), load(run.bins, 0, first + at), splat(_NO_BIN))
+        highest = maximum(bins, highest)
+    top = _raise_top(functions, state, row, cell, largest_lane(highest))
+    for at in range(0, run.length, LANES):
+        counts = where(first_lanes(run.length - at), splat(1.0), splat(0.0))
+        above = where(counts > splat(0.0), load(run.bins, 0, first + at) - splat(top), splat(0.0))
+        weights = where(counts > splat(0.0), load(run.weights, 0, first + at), splat(0.0))
+        in_top = min(run.length - at, LANES)
+        if any_lane(above != splat(0.0)):
+            weights = weights * _worth(maximum(above, splat(np.float64(-length))))
+            in_top = int(add_lanes(where(above == splat(0.0), counts, splat(0.0))))
+        state[row, np.uint64(cell + _IN_TOP)] += copies * in_top
+        store(run.factors, 0, first + at, weights * splat(functions.first_moment.scale))
+        term = weights * splat(BASE / 2 / LARGEST_WEIGHT)
+        for digit in range(length):
+            state[row, np.uint64(cell + digit)] += copies * int(add_lanes(rounded(term)))
+            if not any_lane(term != rounded(term)):
+                break
+            term = (term - rounded(term)) * splat(BASE)
+    if state[row, cell + _IN_TOP]:
+        return False
+    state[row, cell + _TOP] = 0
+    return True
+
+
+@inline
+def _prefetch_ends(run: _Run, row_bytes: int) -> None:
+    """The last line of each of the next run's rows. Misses in the TLB overlap only in a burst."""
+    ahead = run.first + _LONGEST_RUN
+    for i in range(ahead, ahead + run.length if row_bytes else 0):
+        prefetch_near(run.inbox.rows[np.uint64(i)] + row_bytes - 1)
+
+
+@inline
+def _term(functions: Functions, head: Head, heads: int, run: _Run, i: int, column: int) -> Lanes:
+    at = head.number % _HEADS_AT_ONCE * run.length + i
+    factors = splat(run.factors[0, np.uint64(at)])
+    for place in range(1, heads):
+        later = splat(run.factors[0, np.uint64(at + place * run.length)])
+        factors = where(first_lanes(place * functions.value_width), factors, later)
+    message = message_at(run.inbox, run.first + i)
+    return value_of(functions, head, message, column, ATTRIBUTE) * factors
+
+
+@inline
+def _split_terms(
+    functions: Functions, head: Head, heads: int, run: _Run, column: int, fractions: Float64s
 ) -> Lanes:
-    """Returns the weights, in the unit that the values are to be multiplied by."""
-    length, (bins, weights) = functions.first_moment.length, _in_bins(logits)
-    top = _raise_top(functions, state, row, cell, largest_lane(bins))
-    weights = weights * _worth(maximum(bins - splat(top), splat(np.float64(-length))))
-    in_top = add_lanes(where(bins == splat(top), splat(1.0), splat(0.0)))
-    state[row, cell + _IN_TOP] += copies * int(in_top)
-    term = weights * splat(BASE / 2 / LARGEST_WEIGHT)
-    for digit in range(length):
-        state[row, cell + digit] += copies * int(add_lanes(rounded(term)))
-        term = (term - rounded(term)) * splat(BASE)
-    return weights * splat(functions.first_moment.scale)
-
-
-@inline
-def _prefetch_next(run: _Run, cursor: _Cursor) -> _Cursor:
-    """A few lines at a time, whole row by whole row, so that memory works while the sums do."""
-    ahead, offset = cursor
-    if run.row_bytes == 0 or ahead >= run.arcs.stop + _AHEAD:
-        return cursor
-    for line in range(0, _PREFETCHED_BYTES, CACHE_LINE_BYTES):
-        prefetch_near(run.inbox.rows[np.uint64(ahead)] + min(offset + line, run.row_bytes - 1))
-    offset += _PREFETCHED_BYTES
-    return (ahead, offset) if offset < run.row_bytes else (ahead + 1, 0)
-
-
-@inline
-def _term(functions: Functions, head: Head, run: _Run, i: int, column: int) -> Lanes:
-    value = value_of(functions, head, message_at(run.inbox, i), column, ATTRIBUTE)
-    return value * splat(lane(run.weights, i - run.arcs.start))
+    """Set their fractions, and return the sum of their first digits."""
+    wholes = digits.minus_bias(run.length)
+    for i in range(run.length):
+        whole, fraction = digits.split(_term(functions, head, heads, run, i, column), 1.0)
+        store(fractions, 0, i * LANES, fraction)
+        wholes = wholes + whole
+    return wholes
 
 
 @inline
 def _add_values(
-    functions: Functions, head: Head, run: _Run, state: Int64s, row: int, cell: int, cursor: _Cursor
-) -> _Cursor:
-    """As `digits.add`, with the first digits in registers. Only a tiny term has any further."""
-    length, down = functions.first_moment.length, splat(-BASE)
+    functions: Functions, head: Head, heads: int, run: _Run, target: _Target, cursor: Cursor
+) -> Cursor:
+    """Of a bundle of so many heads. As `digits.add`, with the first digits in registers."""
+    wanted, found, wholes = functions.first_moment.length - 1, stack_row(), stack_row()
     for column in range(0, functions.value_width, LANES):
-        a = b = c = d = splat(0.0)
-        has_more = first_lanes(0)
-        for i in run.arcs:
-            cursor, term = _prefetch_next(run, cursor), _term(functions, head, run, i, column)
-            first, second = rounded(term), rounded(term * splat(BASE))
-            third, fourth = rounded(term * splat(BASE**2)), rounded(term * splat(BASE**3))
-            a, b = a + first, b + multiply_add(first, down, second)
-            c, d = c + multiply_add(second, down, third), d + multiply_add(third, down, fourth)
-            has_more = has_more | (fourth != term * splat(BASE**3))
-        at = cell + LANES + column * length
-        for digit, summed in enumerate((a, b, c, d)):
-            add_to(state, row, at + digit * LANES, fixed_point(summed, 1.0), run.copies)
-        if length > ATTENTION_DIGITS and any_lane(has_more):
-            for i in run.arcs:
-                term = _term(functions, head, run, i, column) * splat(BASE**3)
-                further, rest = at + ATTENTION_DIGITS * LANES, (term - rounded(term)) * splat(BASE)
-                digits.add(state, row, further, length - ATTENTION_DIGITS, rest, run.copies)
+        if heads == 1 and not functions.has_edge_values:  # compiled apart, with no inner loop
+            summed = _split_terms(functions, head, 1, run, column, found)
+        else:
+            summed = _split_terms(functions, head, heads, run, column, found)
+        store(wholes, 0, 0, convert(summed, np.float64))
+        cursor = digits.add_up_fractions(found, run.length, BASE, wanted, run.inbox, cursor)
+        for place in range(heads):
+            one = head_of(functions, run.source, head.number + place, run.own)
+            _keep_values(functions, one, run, target, column, wholes, found, place)
     return cursor
+
+
+@inline
+def _keep_values(
+    functions: Functions,
+    head: Head,
+    run: _Run,
+    target: _Target,
+    column: int,
+    wholes: Float64s,
+    found: Float64s,
+    place: int,
+) -> None:
+    """Add one head's part of its bundle's first digits. Only a tiny term has any further."""
+    (state, row, relation, copies), length = target, functions.first_moment.length
+    cell = _cell(functions, relation, head.number) + LANES + column * length
+    is_own, further = first_lanes(functions.value_width - column), ATTENTION_DIGITS * LANES
+    own, first = where(is_own, splat(-1), splat(0)), place * functions.value_width
+    add_to(state, row, cell, digits.found_at(wholes, first) & own, copies)
+    for at in range(0, further - LANES, LANES):
+        summed = digits.found_at(found, first + at) + digits.minus_bias(run.length)
+        add_to(state, row, cell + LANES + at, summed & own, copies)
+    if digits.has_rest(digits.found_at(found, first + further - LANES) & own):
+        for i in range(run.length):
+            term = _term(functions, head, 1, run, i, column) * splat(BASE**3)
+            rest = where(is_own, (term - rounded(term)) * splat(BASE), splat(0.0))
+            digits.add(state, row, cell + further, length - ATTENTION_DIGITS, rest, copies)
 
 
 @inline
@@ -239,24 +338,15 @@ def _add_attributes(
 
 
 @inline
-def _next_run(functions: Functions, inbox: Inbox, span: range) -> tuple[int, range]:
-    """The first message's source, and up to `LANES` messages from there on that all have it."""
-    sources, stop = functions.source_of, span.start + 1
-    source = sources[tag_of(inbox.entries[span.start])]
-    last = min(span.start + LANES, span.stop)
-    while stop < last and sources[tag_of(inbox.entries[np.uint64(stop)])] == source:
-        stop += 1
-    return np.int64(source), range(span.start, stop)  # type: ignore[return-value]
-
-
-@inline
-def _logits_of(functions: Functions, head: Head, inbox: Inbox, arcs: range) -> Lanes:
-    """One in each lane, so that they share the cost of an exponential."""
-    logits = splat(0.0)
-    for i in arcs:
-        logit = logit_of(functions, head, message_at(inbox, i), ATTRIBUTE)
-        logits = where(lane_numbers() == splat(i - arcs.start), splat(logit), logits)
-    return where(first_lanes(len(arcs)), activated(functions, head, logits), splat(_NO_LOGIT))
+def _next_run(functions: Functions, inbox: Inbox, first: int, stop: int) -> tuple[int, int]:
+    """How many messages from the `first` on make a run, and their source."""
+    sources, length, most = functions.source_of, 1, min(_LONGEST_RUN, stop - first)
+    if len(functions.offsets) == 1:
+        return most, 0
+    source = sources[tag_of(inbox.entries[first])]
+    while length < most and sources[tag_of(inbox.entries[np.uint64(first + length)])] == source:
+        length += 1
+    return length, np.int64(source)  # type: ignore[return-value]
 
 
 @kernel
@@ -275,22 +365,28 @@ def add(
 
     Meanwhile it prefetches so many bytes of the rows that come next.
     """
-    is_emptied, arcs = False, range(span.start, span.start)
-    while arcs.stop < span.stop:
-        source, arcs = _next_run(functions, inbox, range(arcs.stop, span.stop))
-        cursor = arcs.start + _AHEAD, 0
+    bins, weights, factors = stack_row(), stack_row(), stack_row()
+    target = _Target(state, row, relation, copies)
+    is_emptied, first, size = False, span.start, _bundle_size(functions)
+    steps = (functions.heads + size - 1) // size * _whole_lanes(functions.value_width) // PART
+    while first < span.stop:
+        length, source = _next_run(functions, inbox, first, span.stop)
+        run = _Run(inbox, first, length, source, own, bins, weights, factors)
+        _prefetch_ends(run, row_bytes)
+        cursor = Cursor(first + _LONGEST_RUN, 0, steps, row_bytes)
         for number in range(functions.heads):
-            head, cell = head_of(functions, source, number, own), _cell(functions, relation, number)
-            logits = _logits_of(functions, head, inbox, arcs)
-            weights = _add_weights(functions, state, row, cell, logits, copies)
-            run = _Run(inbox, arcs, weights, copies, row_bytes)
-            cursor = _add_values(functions, head, run, state, row, cell, cursor)
-            if state[row, cell + _IN_TOP] == 0:
-                state[row, cell + _TOP], is_emptied = 0, True
+            if number % _HEADS_AT_ONCE == 0:
+                _weigh(functions, run, number, ATTRIBUTE)
+            is_emptied |= _add_weights(functions, run, number, target)
+            place = number & size - 1
+            if place == size - 1 or number == functions.heads - 1:
+                head = head_of(functions, source, number - place, own)
+                cursor = _add_values(functions, head, place + 1, run, target, cursor)
         if functions.second_moment.length:
             cell = _cell(functions, relation, functions.heads)
-            for i in arcs:
+            for i in range(first, first + length):
                 _add_attributes(functions, state, row, cell, inbox.attributes[i], copies)
+        first += length
     return is_emptied
 
 
@@ -342,29 +438,27 @@ def _finish_head(
     row: int,
     cell: int,
     head: Head,
-    loop: Message,
+    loop: _Run,
     target: int,
 ) -> None:
-    """Write it to the row at `target`. The self loop may be none."""
+    """Write it to the row at `target`. The self loop, if there is one, has been weighed."""
     length, scale = functions.first_moment
     summed, of_loop = 0.0, 0.0
     for digit in range(length - 1, -1, -1):
         summed = summed / BASE + state[row, cell + digit]
     summed *= 2 * LARGEST_WEIGHT / BASE
-    if loop.row:
-        bins, weights = _in_bins(
-            activated(functions, head, splat(logit_of(functions, head, loop, 0.0)))
-        )
-        above = bins - splat(_top_of(state, row, cell))
+    if loop.length:
+        at = head.number % _HEADS_AT_ONCE
+        above = splat(loop.bins[0, at] - _top_of(state, row, cell))
         above = minimum(maximum(above, splat(-_FURTHEST)), splat(_FURTHEST))
-        of_loop = lane(weights * _worth(above), 0)
+        of_loop = loop.weights[0, at] * lane(_worth(above), 0)
     share = 1 / (summed + of_loop) if summed + of_loop else 0.0
     for column in range(0, functions.value_width, LANES):
         value = digits.total(state, row, cell + LANES + column * length, length) * splat(1 / scale)
-        if loop.row:
-            value = multiply_add(
-                value_of(functions, head, loop, column, 0.0), splat(of_loop), value
-            )
+        if loop.length:
+            own = value_of(functions, head, message_at(loop.inbox, 0), column, 0.0)
+            own = where(first_lanes(functions.value_width - column), own, splat(0.0))
+            value = multiply_add(own, splat(of_loop), value)
         store_at(target, head.first_value + column, value * splat(share))
 
 
@@ -387,11 +481,14 @@ def finish(
         source = functions.loop_sources[vertex_type, relation]
     cell = _cell(functions, relation, functions.heads)
     _stage_loop_attributes(functions, state, row, cell, max(source, 0), count, spare)
-    loop = self_loop(functions, source, own, spare) if source >= 0 else Message(0, 0, 0)
+    message = self_loop(functions, max(source, 0), own, spare)
+    inbox = Inbox(on_stack(0), on_stack(message.row), on_stack(message.attributes))
+    bins, weights = stack_row(), stack_row()
+    loop = _Run(inbox, 0, int(source >= 0), max(source, 0), own, bins, weights, weights)
     store_at(target, width - LANES, splat(0.0))
-    for head in range(functions.heads):
-        cell = _cell(functions, relation, head)
-        _finish_head(
-            functions, state, row, cell, head_of(functions, max(source, 0), head, own), loop, target
-        )
+    for number in range(functions.heads):
+        if number % _HEADS_AT_ONCE == 0:
+            _weigh(functions, loop, number, 0.0)
+        head = head_of(functions, loop.source, number, own)
+        _finish_head(functions, state, row, _cell(functions, relation, number), head, loop, target)
     return width + _whole_lanes(functions.attributes)

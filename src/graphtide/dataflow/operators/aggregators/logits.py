@@ -2,7 +2,7 @@
 
 Heads lie side by side in a row, at any width. So lanes are loaded from anywhere, and those beyond
 the head's end are left out. They may be anything, even another vertex's, so an array of rows must
-have room for one more.
+have room for one more. Narrow heads share their lanes, as a *bundle*.
 """
 
 from typing import Any, NamedTuple
@@ -61,26 +61,36 @@ def self_loop(functions: Functions, source: int, own: int, attributes: int) -> M
 def value_of(
     functions: Functions, head: Head, message: Message, column: int, example: Any
 ) -> Lanes:
-    """Some columns of the head. Attributes have the type of `example`: a mean is float64."""
+    """Some columns of the head, and junk beyond its end.
+
+    Attributes have the type of `example`: a mean is float64.
+    """
     at = head.first_value + column
     value = load_at(message.row, head.values + at, 0.0)
     if functions.has_edge_values:
         rows, weights = rows_of_source(functions, head.source), functions.edge_values
         value = plus_attributes(value, weights, rows, at, message.attributes, example)
-    return where(first_lanes(functions.value_width - column), value, splat(0.0))
+    return value
 
 
 @inline
-def logit_of(functions: Functions, head: Head, message: Message, example: Any) -> float:
-    """For GAT, it has yet to be `activated`."""
+def sum_of(functions: Functions, head: Head, message: Message, example: Any) -> float:
+    """GAT's logit, which has yet to be `activated`."""
     rows, first = rows_of_source(functions, head.source), head.first_key
-    if functions.function == Function.GAT:
-        logit: float = number_at(message.row, head.keys + first, 0.0)
-        for row in rows:
-            attribute = number_at(message.attributes, row - rows.start, example)
-            logit += attribute * functions.edge_keys[np.uint64(row), np.uint64(first)]
-        return logit
-    total, end = splat(0.0), first + functions.key_width
+    logit: float = number_at(message.row, head.keys + first, 0.0)
+    for row in rows:
+        attribute = number_at(message.attributes, row - rows.start, example)
+        logit += attribute * functions.edge_keys[np.uint64(row), np.uint64(first)]
+    return logit + number_at(head.queries, first, 0.0)  # type: ignore[no-any-return]
+
+
+@inline
+def products_of(
+    functions: Functions, head: Head, heads: int, message: Message, example: Any
+) -> Lanes:
+    """The terms of any other logit, for a bundle of so many heads from this one on."""
+    rows, first = rows_of_source(functions, head.source), head.first_key
+    total, end = splat(0.0), first + heads * functions.key_width
     for at in range(first, end, LANES):
         key, query = load_at(message.row, head.keys + at, 0.0), load_at(head.queries, at, 0.0)
         key = plus_attributes(key, functions.edge_keys, rows, at, message.attributes, example)
@@ -90,15 +100,20 @@ def logit_of(functions: Functions, head: Head, message: Message, example: Any) -
                 load(functions.vectors, head.source, at),
             )
         total = total + where(first_lanes(end - at), key * query, splat(0.0))
-    return add_lanes(total)  # type: ignore[no-any-return]
+    return total
 
 
 @inline
-def activated(functions: Functions, head: Head, logits: Lanes) -> Lanes:
-    """The last step of `logit_of`, for many arcs at once."""
-    if functions.function != Function.GAT:
-        return logits
-    return _leaky_relu(functions, logits + splat(number_at(head.queries, head.first_key, 0.0)))
+def logit_in(functions: Functions, products: Lanes, place: int) -> float:
+    """Of the head at a place in its bundle. `add_lanes` gives the same bits at every place."""
+    own = where(first_lanes((place + 1) * functions.key_width), products, splat(0.0))
+    return add_lanes(where(first_lanes(place * functions.key_width), splat(0.0), own))  # type: ignore[no-any-return]
+
+
+@inline
+def activated(functions: Functions, logits: Lanes) -> Lanes:
+    """The last step of a logit, for many arcs and heads at once."""
+    return _leaky_relu(functions, logits) if functions.function == Function.GAT else logits
 
 
 @inline

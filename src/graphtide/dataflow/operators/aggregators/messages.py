@@ -21,6 +21,7 @@ from graphtide.kernels.lanes import (
     multiply_add,
     number_at,
     prefetch_at,
+    prefetch_near,
     size_of,
     splat,
 )
@@ -45,6 +46,15 @@ class Inbox(NamedTuple):
     entries: Int64s  # as lists have them
     rows: Int64s
     attributes: Int64s  # set only for a layer with `Functions`
+
+
+class Cursor(NamedTuple):
+    """How far a loop has got with prefetching. It fetches a whole row once in so many `steps`."""
+
+    message: int
+    steps_left: int
+    steps: int
+    row_bytes: int
 
 
 @inline
@@ -94,6 +104,19 @@ def prefetch_next(
             prefetch_at(inbox.rows[np.uint64(ahead)] + offset + line)
     offset = offset + step if offset + step < bytes_read(aggregation) else 0
     return ahead + (offset == 0), offset
+
+
+@inline
+def advance(inbox: Inbox, cursor: Cursor) -> Cursor:
+    """One step, of a loop whose arithmetic takes about as long as memory does."""
+    message, steps_left, steps, row_bytes = cursor
+    if steps_left:
+        return Cursor(message, steps_left - 1, steps, row_bytes)
+    line = 0
+    while line < row_bytes:
+        prefetch_near(inbox.rows[np.uint64(message)] + line)
+        line += CACHE_LINE_BYTES
+    return Cursor(message + 1, steps - 1, steps, row_bytes)
 
 
 @inline

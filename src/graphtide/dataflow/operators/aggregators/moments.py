@@ -11,11 +11,12 @@ import numpy as np
 
 from graphtide.dataflow.operators.aggregators import digits
 from graphtide.dataflow.operators.aggregators.digits import BASE
-from graphtide.dataflow.operators.aggregators.messages import Message, lanes_of
+from graphtide.dataflow.operators.aggregators.messages import Inbox, lanes_of, message_at
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     LANES,
     Lanes,
+    convert,
     load,
     maximum,
     multiply_add,
@@ -54,20 +55,25 @@ def add(
     state: Int64s,
     row: int,
     relation: int,
-    message: Message,
+    inbox: Inbox,
+    span: range,
     copies: int,
 ) -> None:
     """Negative copies retract."""
     first, second = functions.first_moment, functions.second_moment
     steps = BASE ** (first.length - 1)  # in a unit of the first digit
     for column in range(0, aggregation.width, LANES):
-        term = rounded(lanes_of(aggregation, message, column) * splat(first.scale * steps))
-        term, smaller = term * splat(1 / steps), term * splat(1 / (steps * BASE))
-        square, error = _product(term, smaller)
-        of_terms, of_squares = _cells(aggregation, functions, relation, column)
-        digits.add(state, row, of_terms, first.length, term, copies)
-        digits.add(state, row, of_squares, second.length, square, copies)
-        digits.add(state, row, of_squares + LANES, second.length - 1, error * splat(BASE), copies)
+        terms, squares = _cells(aggregation, functions, relation, column)
+        for i in span:
+            lanes = lanes_of(aggregation, message_at(inbox, i), column)
+            term = rounded(lanes * splat(first.scale * steps))
+            term, smaller = term * splat(1 / steps), term * splat(1 / (steps * BASE))
+            square, error = _product(term, smaller)
+            digits.add(state, row, terms, first.length, term, copies)
+            digits.add(state, row, squares, second.length, square, copies)
+            if digits.has_rest(convert(error, np.int64)):  # the square of a float32 has none
+                error = error * splat(BASE)
+                digits.add(state, row, squares + LANES, second.length - 1, error, copies)
 
 
 @inline

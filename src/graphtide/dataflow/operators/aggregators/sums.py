@@ -14,8 +14,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.operators.aggregators import digits
 from graphtide.dataflow.operators.aggregators.messages import (
     RUN,
+    Cursor,
     Inbox,
     Message,
     lanes_of,
@@ -30,20 +32,19 @@ from graphtide.kernels.lanes import (
     any_lane,
     biased_fixed_point,
     convert,
-    fixed_point,
     floating_point,
     load,
     multiply_add,
     prefetch_columns,
     rounded,
-    size_of,
     splat,
+    splat_like,
+    stack_row,
     store,
 )
 from graphtide.model.aggregation import LIMB, Aggregation
 from graphtide.protocol.arrays import Float64s, Int64s
 
-_LIMBS_AT_ONCE = 4
 _LOW_BITS = 62
 _HALF_BITS = 32
 _HALF_MASK = (1 << _HALF_BITS) - 1
@@ -69,9 +70,8 @@ def _cell(aggregation: Aggregation, relation: int, limb: int, column: int) -> in
 
 
 @inline
-def _term(aggregation: Aggregation, message: Message, limb: int, column: int) -> Lanes:
+def _term(aggregation: Aggregation, lanes: Lanes, limb: int) -> Lanes:
     """What some lanes add to one limb of a sum, plus `BIAS`. Below the top it is ±`LIMB` / 2."""
-    lanes = lanes_of(aggregation, message, column)
     if limb == aggregation.limbs - 1:
         return top_term(aggregation, lanes)
     value, scale = convert(lanes, np.float64), aggregation.scales[np.uint64(limb)]
@@ -117,51 +117,35 @@ def add_to_top(
 
 
 @inline
-def add_below_top(
+def add_limbs(
     aggregation: Aggregation, state: Sums, row: int, relation: int, inbox: Inbox, run: range
 ) -> None:
-    """It walks the run for every `LANES` columns, and meanwhile prefetches the next run."""
-    done, limbs = 0, aggregation.limbs
-    while size_of(aggregation.identity) == 8 and limbs - done > 2:  # float32 seldom has so many
-        _add_lower_limbs(aggregation, state, row, relation, inbox, run, done)
-        done = min(done + _LIMBS_AT_ONCE, limbs - 1)
-    for limb in range(done, limbs - 1):
-        ahead, offset = run.start + RUN, 0
-        for column in range(0, aggregation.width, LANES):
-            total = splat(-BIAS * len(run))
-            for i in run:
-                ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
-                total = total + _term(aggregation, message_at(inbox, i), limb, column)
-            _add(state, row, _cell(aggregation, relation, limb, column), total, splat(0))
+    """The terms of a run, for a sum of several limbs. Meanwhile it prefetches the next run.
 
-
-@inline
-def _add_lower_limbs(
-    aggregation: Aggregation,
-    state: Sums,
-    row: int,
-    relation: int,
-    inbox: Inbox,
-    run: range,
-    first: int,
-) -> None:
-    """Several in one walk, from the `first` on, but not the top one. They are those of `_term`."""
-    ahead, offset, down = run.start + RUN, 0, splat(-LIMB)
+    A walk takes one limb and the three below it. A float64 has bits in at most three, so one walk
+    is enough unless some message is tiny beside the worst case.
+    """
+    top, count, fractions = aggregation.limbs - 1, run.stop - run.start, stack_row()
+    ahead, offset = run.start + RUN, 0
     for column in range(0, aggregation.width, LANES):
-        a = b = c = d = splat(0.0)
-        for i in run:
-            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
-            value = convert(lanes_of(aggregation, message_at(inbox, i), column), np.float64)
-            value = value * splat(aggregation.scales[np.uint64(first)])
-            low, second = rounded(value), rounded(value * splat(LIMB**-1))
-            third, fourth = rounded(value * splat(LIMB**-2)), rounded(value * splat(LIMB**-3))
-            a, b = a + multiply_add(second, down, low), b + multiply_add(third, down, second)
-            c = c + multiply_add(fourth, down, third)
-            d = d + multiply_add(rounded(value * splat(LIMB**-4)), down, fourth)
-        for limb, total in enumerate((a, b, c, d), first):
-            if limb < aggregation.limbs - 1:
-                cell = _cell(aggregation, relation, limb, column)
-                _add(state, row, cell, fixed_point(total, 1.0), splat(0))
+        for limb in range(top, 0, -3):
+            whole, scale = splat(-BIAS * count), splat(aggregation.scales[np.uint64(limb)])
+            for i in range(count):
+                if limb == top:
+                    ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+                lanes = lanes_of(aggregation, message_at(inbox, run.start + i), column)
+                value = convert(lanes, np.float64) * scale
+                whole = whole + biased_fixed_point(value, 1.0)
+                store(fractions, 0, i * LANES, value - rounded(value))
+            digits.add_up_fractions(fractions, count, LIMB, limb, inbox, Cursor(0, 0, 0, 0))
+            if limb == top:
+                add_to_top(aggregation, state, row, relation, column, whole)
+            for digit in range(min(3, limb)):
+                total = digits.found_at(fractions, digit * LANES) + digits.minus_bias(count)
+                cell = _cell(aggregation, relation, limb - 1 - digit, column)
+                _add(state, row, cell, total, splat(0))
+            if not digits.has_rest(digits.found_at(fractions, 3 * LANES)):
+                break
 
 
 @inline
@@ -174,11 +158,13 @@ def change(
     new: Message,
     copies: int,
 ) -> None:
-    for limb in range(aggregation.limbs):
-        for column in range(0, aggregation.width, LANES):
-            before = _term(aggregation, old, limb, column) if old.row else splat(BIAS)
-            after = _term(aggregation, new, limb, column) if new.row else splat(BIAS)
-            low, carries = after - before, splat(0)
+    none = splat_like(aggregation.identity, 0.0)
+    for column in range(0, aggregation.width if aggregation.limbs else 0, LANES):
+        before = lanes_of(aggregation, old, column) if old.row else none
+        after = lanes_of(aggregation, new, column) if new.row else none
+        for limb in range(aggregation.limbs):
+            low = _term(aggregation, after, limb) - _term(aggregation, before, limb)
+            carries = splat(0)
             if copies != 1:  # seldom, and multiplying int64 lanes is slow
                 low, carries = _times(low, copies)
             _add(state, row, _cell(aggregation, relation, limb, column), low, carries)
