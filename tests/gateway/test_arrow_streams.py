@@ -44,6 +44,20 @@ def test_what_could_expand_is_refused(body: bytes, complaint: str) -> None:
         decode(body, max_rows=4)
 
 
+@pytest.mark.parametrize(
+    "table",
+    [
+        pa.table({"source": [1, 2], "target": [3, 4]}),
+        pa.table({"node_id": [1], "x": [[1.0, 2.0]]}),
+        pa.table({"ids": [1, 2, 3]}),
+        pa.table({"src": [1, 2]}).select([]),
+    ],
+)
+def test_rows_with_no_known_column_are_not_taken_for_no_rows(table: pa.Table) -> None:
+    with pytest.raises(InvalidInput, match=r"none of its columns .* such as op, src, id, dst"):
+        decode(encode(table), max_rows=4)
+
+
 def test_a_damaged_body_is_refused_or_valid() -> None:
     sound, random, accepted = np.frombuffer(encode(TABLE), np.uint8), np.random.default_rng(0), 0
     for _ in range(30_000):

@@ -25,6 +25,8 @@ MAX_DECODED_BYTES = 128_000_000
 # Roughly what each takes.
 _FIELD_BYTES, _ARRAY_BYTES, _VALUE_BYTES = 128, 256, 8
 
+_NAMES_SHOWN = 6
+
 _CONTINUATION = -1
 _SCHEMA, _DICTIONARY, _RECORD_BATCH = 1, 2, 3
 _TIMESTAMP, _UNION = 10, 14  # the types that hold a string or a vector
@@ -57,6 +59,8 @@ def read_stream(
         table = _narrowed(table, columns)
         _require_room(sum(_decoded_bytes(chunk) for each in table.columns for chunk in each.chunks))
         table.validate(full=True)
+        if len(table) != claims.rows:
+            raise InvalidInput(f"it has {claims.rows:,} rows, of which {len(table):,} can be read")
     except InvalidInput:
         raise
     except _UNREADABLE as error:
@@ -69,6 +73,11 @@ def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
     if is_wanted and all(is_wanted):
         return table
     others = watched(table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist()))
+    if len(table) and not any(is_wanted):  # a table that is built of no columns has no rows
+        raise InvalidInput(
+            f"none of its columns {table.column_names!s:.200} is one that is read, "
+            f"such as {', '.join(list(columns)[:_NAMES_SHOWN])}: rename them"
+        )
     table = table.select(np.flatnonzero(is_wanted).tolist())
     return pa.Table.from_arrays(
         table.columns + others.columns,
