@@ -151,6 +151,21 @@ def test_a_real_clock_follows_real_time_through_wrong_clocks_and_failovers(seque
     asyncio.run(scenario())
 
 
+def test_a_jump_of_the_clock_that_all_log_nodes_share_moves_nothing(sequencers):
+    async def scenario():
+        async with sequencers.of(TIMED) as log:
+            write = LogWriter(log).write
+            first = await write(edges(None), None, None, 60)
+            sequencers.errors_ms = dict.fromkeys(NODES, 40 * DAY_MS)
+            await asyncio.sleep(1.5)
+            began_ms = now_ms()
+            last = await write(edges(None), None, None, 60)
+            clocks, _ = await replay(log, first, last)
+            assert began_ms - 2000 < clocks[last] < now_ms() + 1000
+
+    asyncio.run(scenario())
+
+
 def test_no_other_clock_ticks_and_a_manual_one_outlasts_trimming_and_restarts(sequencers):
     async def stands_still(log):
         before = await newest_position(log)

@@ -19,14 +19,22 @@ _PATIENCE_S = 0.5  # for two answers, which are thus never further apart than th
 _LAST_PATIENCE_S = 0.05  # and then for the third
 
 
-def telling_the_time(log: Log, node: str) -> contextlib.AbstractContextManager[None]:
+def telling_the_time(
+    log: Log, node: str, machine: str, keeper: Timekeeper
+) -> contextlib.AbstractContextManager[None]:
     """Answer for this log node, for as long as the block runs."""
     incarnation = secrets.token_hex(8)
-    return answering(log, _SUBJECT, lambda: msgspec.msgpack.encode(_read_own(node, incarnation)))
+
+    def tell() -> bytes:
+        own = msgspec.structs.replace(_read_own(node, incarnation), machine=machine)
+        return msgspec.msgpack.encode(keeper.with_count(own))
+
+    return answering(log, _SUBJECT, tell)
 
 
 def _read_own(node: str, incarnation: str) -> Reading:
-    return Reading(node, incarnation, int(1000 * time.time()), int(1000 * time.monotonic()))
+    clocks_s = time.time(), time.clock_gettime(time.CLOCK_BOOTTIME)  # which counts during sleep
+    return Reading(node, incarnation, int(1000 * clocks_s[0]), int(1000 * clocks_s[1]))
 
 
 async def read_clocks(log: Log) -> list[Reading]:

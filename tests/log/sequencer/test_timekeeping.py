@@ -56,3 +56,84 @@ def test_one_node_alone_stops_it_within_half_a_second():
     assert not keeper.is_lost(1)
     keeper.note([reading("a", 60)], 60)
     assert (keeper.is_lost(60), keeper.least_ms(60)) == (True, NOW_MS + 500)
+
+
+class Nodes:
+    """Three sequencers on these machines, which answer 15 ms apart, and ask in turn."""
+
+    def __init__(self, machines):
+        self.machines = dict(zip("abc", machines, strict=True))
+        self.errors_ms = dict.fromkeys(machines, 0)
+        self.elapsed_ms, self.running = 0, {}
+        self.start(*"abc")
+
+    def start(self, *nodes):
+        self.running |= {node: (f"since {self.elapsed_ms}", real()) for node in nodes}
+
+    def leads_ms(self, turns):
+        """By how much each agreement was ahead of real time."""
+        leads = []
+        for _, keeper in turns * list(self.running.values()):
+            keeper.note(list(map(self._answer, self.running)), self.elapsed_ms / 1000)
+            leads.append(keeper.least_ms(self.elapsed_ms / 1000) - NOW_MS - self.elapsed_ms)
+        return leads
+
+    def keep_real_time(self, turns=200):
+        return all(abs(lead) <= 100 for lead in self.leads_ms(turns))
+
+    def _answer(self, node):
+        self.elapsed_ms += 15
+        (incarnation, keeper), machine = self.running[node], self.machines[node]
+        wall_ms = NOW_MS + self.elapsed_ms + self.errors_ms[machine]
+        uptime_ms = self.elapsed_ms + ord(node) * 10**6  # as in a namespace of its own
+        return keeper.with_count(Reading(node, incarnation, wall_ms, uptime_ms, machine))
+
+
+@ERRORS
+@pytest.mark.parametrize("machines", ["xxx", "xxy", "xyz"])
+def test_one_machines_jump_moves_nothing_even_as_its_sequencers_restart(machines, error_ms):
+    nodes = Nodes(machines)
+    assert nodes.keep_real_time()
+    nodes.errors_ms["x"] = error_ms
+    for node in "abc":
+        assert nodes.keep_real_time()
+        del nodes.running[node]
+        assert nodes.keep_real_time()
+        nodes.start(node)
+    assert nodes.keep_real_time()
+    assert len(nodes.running["a"][1].errors_ms) == machines.count("x")
+    nodes.errors_ms["x"] = 0
+    assert nodes.keep_real_time() and not nodes.running["a"][1].errors_ms
+
+
+def test_small_jumps_of_one_machine_do_not_add_up():
+    nodes, leads_ms = Nodes("xxx"), []
+    for _ in range(100):
+        leads_ms += nodes.leads_ms(1)
+        nodes.errors_ms["x"] += 400
+    assert max(leads_ms) < 1000
+
+
+@pytest.mark.parametrize("machines", ["xxy", "xyz"])
+def test_a_jump_that_two_machines_make_is_followed(machines):
+    nodes = Nodes(machines)
+    assert nodes.keep_real_time()
+    nodes.errors_ms |= {"x": YEAR_MS, "y": YEAR_MS}
+    assert nodes.leads_ms(1)[0] == pytest.approx(YEAR_MS, abs=100)
+
+
+def test_a_long_stop_is_caught_up_with_at_once():
+    nodes = Nodes("xxx")
+    assert nodes.keep_real_time()
+    nodes.elapsed_ms += YEAR_MS
+    nodes.start(*"abc")
+    assert nodes.keep_real_time()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/known_k1_one_clock_expires_edges.md")
+def test_a_start_while_the_only_machines_clock_is_ahead_moves_nothing():
+    nodes = Nodes("xxx")
+    assert nodes.keep_real_time()
+    nodes.errors_ms["x"] = YEAR_MS
+    nodes.start(*"abc")
+    assert nodes.keep_real_time()

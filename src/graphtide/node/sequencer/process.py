@@ -65,6 +65,7 @@ from graphtide.metadata.description import end_with_cluster, upgrade_format, wai
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import read_topology, watch_topology
+from graphtide.node.linux import boot_id
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
@@ -114,7 +115,7 @@ class Sequencer:
             await raise_alarm(self._log, f"the sequencer of {self._config.node}", proofs)
 
     async def _keep_time(self) -> None:
-        with telling_the_time(self._log, self._config.node):
+        with telling_the_time(self._log, self._config.node, boot_id(), self._timekeeper):
             description = await wait_for_description(Registry(self._log))
             if description.schema.has_times:
                 self._timekeeper.start(description.clock, description.start_clock)
