@@ -14,7 +14,7 @@ import uvicorn
 from uvicorn.protocols.http.flow_control import FlowControl
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
-from graphtide.gateway.arrivals import Arrivals
+from graphtide.gateway.arrivals import Arrivals, UnreadBytes
 
 MAX_HEAD_BYTES = 64 << 10  # and as many of trailers
 MAX_HEADERS = 1000
@@ -28,9 +28,18 @@ class _Flow(FlowControl):
 
     unparsed = memoryview(b"")
 
+    def __init__(self, transport: asyncio.Transport, unread: UnreadBytes) -> None:
+        super().__init__(transport)
+        self.unread = unread
+
+    def pause_reading(self) -> None:
+        self.unread.note_pause()
+        super().pause_reading()
+
     def resume_reading(self) -> None:
-        if not self.unparsed:
+        if self.read_paused and not self.unparsed:
             super().resume_reading()
+            self.unread.note_watched()
 
 
 class _Output:
@@ -76,7 +85,8 @@ class Connection(HttpToolsProtocol):
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
-        self.flow, self._output = _Flow(transport), _Output(transport)
+        unread = UnreadBytes(transport, self._arrivals, self.unread_since_s)
+        self.flow, self._output = _Flow(transport, unread), _Output(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)  # which tells only the newest request
@@ -89,8 +99,10 @@ class Connection(HttpToolsProtocol):
         if self.flow.unparsed:  # TLS may have decrypted more before it was paused
             data = bytes(self.flow.unparsed) + data
         else:
-            self.app_state["arrived_s"] = min(self._arrivals.earliest_s, self.unread_since_s)
-        self.flow.unparsed, self.unread_since_s = memoryview(data), math.inf
+            self.app_state["arrived_s"] = self.flow.unread.earliest_s
+        if not self.flow.read_paused:
+            self.flow.unread.note_watched(len(data))
+        self.flow.unparsed = memoryview(data)
         self._parse()
 
     def on_headers_complete(self) -> None:
