@@ -108,3 +108,10 @@ def test_only_the_graph_knows_how_it_is_stored(layer: str) -> None:
         for found in re.findall(STORAGE_FIELDS, path.read_text())
     ]
     assert imported + reached == []
+
+
+@pytest.mark.parametrize("layer", ["client", "metadata", "log", "protocol"])
+def test_a_client_has_no_property_whose_lock_a_forked_child_could_inherit(layer: str) -> None:
+    locking = r"functools(\.| import .*)cached_property"
+    files = (PACKAGE / layer).rglob("*.py")
+    assert [file.name for file in files if re.search(locking, file.read_text())] == []

@@ -18,7 +18,7 @@ from graphtide.log.named_writers import (
 )
 from graphtide.log.sequencer.sources import KAFKA_PREFIX
 from graphtide.protocol.access import Access
-from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.errors import InvalidInput, Unconfirmed
 from graphtide.protocol.tokens import Role
 
 T = TypeVar("T")
@@ -106,4 +106,4 @@ def _run(cluster: Access, action: Callable[[Log], Awaitable[T]], timeout_s: floa
     try:
         return asyncio.run(connect_and_act())
     except TimeoutError:
-        raise Unavailable("the sequencer did not answer in time") from None
+        raise Unconfirmed("the sequencer did not answer in time") from None

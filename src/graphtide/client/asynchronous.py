@@ -9,8 +9,8 @@ from __future__ import annotations  # keeps the signatures in `help` short
 import asyncio
 import functools
 import time
-from collections.abc import Callable, Coroutine, Generator
-from contextlib import AsyncExitStack
+from collections.abc import Callable, Coroutine, Generator, Iterator
+from contextlib import AsyncExitStack, contextmanager
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NoReturn, ParamSpec, Self, TypeVar
 
@@ -91,6 +91,7 @@ class _Session:
         self.is_replaced = log.is_replaced
         self._log = log
         self.writer = LogWriter(log)
+        self._writes = 0
         self._not_writing = asyncio.Event()
         self._not_writing.set()
 
@@ -102,17 +103,30 @@ class _Session:
         timeout_s: float,
         began_s: float | None,
     ) -> int:
-        self.backlog.write_bytes += len(record)  # which is never empty
-        self._not_writing.clear()
         began_s = self.loop.time() if began_s is None else began_s
         try:
-            return await self.writer.write(record, writer, sequence, timeout_s, began_s)
+            with self._writing(len(record)):
+                return await self.writer.write(record, writer, sequence, timeout_s, began_s)
         except OutcomeUnknown as error:
             error.reason = self._log.error_since(began_s)
             raise
+
+    async def advance_clock(self, time_ms: int, timeout_s: float) -> int:
+        with self._writing(0):
+            return await self.writer.advance_clock(time_ms, timeout_s)
+
+    @contextmanager
+    def _writing(self, size_bytes: int) -> Iterator[None]:
+        """`close` waits for the block to end."""
+        self._writes += 1
+        self.backlog.write_bytes += size_bytes
+        self._not_writing.clear()
+        try:
+            yield
         finally:
-            self.backlog.write_bytes -= len(record)
-            if not self.backlog.write_bytes:
+            self._writes -= 1
+            self.backlog.write_bytes -= size_bytes
+            if not self._writes:
                 self._not_writing.set()
 
     async def close(self) -> None:
@@ -213,6 +227,10 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         """
         self._session.follower.stop_lingering()
 
+    def end_writes_within(self, grace_s: float) -> None:
+        """For gateways that stop: unlike a cancelled write, one that times out can be repeated."""
+        self._session.writer.end_calls_by(self._session.loop.time() + grace_s)
+
     def forward(
         self,
         batch: Batch,
@@ -233,7 +251,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
 
     def _advance_clock(self, time_ms: int, timeout_s: float) -> Call[int]:
         async def advance() -> int:
-            return await self._own_session().writer.advance_clock(time_ms, timeout_s)
+            return await self._own_session().advance_clock(time_ms, timeout_s)
 
         self._require_writing()
         return advance() if self._has_manual_clock else super()._advance_clock(time_ms, timeout_s)

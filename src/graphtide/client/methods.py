@@ -155,7 +155,8 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         """Move a manual clock on to `time`, and return a position from which it shows that or more.
 
         Edges that are then too old are gone for good. The clock never goes back, so this is safe to
-        repeat. Raises `Unavailable` after `timeout` seconds, when the clock may or may not move.
+        repeat. After `timeout` seconds the clock may still move, and the error is both an
+        `OutcomeUnknown`, with no writer, and an `Unavailable`.
         """
         return self._advance_clock(as_time(time), seconds(timeout))
 

@@ -1,5 +1,6 @@
 """Which requests there are, who may make each, and how errors are sent back."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -20,7 +21,13 @@ from graphtide.gateway.operations import PAGE_FILES, OperationsEndpoints
 from graphtide.gateway.overview import Overview
 from graphtide.gateway.requests import authorize
 from graphtide.protocol.access import LOG_PATH, LogLocation
-from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
+from graphtide.protocol.errors import (
+    InvalidInput,
+    OutcomeUnknown,
+    Overloaded,
+    Unavailable,
+    Unconfirmed,
+)
 from graphtide.protocol.histogram import Histogram
 from graphtide.protocol.tokens import Role
 
@@ -30,8 +37,8 @@ _MAX_MESSAGE_LENGTH = 2000  # one may quote the body, and is kept until the call
 _ERRORS: dict[type[Exception], tuple[int, ErrorName]] = {
     InvalidInput: (400, "InvalidInput"),
     Overloaded: (429, "Overloaded"),
+    OutcomeUnknown: (504, "OutcomeUnknown"),  # before the next, since `Unconfirmed` is both
     Unavailable: (503, "Unavailable"),
-    OutcomeUnknown: (504, "OutcomeUnknown"),
 }
 _REFUSALS: dict[int, ErrorName] = {
     401: "Unauthorized",
@@ -90,6 +97,9 @@ class _Handler:
             response = _refusal(refusal)
         except tuple(_ERRORS) as error:
             response = _failure(error)
+        except asyncio.CancelledError:  # by the server, which would answer 500
+            kind = Unconfirmed if self.role is Role.WRITE else Unavailable
+            response = _failure(kind("this gateway is stopping"))
         if self.durations and began_s:
             self.durations.observe(time.monotonic() - began_s)
         if self.role is None:
@@ -115,7 +125,7 @@ def _data_operations(data: DataEndpoints) -> list[Operation]:
             query=messages.ClockQuery,
             body=messages.ClockRequest,
             answer=messages.Written,
-            failures=(400, 403, 413, 503),
+            failures=(400, 403, 413, 503, 504),
         ),
         Operation(
             *("POST", "/v1/read", data.read, Role.READ),
@@ -166,7 +176,7 @@ def _watching_operations(watch: OperationsEndpoints) -> list[Operation]:
 def _failure(error: Exception) -> Response:
     status, name = next(found for kind, found in _ERRORS.items() if isinstance(error, kind))
     failure = Failure(name, str(error)[:_MAX_MESSAGE_LENGTH].encode(errors="replace").decode())
-    if isinstance(error, OutcomeUnknown):
+    if isinstance(error, OutcomeUnknown) and error.writer:
         failure.writer, failure.sequence = error.writer, str(error.sequence)
     response = json_response(failure, status)
     if isinstance(error, Overloaded):

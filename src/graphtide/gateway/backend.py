@@ -86,6 +86,10 @@ class Backend:
         async with self._client:
             await self._client.end_with_cluster()
 
+    def end_writes_within(self, grace_s: float) -> None:
+        if self._connected.is_set():
+            self._client.end_writes_within(grace_s)
+
     async def client(self, timeout_s: float) -> AsyncClient:
         """Raises `Unavailable` if the cluster has never been reached."""
         if not self._connected.is_set() and not await happens_within(self._connected, timeout_s):

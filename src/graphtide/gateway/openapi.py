@@ -25,7 +25,7 @@ _FAILURES = {
     415: "InvalidInput: the body is neither JSON nor Arrow.",
     429: "Overloaded: no attempt has applied the write. Try later.",
     503: "Unavailable: the read timed out, or this gateway could not take the request.",
-    504: "OutcomeUnknown: repeat the write, with the writer and the sequence given.",
+    504: "OutcomeUnknown: it may yet take effect. Repeat it, with any writer and sequence given.",
 }
 _REFERENCE = "#/components/schemas/{name}"
 _TEXT = {"text/plain": {"schema": {"type": "string"}}}

@@ -67,6 +67,7 @@ class Process:
 
     async def stop(self) -> None:
         """Return once the requests under way have ended, or have had `STOP_GRACE_S`."""
+        self._backend.end_writes_within(STOP_GRACE_S)  # the server begins to count a little later
         self._server.should_exit = True
         await self._has_stopped.wait()
 

@@ -16,7 +16,7 @@ import logging
 import math
 import operator
 import secrets
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 from graphtide.log.clock import LogClock
@@ -54,9 +54,10 @@ from graphtide.protocol.errors import (
     InvalidInput,
     OutcomeUnknown,
     Overloaded,
-    Unavailable,
+    Unconfirmed,
 )
 from graphtide.protocol.events import happens_within
+from graphtide.protocol.forks import cached_property
 from graphtide.protocol.times import too_far_ahead
 from graphtide.protocol.updates import count_additions, times_in
 
@@ -317,7 +318,7 @@ class _Write:
     has_met_a_refusal: bool = False  # of another call, which may have ended before this one began
     reason: str = "the cluster is behind"  # if it is refused
 
-    @functools.cached_property
+    @cached_property
     def additions(self) -> int:
         return count_additions(self.record)
 
@@ -338,6 +339,8 @@ class LogWriter:
         self._cadence = Cadence()
         self._pending_bytes = 0
         self._turns = Turns()
+        self._deadlines: dict[asyncio.Timeout, float] = {}  # of the calls in flight
+        self._ends_s = math.inf
         self._session = _Session(session_name)
         # For when the log's time is not known. Its names are ordinary ones, which do not expire.
         self._timeless = _Session(lambda _: f"retry-{secrets.token_hex(8)}")
@@ -374,7 +377,7 @@ class LogWriter:
         )
         self._pending_bytes += len(record)
         try:
-            async with asyncio.timeout_at(deadline_s):
+            async with self._until(deadline_s):
                 return await self._save_in_turn(write)
         except TimeoutError:
             raise self._give_up(write) from None
@@ -390,18 +393,34 @@ class LogWriter:
         return (await self._gate.withdraw(identity)).verdict
 
     async def mark_audit(self, stripe: int, stripes: int, timeout_s: float = 30.0) -> int:
-        """Put an audit mark in the log, and return its position. Raises `Unavailable`."""
+        """Put an audit mark in the log, and return its position. Raises `Unconfirmed`."""
         return await self._position_for(Mark(stripe, stripes), timeout_s)
 
     async def advance_clock(self, time_ms: int, timeout_s: float) -> int:
-        """Move a manual clock on, and return a position that has the time. Raises `Unavailable`."""
+        """Move a manual clock on, and return a position that has the time. Raises `Unconfirmed`."""
         return await self._position_for(Advance(time_ms), timeout_s)
+
+    def end_calls_by(self, ends_s: float) -> None:
+        """Have every call time out by then, on the event loop's clock: later ones too."""
+        self._ends_s = ends_s
+        for timeout, deadline_s in self._deadlines.items():
+            if not timeout.expired():
+                timeout.reschedule(min(deadline_s, ends_s))
+
+    @contextlib.asynccontextmanager
+    async def _until(self, deadline_s: float) -> AsyncIterator[None]:
+        async with asyncio.timeout_at(min(deadline_s, self._ends_s)) as timeout:
+            self._deadlines[timeout] = deadline_s
+            try:
+                yield
+            finally:
+                del self._deadlines[timeout]
 
     async def _position_for(self, request: Mark | Advance, timeout_s: float) -> int:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
+            async with self._until(asyncio.get_running_loop().time() + timeout_s):
                 return (await self._gate.insist(request)).outcomes[0].position
-        raise Unavailable("the sequencer does not answer")
+        raise Unconfirmed("the sequencer does not answer")
 
     async def _save_in_turn(self, write: _Write) -> int:
         if self._pending_bytes > MAX_PENDING_BYTES:

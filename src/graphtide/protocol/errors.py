@@ -46,6 +46,17 @@ class Unavailable(Error):
     """A read could not be answered in time."""
 
 
+class Unconfirmed(OutcomeUnknown, Unavailable):
+    """A request got no answer, and may yet take effect. Repeat it as it was: it has no writer."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__("", 0)
+        self.args, self.reason = (reason,), reason
+
+    def __str__(self) -> str:
+        return f"{self.reason}, and the request may or may not take effect"
+
+
 class Unauthorized(Error):
     """The credentials are missing or wrong."""
 

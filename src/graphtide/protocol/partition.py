@@ -12,7 +12,6 @@ arithmetic progression. This is not a cipher. See `journal/keyed-partitioning.md
 
 import hashlib
 import secrets
-from functools import cached_property
 from typing import Self
 
 import msgspec
@@ -20,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.forks import cached_property
 
 HALF = np.uint64(32)
 

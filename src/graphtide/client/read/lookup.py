@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from graphtide.client.read.slices import Slices, slices_for
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.forks import cached_property
 from graphtide.protocol.partition import Partitioner
 
 MISSING = -1  # the position of a row that has not come
