@@ -167,8 +167,8 @@ def test_an_integer_x_that_is_only_cast_may_differ_between_examples():
     exported(WithCast(slice(8)), first)
     graphtide.save_graph(first, GRAPH)
     exported(WithCast(slice(8, 16)), first)
-    with pytest.raises(graphtide.InvalidInput, match="tables as those with the digest"):
-        up()
+    up()
+    assert saved_features() == first.x.tolist()
 
 
 def test_what_makes_no_difference_is_not_refused_but_is_remembered():

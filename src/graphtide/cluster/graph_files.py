@@ -41,7 +41,12 @@ from graphtide.protocol.arrow import (
 from graphtide.protocol.casts import not_integers, not_numbers
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.columns import refuse_rows
-from graphtide.protocol.conventions import Conventions, merged, require_agreement
+from graphtide.protocol.conventions import (
+    Conventions,
+    merged,
+    migrated_conventions,
+    require_agreement,
+)
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
@@ -270,7 +275,7 @@ def _split(path: Path, table: str, choices: ColumnChoices, schema: Schema) -> It
 def _recorded_in(columns: pa.Schema) -> Conventions:
     try:
         recorded = (columns.metadata or {}).get(_CONVENTIONS, b"[]")
-        return msgspec.json.decode(recorded, type=Conventions)
+        return migrated_conventions(msgspec.json.decode(recorded, type=Conventions))
     except msgspec.DecodeError as error:
         raise InvalidInput(f"its metadata {_CONVENTIONS.decode()} is damaged: {error}") from None
 

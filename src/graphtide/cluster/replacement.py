@@ -43,7 +43,7 @@ from graphtide.node.worker.status import (
 )
 from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
-from graphtide.protocol.conventions import merged, of_tables
+from graphtide.protocol.conventions import merged, of_features, of_tables
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
@@ -235,7 +235,9 @@ class _Replacement:
             )
             self._tables = NewTables(self._log, self._token, description, rows)
             # Its number differs from that of any tables that are joining, so those are withdrawn.
-            digests = of_tables(model.schema.conventions)
+            needed = model.schema.conventions
+            renamed = (each for each in of_features(needed) if each not in schema.conventions)
+            digests = (*of_tables(needed), *renamed)
             design = design._replace(tables=topology.next_layout, digests=digests)
         name = await store_model(self._registry, wish.model)
         return design._replace(

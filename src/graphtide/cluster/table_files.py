@@ -7,18 +7,22 @@ The model's file has only their digest.
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
+import numpy as np
+
 from graphtide.cluster.graph_files import FilePiece, conventions_of, read_piece
-from graphtide.protocol.arrays import Float32s
+from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.compatibility import require_same_tables
 from graphtide.protocol.conventions import (
     TABLES,
     Conventions,
+    may_hide_x,
     merged,
     name_rows,
     of_tables,
     table_widths,
     topic,
 )
+from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 
 _REMEDY = (
@@ -29,7 +33,7 @@ _REMEDY = (
 
 def tables_by_type(schema: Schema) -> dict[int, list[int]]:
     """The widths of the trained tables of each type of vertex that has any."""
-    found = enumerate(table_widths(schema.conventions, name) for name in _names(schema))
+    found = enumerate(table_widths(schema.conventions, name) for name in schema.type_names)
     return {number: widths for number, widths in found if widths}
 
 
@@ -37,12 +41,34 @@ def feature_width(schema: Schema, type: int) -> int:
     return schema.vertex_types[type].width if schema.is_typed else schema.width
 
 
+def trained_columns(model: Schema, type: int, pieces: list[FilePiece]) -> Bools:
+    """Which of a type's columns are of trained tables, given the model's own graph.
+
+    Where the model's file may have called an integer x a table, only the numbers tell: that is
+    whole at every vertex, and training leaves no table so.
+    """
+    width, widths = feature_width(model, type), tables_by_type(model).get(type, [])
+    if not may_hide_x(model.conventions, model.type_names[type]):
+        return np.arange(width) >= width - sum(widths)
+    has_fractions = np.zeros(width, np.bool_)
+    for piece in (each for each in pieces if each.table == "vertices" and each.type == type):
+        for batch in read_piece(piece, model):
+            has_fractions |= (batch.features.reshape(-1, width) % 1).any(axis=0)
+    if len(widths) == 1 and not has_fractions.any():  # it may also be a table that is frozen
+        raise InvalidInput(
+            "the model's file is from 0.4.0 or earlier, and does not say whether its whole numbers "
+            "are a table or are made of x. Export the model again, and save its graph"
+        )
+    parts = np.split(has_fractions, np.cumsum(widths)[:-1])
+    return np.repeat([each.any() for each in parts], widths)
+
+
 def require_own_rows(model: Schema, pieces: list[FilePiece], of_backup: Conventions) -> None:
     """Raises `InvalidInput` unless all rows of tables in the pieces are known to be the model's.
 
     Their files say so, or the model of their backup does, or else they have the model's digest.
     """
-    for number, name in enumerate(_names(model)):
+    for number, name in enumerate(model.type_names):
         own = [each for each in pieces if each.table == "vertices" and each.type == number]
         about, content = topic(TABLES, name), None
         needed = _only(about, model.conventions)
@@ -51,10 +77,6 @@ def require_own_rows(model: Schema, pieces: list[FilePiece], of_backup: Conventi
             if needed and not found:
                 found = content = content or ((about, name_rows(_tables(model, own))),)
             require_same_tables(needed, found, _REMEDY)
-
-
-def _names(schema: Schema) -> list[str | None]:
-    return [each.name for each in schema.vertex_types] or [None]
 
 
 def _only(about: str, record: Conventions) -> Conventions:

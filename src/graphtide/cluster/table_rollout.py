@@ -27,7 +27,7 @@ from graphtide.cluster.capture import OVERTAKEN, Capture, Captured, capturing
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
-from graphtide.cluster.table_files import feature_width, require_own_rows, tables_by_type
+from graphtide.cluster.table_files import require_own_rows, tables_by_type, trained_columns
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
 from graphtide.graph.contents import Edges, Features, pieces_of
@@ -44,7 +44,14 @@ from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.conventions import Conventions, of_tables
+from graphtide.protocol.compatibility import OLD_COLUMNS
+from graphtide.protocol.conventions import (
+    Conventions,
+    may_hide_x,
+    of_tables,
+    parts_of,
+    table_widths,
+)
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
@@ -68,22 +75,24 @@ class TableRows:
         self, folder: Path, model: Schema, held: Conventions, *, is_checked: bool = True
     ) -> None:
         self._folder, self._schema, self._widths = folder, model, Widths.of(model)
-        self._first_columns = {
-            type: feature_width(model, type) - sum(widths)
-            for type, widths in tables_by_type(model).items()
-        }
-        if not self._first_columns:
+        names = dict(enumerate(model.type_names))
+        self._unsure = {type for type, name in names.items() if may_hide_x(held, name)}
+        if not (types := tables_by_type(model)) and not self._unsure:
             raise InvalidInput("--graph gives the rows of embedding tables, and the model has none")
         self._are_retrained = set(of_tables(model.conventions)) != set(of_tables(held))
         pieces = find_pieces(folder, model)
         require_own_rows(model, pieces, backup.conventions_of(folder))
-        self._pieces = [
-            each for each in pieces if each.table == "vertices" and each.type in self._first_columns
-        ]
-        if len({each.type for each in self._pieces}) < len(self._first_columns):
+        self._pieces = [each for each in pieces if each.table == "vertices" and each.type in types]
+        if len({each.type for each in self._pieces}) < len(types):
             raise InvalidInput(f"{folder} lacks the vertices of a type that has a table")
         if is_checked:
             _require_all_vertices(folder, pieces)
+        self._columns = {type: trained_columns(model, type, pieces) for type in names}
+        for type, columns in self._columns.items():
+            first = len(columns) - sum(table_widths(held, names[type]))
+            is_known = parts_of(held, names[type]) and type not in self._unsure
+            if is_known and (columns[:first].any() or not columns[first:].all()):
+                raise InvalidInput(f"the graph has its tables in other columns. {OLD_COLUMNS}")
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
@@ -103,6 +112,7 @@ class TableRows:
 
         def with_new_rows(part: Features) -> Features:
             places, are_given = places_in(new.ids, part.ids)
+            self._require_whole_x(part)
             others = part.select(~are_given, widths)
             if self._are_retrained and len(left := self._with_rows(*others)):
                 raise InvalidInput(
@@ -113,9 +123,10 @@ class TableRows:
             features, own_starts = part.features.copy(), widths.starts(part.ids)
             for type, some in widths.group(part.ids):
                 if len(due := some[are_given[some]]):
-                    table = slice(self._first_columns[type], None)
-                    rows = widths.by_start(new.features, type)[starts[places[due]], table]
-                    widths.by_start(features, type)[own_starts[due], table] = rows + np.float32(0)
+                    table = self._columns[type]
+                    rows = widths.by_start(new.features, type)[np.ix_(starts[places[due]], table)]
+                    rows += np.float32(0)
+                    widths.by_start(features, type)[np.ix_(own_starts[due], table)] = rows
             is_held[places[are_given]] = True
             return Features(part.ids, features)
 
@@ -136,10 +147,22 @@ class TableRows:
         """Those whose columns of a table are not all zeros."""
         has_row, starts = np.zeros(len(ids), np.bool_), self._widths.starts(ids)
         for type, some in self._widths.group(ids):
-            if type in self._first_columns:
-                rows = self._widths.by_start(features, type)
-                has_row[some] = rows[starts[some], self._first_columns[type] :].any(axis=1)
+            rows = self._widths.by_start(features, type)
+            has_row[some] = rows[np.ix_(starts[some], self._columns[type])].any(axis=1)
         return ids[has_row]
+
+    def _require_whole_x(self, part: Features) -> None:
+        """The graph's record does not show that the columns which stay are x, so its rows must."""
+        starts = self._widths.starts(part.ids)
+        for type, some in self._widths.group(part.ids):
+            if type in self._unsure:
+                rows = self._widths.by_start(part.features, type)
+                kept = rows[np.ix_(starts[some], ~self._columns[type])]
+                if len(others := part.ids[some][(kept % 1).any(axis=1)]):
+                    raise InvalidInput(
+                        f"{self._name(others[0])} has fractions where the model takes its integer "
+                        f"x. {OLD_COLUMNS}"
+                    )
 
     def _name(self, id: int) -> str:
         if not self._schema.is_typed:

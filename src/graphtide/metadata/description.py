@@ -17,7 +17,12 @@ from graphtide.log.cuts import last_position
 from graphtide.log.registry import Entry, Registry, binding_by, change_record
 from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
-from graphtide.protocol.conventions import Conventions, of_tables, with_tables_of
+from graphtide.protocol.conventions import (
+    Conventions,
+    migrated_conventions,
+    of_tables,
+    with_tables_of,
+)
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.formats import (
     LOG_FORMAT,
@@ -175,7 +180,7 @@ async def upgrade_format(registry: Registry) -> None:
     old = _as_description(await registry.get(DESCRIPTION_KEY))
     if old is None or old.format == LOG_FORMAT:
         return
-    schema = old.schema
+    schema = old.schema._replace(conventions=migrated_conventions(old.schema.conventions))
     # An older plain graph's description does not say whether an example showed it to be undirected.
     if old.format < _WITH_UNDIRECTED_KINDS and (kinds := undirected_kinds(schema.edge_types, ())):
         position = await last_position(registry.log)

@@ -65,7 +65,8 @@ class Layout(msgspec.Struct, frozen=True):
     number: int
     workers: int
     tables: int = 0  # the layout with which a rollout brought its tables' rows, if one did
-    digests: Conventions = ()  # of those rows. They replace any in the cluster's description
+    # Of those rows, and any new word on their columns. They replace those in the description.
+    digests: Conventions = ()
 
 
 class Replica(msgspec.Struct, frozen=True):

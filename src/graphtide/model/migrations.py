@@ -3,13 +3,14 @@
 from msgspec import structs
 
 from graphtide.model.program import Aggregate, Apply, Combine, Operation, Program
+from graphtide.protocol.conventions import migrated_conventions
 
 
 def migrated(program: Program) -> Program:
     """Old exports of weighted GCN average a vertex's self loops, and should take the heaviest."""
     is_an_earlier_export = program.name and not program.conventions
     if not is_an_earlier_export:
-        return program
+        return structs.replace(program, conventions=migrated_conventions(program.conventions))
     known = dict(enumerate(program.operations))  # whose inputs have not been checked yet
     operations = (_heaviest_loop(each, known) or each for each in program.operations)
     return structs.replace(program, operations=tuple(operations))

@@ -6,11 +6,16 @@ It may differ in all else: in the embeddings' widths, and in which types and rev
 from collections.abc import Iterator
 
 from graphtide.protocol.conventions import (
+    FEATURES,
     Conventions,
     lasting,
+    may_hide_x,
     merged,
+    of_features,
     of_tables,
+    parts_of,
     require_agreement,
+    topic,
 )
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.keep import keep_text
@@ -18,13 +23,26 @@ from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
 
 _REMEDY = "Export it with an example of this graph, or start a new cluster for it"
+OLD_COLUMNS = (
+    "Up to 0.4.0, an integer x was stored as tables, in the order in which the model used them. "
+    "A model with other columns needs a new cluster"
+)
 
 
 def require_same_graph(model: Schema, graph: Schema) -> None:
     """Raises `InvalidInput`, which names the first difference."""
     if difference := next(_differences(model, graph), None):
         raise InvalidInput(f"{difference}. {_REMEDY}")
-    require_agreement(model.conventions, graph.conventions, _REMEDY)
+    recorded = dict(graph.conventions)
+    for type in model.type_names:
+        records = model.conventions, graph.conventions
+        if any(may_hide_x(each, type) for each in records):
+            # Only the widths can be compared here. `TableRows` compares what the columns hold.
+            about = topic(FEATURES, type)
+            ours, theirs = ([part.width for part in parts_of(each, type)] for each in records)
+            if (decision := recorded.pop(about, None)) and ours != theirs:
+                require_agreement(model.conventions, ((about, decision),), OLD_COLUMNS)
+    require_agreement(model.conventions, tuple(recorded.items()), _REMEDY)
     if model.needs_kinds and not graph.needs_kinds:
         raise InvalidInput(
             "the model tells kinds of edge apart, but the graph has been accepting edges without "
@@ -44,10 +62,15 @@ def require_same_tables(model: Conventions, graph: Conventions, remedy: str) -> 
 
 
 def as_read_by(model: Schema, graph: Schema) -> Schema:
-    """Where a graph's own record is silent, as an older cluster's is, its model has the say."""
+    """Where a graph's own record is silent, as an older cluster's is, its model has the say.
+
+    So it has on which columns are tables, since a rollout may have shown that some are not.
+    """
     return graph._replace(
         needs_kinds=graph.needs_kinds or model.needs_kinds,
-        conventions=lasting(merged(model.conventions, graph.conventions)),
+        conventions=lasting(
+            merged(model.conventions, graph.conventions, of_features(model.conventions))
+        ),
     )
 
 

@@ -8,6 +8,7 @@ The words are stored: they cannot change.
 
 import re
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -20,9 +21,12 @@ Conventions = tuple[tuple[str, str], ...]
 EDGES, DIRECTED, UNDIRECTED = "edges", "directed", "undirected"
 SELF_LOOPS, ONCE, TWICE = "self loops", "counted once", "counted twice"
 KINDS, GIVEN, LEFT_OUT = "kinds of edge", "given", "left out"
-FEATURES = "features"  # which parts they have
+FEATURES, NONE = "features", "none"  # which parts they have
+X, MADE_OF_X, A_TABLE = "x", "what is made of x by the steps", "a table"  # those parts
 TABLES = "tables"  # a digest of the trained rows among the features
-X_ITSELF = "x itself"  # in place of a digest, for an integer x that is only cast
+# Up to 0.4.0, an integer x and what was made of it were called tables too.
+X_ITSELF = "x itself"  # was in place of the digest, if all of x was the only one
+INTEGERS = "integer features"  # are now said to be none, if a type has only tables
 
 _DECISIONS = {
     EDGES: rf"{DIRECTED}|{UNDIRECTED}|the reverse of .+|reversed as kind k \+ \d+",
@@ -30,7 +34,15 @@ _DECISIONS = {
     KINDS: f"{GIVEN}|{LEFT_OUT}",
     FEATURES: r"none|\d+ of .+",
     TABLES: f"{X_ITSELF}|those with the digest [0-9a-f]{{16}}",
+    INTEGERS: NONE,
 }
+
+
+class Part(NamedTuple):
+    """Consecutive columns of a type's features."""
+
+    width: int
+    source: str
 
 
 def topic(name: str, type: object) -> str:
@@ -61,17 +73,53 @@ def of_tables(record: Conventions) -> Conventions:
     return tuple(each for each in record if each not in lasting(record) and each[1] != X_ITSELF)
 
 
+def of_features(record: Conventions) -> Conventions:
+    """Those that say which columns are tables."""
+    return tuple(each for each in record if each[0].startswith((FEATURES, INTEGERS)))
+
+
 def with_tables_of(record: Conventions, model: Conventions) -> Conventions:
     """A graph's record, once its rows are those of this model's tables."""
-    return merged(lasting(record), of_tables(model))
+    return merged(lasting(record), of_features(model), of_tables(model))
+
+
+def name_parts(parts: Iterable[Part]) -> str:
+    """The decision about a type's features."""
+    return ", then ".join(f"{width} of {source}" for width, source in parts) or NONE
+
+
+def parts_of(record: Conventions, type: object) -> list[Part]:
+    found = re.findall(r"(\d+) of ([^,]+)", dict(record).get(topic(FEATURES, type), ""))
+    return [Part(int(width), source) for width, source in found]
 
 
 def table_widths(record: Conventions, type: object) -> list[int]:
-    """Of a type's trained tables, which are the last columns of its features."""
+    """Of the tables in a type's digest, which are the last columns of its features."""
     if topic(TABLES, type) not in dict(of_tables(record)):
         return []
-    parts = dict(record).get(topic(FEATURES, type), "")
-    return [int(width) for width in re.findall(r"(\d+) of a table", parts)]
+    return [width for width, source in parts_of(record, type) if source == A_TABLE]
+
+
+def may_hide_x(record: Conventions, type: object) -> bool:
+    """Whether it is from 0.4.0 or earlier, and any of the type's tables may be an integer x."""
+    sources = {each.source for each in parts_of(record, type)}
+    return sources == {A_TABLE} and topic(INTEGERS, type) not in dict(record)
+
+
+def migrated_conventions(record: Conventions) -> Conventions:
+    """A stored record, in which an integer x that is a type's only part is called x.
+
+    Backups left out that it was x itself, so a lone table without a digest is passed over.
+    """
+    found = dict(record)
+    for name, decision in record:
+        if name.startswith(FEATURES) and re.fullmatch(rf"\d+ of {A_TABLE}", decision):
+            if (about := TABLES + name.removeprefix(FEATURES)) not in found:
+                found.pop(name, None)
+            elif found[about] == X_ITSELF:
+                found[name] = decision.replace(A_TABLE, X)
+                del found[about]
+    return tuple(found.items())
 
 
 def name_rows(tables: Iterable[Floats]) -> str:

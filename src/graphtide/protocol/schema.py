@@ -80,6 +80,11 @@ class Schema(NamedTuple):
         return bool(self.vertex_types)
 
     @property
+    def type_names(self) -> list[str | None]:
+        """Of its types of vertex. The one type of a plain graph is None."""
+        return [each.name for each in self.vertex_types] or [None]
+
+    @property
     def type_widths(self) -> tuple[int, ...]:
         """Of each type's embeddings. A cluster's description keeps those of its first model."""
         return tuple(each.output_width for each in self.vertex_types)

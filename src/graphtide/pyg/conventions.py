@@ -3,11 +3,7 @@
 from collections.abc import Iterator
 from itertools import compress
 
-import numpy as np
-from torch import Tensor
-
 from graphtide.protocol import conventions as words
-from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions, topic
 from graphtide.pyg.directions import Direction
 from graphtide.pyg.example import Owner, Slot
@@ -59,23 +55,14 @@ def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:
 
 def _features(layout: Layout) -> Iterator[tuple[str, str]]:
     for type in layout.example.counts:
-        tables = layout.choices.tables.get(type, {})
-        parts = [
-            f"{width} of {'a table' if name in tables else name}"
-            for name, width in layout.widths(type).items()
-        ]
-        yield topic(words.FEATURES, type), ", then ".join(parts) or "none"
+        steps = {name: x for (owner, name), x in layout.choices.made_of_x.items() if owner == type}
+        tables = {n: x for n, x in layout.choices.tables.get(type, {}).items() if n not in steps}
+        sources = {name: f"{words.MADE_OF_X} {each}" for name, each in steps.items()}
+        sources |= dict.fromkeys(tables, words.A_TABLE)
+        widths = layout.widths(type)
+        parts = [words.Part(width, sources.get(name, words.X)) for name, width in widths.items()]
+        yield topic(words.FEATURES, type), words.name_parts(parts)
         if tables:
-            x = layout.example.tensors.get(Slot(type, "x"))
-            yield topic(words.TABLES, type), _identity([*tables.values()], x)
-
-
-def _identity(tables: list[Float64s], x: Tensor | None) -> str:
-    """An integer x that is only cast was not trained: it is the graph's, whatever the example."""
-    if (
-        x is not None
-        and not x.is_floating_point()
-        and all(np.array_equal(each, x.reshape(len(x), -1)) for each in tables)
-    ):
-        return words.X_ITSELF
-    return words.name_rows(tables)
+            yield topic(words.TABLES, type), words.name_rows(tables.values())
+        if tables and len(tables) == len(parts):
+            yield topic(words.INTEGERS, type), words.NONE

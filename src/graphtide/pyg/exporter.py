@@ -79,16 +79,18 @@ def checked(
             f"weight, and a cluster takes at most {most_bytes:,}. Make its layers narrower"
         )
     loaded = _loaded(model, content, limit := options.get("feature_limit", DEFAULT_FEATURE_LIMIT))
+
+    def fit_for(graph: Graph) -> Model:
+        """The example may be meant for a cluster with a higher limit. Trials have its integers."""
+        largest = max(float(np.abs(x).max(initial=0)) for x in (*graph.features, graph.attributes))
+        return loaded if largest <= limit else _loaded(model, content, largest)
+
     for graph, expected, keep, times in translation.expectations:
-        served = _served(loaded, graph, keep, times)
+        served = _served(fit_for(graph), graph, keep, times)
         for each in expected:
             require_equal(served[each.type], each, "the model")
     graph = translation.layout.graph_of(own.trial.tensors, own.trial.used, own.trial.written)
-    # The example may be meant for a cluster with a higher limit.
-    largest = max(float(np.abs(x).max(initial=0)) for x in (*graph.features, graph.attributes))
-    own.require_equal(
-        _served(loaded if largest <= limit else _loaded(model, content, largest), graph)
-    )
+    own.require_equal(_served(fit_for(graph), graph))
     return Exported(content, loaded, translation)
 
 

@@ -30,13 +30,14 @@ class Choices(NamedTuple):
     omit: Collection[str] = ()
     kinds: int = 0  # that an R-GCN tells apart
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
-    without_x: Collection[Owner] = ()  # the types of which the model looks only at tables
+    with_x: Collection[Owner] = ()  # the types whose x the model is known to compute with
+    made_of_x: Mapping[tuple[Owner, str], str] = {}  # of the tables that are not trained, the steps
     sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
     keep: Keeps | None = None
 
 
 class Layout:
-    """A type's features are its x, and then its rows of any tables that the model looks up."""
+    """A type's features are its x, what the model makes of an integer x, and its rows of tables."""
 
     def __init__(self, example: object, choices: Choices) -> None:
         self.choices = choices
@@ -55,20 +56,14 @@ class Layout:
                     )
                 self.example.counts[type] = len(table)
 
-    def refresh_tables(self) -> None:
-        """The example's integers may have been changed in place since they were chosen."""
-        tables = dict(self.choices.tables)
+    def require_unchanged_sources(self) -> None:
+        """The example's integers may have been changed in place since tables were made of them."""
         for slot, digest in self.choices.sources.items():
-            now = self.example.tensors.get(slot)
-            if now is None or digest_of(now) == digest:
-                continue
-            if slot.name != "x" or any(digest_of(x) != digest for x in tables[slot.owner].values()):
+            if (now := self.example.tensors.get(slot)) is not None and digest_of(now) != digest:
                 raise InvalidInput(
                     f"the example's {slot.name} has changed since the model made features of it: "
                     "export the model again, and then save the graph"
                 )
-            tables[slot.owner] = dict.fromkeys(tables[slot.owner], _as_table(now))
-        self.choices = self.choices._replace(tables=tables)
 
     def widths(self, type: Owner) -> dict[str, int]:
         """Of the parts of a type's features, by name."""
@@ -121,7 +116,7 @@ class Layout:
         self, type: Owner, tensors: Mapping[Slot, Tensor], rows: Int64s
     ) -> dict[str, Float32s]:
         parts: dict[str, Any] = dict(self.choices.tables.get(type, {}))
-        if self.example.features(type) is not None and type not in self.choices.without_x:
+        if type in self.choices.with_x or not (parts or self.example.features(type) is None):
             x = tensors[Slot(type, "x")]
             parts = {"x": x.reshape(len(x), x.shape[1:].numel()).float().numpy(), **parts}
         return {name: part[rows].astype(np.float32) for name, part in parts.items()}
@@ -155,14 +150,8 @@ def remembered(example: object) -> Choices:
     return _remembered.get(tuple(map(id, tensors_in(example))), Choices())
 
 
-def digest_of(rows: Tensor | Float64s) -> int:
-    """It is the same for integers, and for the table that they are cast to."""
-    table = _as_table(rows) if isinstance(rows, Tensor) else rows
-    return xxhash.xxh3_64_intdigest(np.ascontiguousarray(table, np.float64).data)
-
-
-def _as_table(rows: Tensor) -> Float64s:
-    return rows.to_dense().reshape(len(rows), rows.shape[1:].numel()).double().numpy()
+def digest_of(integers: Tensor) -> int:
+    return xxhash.xxh3_64_intdigest(integers.to_dense().numpy().tobytes())
 
 
 def _pieces(rows: Int64s, width: int) -> list[Int64s]:

@@ -60,7 +60,7 @@ def _layout(example: object, options: Options) -> Layout:
     if choices.direction == "inverse" and not choices.kinds:
         raise InvalidInput('the direction "inverse" depends on the model: pass model= too')
     layout = Layout(example, choices)
-    layout.refresh_tables()
+    layout.require_unchanged_sources()
     for type in layout.example.counts:
         if not layout.widths(type) and not choices.names:
             raise InvalidInput(

@@ -26,6 +26,7 @@ from graphtide.pyg.tracing.builder import DST, SRC, Arcs, Attributes, Input
 from graphtide.pyg.tracing.counts import Count
 from graphtide.pyg.tracing.gate import Line
 from graphtide.pyg.tracing.graph_functions import OTHER_TYPE
+from graphtide.pyg.tracing.integers import CHANGED
 from graphtide.pyg.tracing.narrowing import narrowed
 from graphtide.pyg.tracing.paths import Move, Path
 from graphtide.pyg.tracing.picks import Pick
@@ -351,13 +352,12 @@ class Subject:
                 matrix = np.eye(widths[name], sum(widths.values()), start)
                 return Rows(tracer.builder.add(Attributes(matrix, name), arcs, widths[name]), shape)
         if owner in types and shape[:1] == (trial.counts[owner],) and "label" not in name:
-            if not tensor.is_floating_point():
-                return Ids(types.index(owner), name)
+            type = types.index(owner)
             if name == "x":
-                return Rows(
-                    tracer.builder.add(Input(name), types.index(owner), tensor.shape[1:].numel()),
-                    shape,
-                )
+                rows = Rows(tracer.builder.add(Input(name), type, tensor.shape[1:].numel()), shape)
+                return rows if tensor.is_floating_point() else Ids(type, name, rows)
+            if not tensor.is_floating_point():
+                return Ids(type, name)
         return Refused(
             f"it uses the example's {name}, which is not served. Make that part of x, edge_weight "
             "or edge_attr"
@@ -390,14 +390,22 @@ class Subject:
             if isinstance(operation := builder.operations[value], Input)
         }
         tables: dict[Owner, dict[str, Float64s]] = {}
-        for (type, name), table in run.tracer.tables.items():
+        made = {key: each for key, each in run.tracer.made_of_x.items() if key in needed}
+        for type, name in sorted(run.tracer.tables, key=lambda key: key not in made):
             if (type, name) in needed:
-                tables.setdefault(types[type], {})[name] = table
-        without_x = {type for type in tables if (types.index(type), "x") not in needed}
+                tables.setdefault(types[type], {})[name] = run.tracer.tables[type, name]
+        with_x = {type for number, type in enumerate(types) if (number, "x") in needed}
+        for (type, _), ids in made.items():
+            width = sum(run.tracer.tables[key].shape[1] for key in made if key[0] == type)
+            passes_for_x = width == self.example.tensors[Slot(types[type], "x")].shape[1:].numel()
+            if not ids.is_widened if types[type] in with_x else passes_for_x:
+                raise run.tracer.refusal(Refused(CHANGED))
         slots = [Slot(types[type], name) for type, name in sorted(run.tracer.used_ids)]
-        sources = {x: digest_of(self.example.tensors[x]) for x in slots if x.owner in tables}
         self.layout.choices = self.layout.choices._replace(
-            tables=tables, without_x=without_x, sources=sources
+            tables=tables,
+            with_x=with_x,
+            made_of_x={(types[type], name): ids.steps for (type, name), ids in made.items()},
+            sources={x: digest_of(self.example.tensors[x]) for x in slots if x.owner in tables},
         )
 
     def program(self, run: Run) -> Program:
@@ -469,9 +477,12 @@ class Subject:
                 yield f"attributes{f' of {edge_type}' if edge_type else ''}: {_listed(widths)}"
         for edge_type, rule in zip(self.directions.written, self.layout.rules, strict=False):
             yield f"keep{f' of {edge_type}' if edge_type else ''}: {_kept(rule)}"
-        for type in self.layout.choices.tables:
+        for type in self.example.counts:
             widths = self.layout.widths(type)
-            yield f"features{f' of {type!r}' if type else ''}: {_listed(widths)}"
+            if widths and (
+                type in self.layout.choices.tables or self.example.features(type) is None
+            ):
+                yield f"features{f' of {type!r}' if type else ''}: {_listed(widths)}"
 
 
 def require_equal(computed: Any, expected: reference.Rows, place: str) -> None:

@@ -1,5 +1,6 @@
 """What a tensor stands for while a model is traced. One that stands for nothing is a constant."""
 
+import inspect
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -80,11 +81,14 @@ class Infinite(Symbol):
 
 @dataclass(frozen=True)
 class Ids(Symbol):
-    """Integers that the example has for each vertex of a type."""
+    """Integers that the example has for each vertex of a type, or that are computed from those."""
 
     type: int
     name: str
-    is_changed: bool = False  # they are computed from those, and may be other numbers
+    rows: Rows | None = None  # the same numbers, if a program can compute them from x
+    steps: str = ""  # a digest of the functions that led to them
+    is_changed: bool = False  # one of those has done more than move numbers about
+    is_widened: bool = False  # one has made more numbers than it was given
 
 
 @dataclass(frozen=True)
@@ -144,6 +148,14 @@ def array(constant: object) -> Float64s:
         )
     numbers = constant.detach().double() if isinstance(constant, Tensor) else constant
     return np.asarray(numbers, np.float64)
+
+
+def takes(handler: Callable[..., Any], *args: Any, **kwargs: Any) -> bool:
+    try:
+        inspect.signature(handler).bind(*args, **kwargs)
+    except TypeError:
+        return False
+    return True
 
 
 def leaves(nested: object) -> list[Any]:

@@ -10,7 +10,6 @@ import gc
 import inspect
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
-from dataclasses import replace
 from functools import partial
 from numbers import Real
 from typing import Any, NamedTuple
@@ -26,7 +25,7 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing import devices, sizes
+from graphtide.pyg.tracing import devices, integers, sizes
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, counts_in, plain
 from graphtide.pyg.tracing.gate import (
@@ -56,6 +55,7 @@ from graphtide.pyg.tracing.symbols import (
     array,
     leaves,
     mapped,
+    takes,
 )
 
 _HARMLESS = {"dtype", "device", "layout", "dim", "ndim", "ndimension", "requires_grad", "grad"}
@@ -64,8 +64,6 @@ _HARMLESS |= {"register_hook", "retain_grad", "result_type", "names", "version",
 _REVEALING = {"item", "tolist", "numpy", "array", "bool", "float", "int", "equal", "allclose"}
 _REVEALING |= {"is_nonzero", "contains", "index", "dlpack"}
 _IN_PLACE = {"__iadd__", "__isub__", "__imul__", "__idiv__", "__itruediv__", "__setitem__"}
-_SAME_NUMBERS = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data", "view", "reshape"}
-_SAME_NUMBERS |= {"flatten", "squeeze", "unsqueeze"}
 _PRODUCTS = {"linear", "matmul", "mm", "addmm", "t", "T"}
 _AUTOCAST = {"linear", "matmul", "rmatmul", "mm", "mv", "addmm", "einsum", "tensordot", "prelu"}
 _OF_PRECISION: dict[str, Callable[[Tensor, torch.dtype], object]] = {
@@ -90,10 +88,6 @@ _OF_DROPOUT = "For dropout, pass training=self.training"
 _OF_FROZEN_DROPOUT = (
     "to_hetero fixed the flag of F.dropout when it traced the model. Use a torch.nn.Dropout module "
     "in its place: the trained state_dict still loads"
-)
-_CHANGED = (
-    "it changes an integer x before casting it, so the x that you write would not be changed. "
-    "Cast it first, with x.float(), or change it outside the model"
 )
 
 
@@ -142,6 +136,7 @@ class Tracer(TorchFunctionMode):
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
+        self.made_of_x: dict[tuple[int, str], Ids] = {}  # those of them that were not trained
         self.used_ids: set[tuple[int, str]] = set()  # likewise. Tables may be made of these.
         self.weights_of_matrices: dict[int, Tensor] = {}  # by the id of an adj_t's edge_index
         self._counts, self._order = counts, order
@@ -426,7 +421,7 @@ class Tracer(TorchFunctionMode):
         call = Call(self.builder, function, changed)
         symbols: Any = refused
         if refused is None or handler in PASS_REFUSED:
-            symbols = self._look_up(call, args, notes)
+            symbols = self._look_up(call, before, kwargs, notes)
             symbols = symbols or self._handle(call, handler, before, kwargs, notes)
         self._mark_results(call, symbols, args, kwargs, notes)
         return result
@@ -445,7 +440,7 @@ class Tracer(TorchFunctionMode):
         if not any(isinstance(each, Symbol) for each in leaves([symbols, keywords])):
             return None
         try:
-            if handler is None or not _takes(handler, call, *symbols, **keywords):
+            if handler is None or not takes(handler, call, *symbols, **keywords):
                 raise Unsupported(
                     f"it applies {_name(call.function)} in a way that is not served. Replace it "
                     "with what docs/models.md lists, or export the part before it with method="
@@ -455,7 +450,7 @@ class Tracer(TorchFunctionMode):
             earlier = (each for each in leaves(symbols) if isinstance(each, Refused))
             return next(earlier, Refused(str(reason)))
 
-    def _look_up(self, call: Call, args: Any, notes: dict[int, Note]) -> Symbol | None:
+    def _look_up(self, call: Call, args: Any, kwargs: Any, notes: dict[int, Note]) -> Symbol | None:
         """What becomes of ids and tables, until a table's rows become features."""
         name, result, symbols = (
             _name(call.function),
@@ -470,11 +465,9 @@ class Tracer(TorchFunctionMode):
         names = " and ".join(each.name for each in tables if isinstance(each, Table))
         if ids and isinstance(first := ids[0], Ids) and result.shape[:1] == self._shape(first.type):
             if not result.is_floating_point():
-                is_same = name in _SAME_NUMBERS or (
-                    name == "getitem" and sizes.takes_every_row(args[1])
-                )
-                return replace(first, is_changed=first.is_changed or not is_same)
-            if tables:
+                known = {key: note.symbol for key, note in notes.items()}
+                return integers.after(name, call, (args, kwargs), known)
+            if tables and (first.name != "x" or name in integers.LOOKING_UP):
                 return self._features(first.type, names, result)
             if first.name == "x" and name in CASTS:
                 return self._as_floats(first, result)
@@ -486,12 +479,12 @@ class Tracer(TorchFunctionMode):
 
     def _as_floats(self, ids: Ids, tensor: Tensor) -> Symbol:
         """An integer x as features. What is made of it is written in its place, as with one_hot."""
+        if ids.is_changed and tensor.shape[1:].numel() == self._integer_widths[ids.type]:
+            return Refused(integers.CHANGED)
+        if ids.rows:
+            return ids.rows
         self.used_ids.add((ids.type, ids.name))
-        if not ids.is_changed:
-            return self._features(ids.type, "x as floats", tensor)
-        if tensor.shape[1:].numel() == self._integer_widths[ids.type]:  # so x itself would be taken
-            return Refused(_CHANGED)
-        return self._features(ids.type, "what the model makes of x", tensor)
+        return self._features(ids.type, "what the model makes of x", tensor, ids)
 
     def _shape(self, type: int) -> tuple[int]:
         return (list(self._counts.values())[type],)
@@ -509,9 +502,12 @@ class Tracer(TorchFunctionMode):
         fitting = [type for type, name in enumerate(names) if self._counts[name] == count]
         return min(fitting, key=rank, default=None)
 
-    def _features(self, type: int, name: str, tensor: Tensor) -> Rows:
+    def _features(self, type: int, name: str, tensor: Tensor, made: Ids | None = None) -> Rows:
         table = array(tensor).reshape(len(tensor), -1).copy()
-        while not np.array_equal(self.tables.setdefault((type, name), table), table):
+        # What is made of x in two ways may be equal on the example alone.
+        while not np.array_equal(self.tables.setdefault((type, name), table), table) or (
+            made and self.made_of_x.setdefault((type, name), made) != made
+        ):
             name += " again"
         return Rows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
 
@@ -665,14 +661,6 @@ def _is_of_graph(symbol: Symbol) -> bool:
 
 def _version(tensor: Tensor) -> int:
     return 0 if tensor.is_inference() else tensor._version
-
-
-def _takes(handler: Function, *args: Any, **kwargs: Any) -> bool:
-    try:
-        inspect.signature(handler).bind(*args, **kwargs)
-    except TypeError:
-        return False
-    return True
 
 
 def _widened(argument: Any) -> Any:

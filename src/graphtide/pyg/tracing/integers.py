@@ -1,0 +1,77 @@
+"""What a model does to the example's integers while they are still integers.
+
+An integer x is features, as one of floats is. So it is followed as rows through every function that
+gives the same numbers for both. Any other function, such as `one_hot`, makes something of x that a
+program cannot compute. That is stored beside x or in its place, and the writer computes it.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+import torch
+import xxhash
+from torch import Tensor
+
+from graphtide.pyg.tracing.builder import Unsupported
+from graphtide.pyg.tracing.graph_functions import HANDLERS
+from graphtide.pyg.tracing.row_functions import CASTS
+from graphtide.pyg.tracing.symbols import Call, Ids, Rows, Symbol, leaves, mapped, takes
+
+LOOKING_UP = {"embedding", "embedding_bag", "getitem", "index_select", "gather", "take"}
+LOOKING_UP |= {"take_along_dim"}
+CHANGED = (
+    "it changes an integer x before casting it, so the x that you write would not be changed. "
+    "Cast it first, with x.float(), or change it outside the model"
+)
+
+_COPYING = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data"}
+_RESHAPING = {"view", "reshape", "flatten", "squeeze", "unsqueeze"}
+_MOVING = {*_RESHAPING, "getitem", "index_select", "narrow", "select", "flip"}
+_ARITHMETIC = {"clamp", "clip", "clamp_min", "clamp_max", "abs", "neg", "add", "sub", "sum"}
+_WIDE = (torch.int32, torch.int64)  # in which features do not overflow
+
+
+def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Ids:
+    """What the integer result of a call stands for.
+
+    `given` is its arguments and keywords, and `symbols` are theirs, by the ids of the tensors.
+    """
+    inputs = [x for x in leaves(given) if isinstance(symbols.get(id(x)), Ids)]
+    first, result = symbols[id(inputs[0])], call.result
+    assert isinstance(first, Ids)
+    holds_all = result.dtype in (*_WIDE, inputs[0].dtype) or inputs[0].dtype == torch.bool
+    if name in _COPYING and inputs[0] is leaves(given)[0] and holds_all:
+        return first
+    moves = name in _MOVING and result.dtype == inputs[0].dtype
+    is_as_for_floats = moves or (name in _ARITHMETIC and result.dtype in _WIDE)
+    return replace(
+        first,
+        rows=_as_rows(name, call, given, symbols) if is_as_for_floats else None,
+        steps=first.steps if moves and name in _RESHAPING else _digest(name, given, symbols),
+        is_changed=first.is_changed or not moves,
+        is_widened=first.is_widened or result.numel() > inputs[0].numel(),
+    )
+
+
+def _as_rows(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Rows | None:
+    rows = {key: each.rows if isinstance(each, Ids) else None for key, each in symbols.items()}
+    args, kwargs = mapped(given, lambda each: rows.get(id(each), each))
+    if all(rows.values()) and takes(HANDLERS[name], call, *args, **kwargs):
+        with suppress(Unsupported):
+            found: Rows = HANDLERS[name](call, *args, **kwargs)
+            return found
+    return None
+
+
+def _digest(name: str, given: Any, symbols: Mapping[int, Symbol]) -> str:
+    digest = xxhash.xxh32(name.encode())
+    for each in leaves(given):
+        if isinstance(symbol := symbols.get(id(each)), Ids):
+            digest.update(f"{symbol.name} {symbol.steps}".encode())
+        elif isinstance(each, Tensor):
+            digest.update(each.detach().to_dense().float().numpy().tobytes())
+        else:
+            digest.update(f"{each!r},".encode())
+    return digest.hexdigest()

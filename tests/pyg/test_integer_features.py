@@ -1,0 +1,191 @@
+"""A row of features is x, in its own order, and then the tables, whatever the type of x."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch.nn.functional import one_hot
+from torch_geometric import nn
+from torch_geometric.data import Data
+
+import graphtide
+from graphtide import InvalidInput, Op, Updates
+from graphtide.cluster.bootstrap import checked_model
+from graphtide.cluster.graph_files import write_batch
+from graphtide.cluster.table_rollout import TableRows
+from graphtide.dataflow.exchange.routing import route
+from graphtide.graph.contents import Features
+from graphtide.graph.widths import Widths
+from graphtide.model.files import load_model, read_program, save_program, stand_in
+from graphtide.protocol.compatibility import as_read_by, require_same_graph
+from graphtide.protocol.conventions import name_rows, of_tables, require_agreement, with_tables_of
+from graphtide.protocol.updates import check
+
+COUNT = 12
+IDS = np.arange(COUNT)
+
+
+@pytest.fixture(autouse=True)
+def _in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    torch.manual_seed(0)
+
+
+class Model(torch.nn.Module):
+    def __init__(self, parts, table_width=4):
+        super().__init__()
+        self.parts, self.conv = parts, nn.SAGEConv(-1, 2)
+        self.table = torch.nn.Embedding(COUNT, table_width)
+        self.scale = torch.nn.Parameter(torch.randn(1, 3))
+
+    def forward(self, x, edge_index):
+        return self.conv(torch.cat(self.parts(self, x), dim=1), edge_index)
+
+    @property
+    def rows(self):
+        return self.table.weight.detach().numpy()
+
+
+def example(dtype=torch.int64):
+    return Data(torch.randint(5, (COUNT, 3)).to(dtype), torch.randint(COUNT, (2, 40)))
+
+
+def table_then_x(model, x):
+    return [model.table.weight.relu(), x.float()]
+
+
+def first_as_one_hot(_, x):
+    return [one_hot(x[:, 0], 5).float()]
+
+
+WITHOUT_TABLES = {
+    "whole": lambda m, x: [x.float()],
+    "last column first": lambda m, x: [x[:, 1:].float(), x[:, :1].float() / 5],
+    "one column": lambda m, x: [x[:, 2].float().unsqueeze(1)],
+    "listed columns": lambda m, x: [x[:, [2, 0]].float()],
+    "one is clamped": lambda m, x: [x[:, :1].clamp(max=2).float(), x[:, 1:].float()],
+    "clamped above the example": lambda m, x: [x[:, :2].clamp(max=6).float()],
+    "summed": lambda m, x: [x.sum(1, keepdim=True).float()],
+    "cast as a table is": lambda m, x: [x.type_as(m.table.weight)],
+    "times a weight": lambda m, x: [x * m.scale],
+}
+
+
+@pytest.mark.parametrize(
+    ("parts", "dtype"),
+    [
+        *(pytest.param(parts, torch.int64, id=name) for name, parts in WITHOUT_TABLES.items()),
+        *((table_then_x, dtype) for dtype in (torch.int64, torch.uint8, torch.bool)),
+    ],
+)
+def test_writing_x_again_changes_nothing_and_a_new_x_gives_the_models_rows(parts, dtype):
+    model, data = Model(parts), example(dtype)
+    tables = [model.rows] * (parts is table_then_x)
+    with graphtide.serve(model, data) as client:
+        assert bool(of_tables(client.schema.conventions)) == bool(tables)
+        loaded = client.read(IDS).embeddings
+        client.set_features(IDS, np.hstack([data.x, *tables]))
+        assert np.array_equal(client.read(IDS).embeddings, loaded)
+        client.set_features(IDS, np.hstack([x := torch.randint(9, (COUNT, 3)).to(dtype), *tables]))
+        expected = model(x, data.edge_index).detach()
+        np.testing.assert_allclose(client.read(IDS).embeddings, expected, rtol=0, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        lambda m, x: [x.to(torch.bool).float()],
+        lambda m, x: [x.type(torch.uint8).float()],
+        lambda m, x: [x.type_as(x > 0).long().float()],
+        lambda m, x: [x[:, :1].to(torch.bool).float(), x[:, 1:].float()],
+        lambda m, x: [(x[:, :1] % 2).float(), (x[:, 1:] > 1).float()],
+    ],
+)
+def test_a_change_that_a_written_x_would_not_get_is_refused(parts):
+    with pytest.raises(InvalidInput, match="changes an integer x before casting it"):
+        graphtide.export(Model(parts), "model", example())
+
+
+def test_a_column_beyond_the_limit_does_not_keep_a_model_from_being_exported():
+    data = example()
+    data.x[:, 0] += 10**6
+    assert exported(Model(WITHOUT_TABLES["one column"]), data).width == 3
+
+
+def exported(model, data):
+    graphtide.export(model, "model", data)
+    graphtide.save_graph(data, "graph")
+    return load_model(Path("model").read_bytes()).schema
+
+
+def of_0_4_0(*parts, tables=None):
+    """The schema of a file, and the graph, in which each of these parts is called a table."""
+    features = np.hstack(parts).astype(np.float32)
+    named = ", then ".join(f"{each.shape[1]} of a table" for each in parts)
+    record = ("features", named), ("tables", tables or name_rows(parts)), ("edges", "directed")
+    program = replace(read_program(stand_in(features.shape[1])), conventions=record)
+    schema = load_model(save_program(program)).schema
+    batch = check(Updates(Op.SET_FEATURES, IDS, features=features), schema)
+    write_batch(Path("graph"), "saved-00000", batch, schema._replace(conventions=record))
+    return schema
+
+
+def rolled_out(new, old, *stored):
+    """The features that were stored in these parts, once the saved graph has been rolled out."""
+    require_same_graph(new, as_read_by(old, old))
+    rows = TableRows(Path("graph"), new, old.conventions)
+    empty = check(Updates(Op.ADD_EDGE, [0], [0]), new)
+    given = route(next(rows.batches(), empty), 1, widths=Widths.of(new))[0]
+    [part] = rows.replacing([Features(IDS, np.hstack(stored).astype(np.float32))], given)
+    return part.features
+
+
+@pytest.mark.parametrize("is_the_cluster_old", [False, True])
+@pytest.mark.parametrize("is_the_file_old", [False, True])
+def test_a_rollout_keeps_the_integers_that_were_written(is_the_cluster_old, is_the_file_old):
+    first, second, data = Model(table_then_x), Model(table_then_x), example()
+    old = of_0_4_0(data.x, first.rows) if is_the_cluster_old else exported(first, data)
+    new = exported(second, data)
+    if is_the_file_old:
+        Path("graph").rename("other")
+        new = of_0_4_0(data.x, second.rows)
+    found = rolled_out(new, old, written := data.x + 7, first.rows)
+    assert np.array_equal(found, np.hstack([written, second.rows]))
+    require_agreement(new.conventions, with_tables_of(old.conventions, new.conventions), "a backup")
+
+
+@pytest.mark.parametrize("width", [3, 4])
+def test_columns_that_0_4_0_stored_in_another_order_keep_their_meaning(width):
+    first, second, data = Model(table_then_x, width), Model(table_then_x, width), example()
+    old, new = of_0_4_0(first.rows, data.x), of_0_4_0(second.rows, data.x)
+    found = rolled_out(new, old, first.rows, written := data.x + 7)
+    assert np.array_equal(found, np.hstack([second.rows, written]))
+    with pytest.raises(InvalidInput, match="A model with other columns needs a new cluster"):
+        rolled_out(exported(second, data), old, first.rows, written)
+
+
+def test_what_is_made_of_x_is_no_table_but_must_be_made_in_the_same_way():
+    old, new = (exported(Model(first_as_one_hot), example()) for _ in range(2))
+    assert old.conventions == new.conventions and not of_tables(new.conventions)
+    other = exported(Model(lambda m, x: [one_hot(x[:, 1], 5).float()]), example())
+    with pytest.raises(InvalidInput, match="features as 5 of what is made of x"):
+        require_same_graph(other, as_read_by(old, old))
+
+
+def test_a_rollout_keeps_what_0_4_0_made_of_x():
+    made, written = (one_hot(example().x[:, 0], 5) for _ in range(2))
+    old = of_0_4_0(made)
+    with pytest.raises(InvalidInput, match="Export the model again"):
+        rolled_out(old, old, written)
+    new = exported(Model(first_as_one_hot), example())
+    assert np.array_equal(rolled_out(new, old, written), written)
+
+
+def test_an_x_that_0_4_0_stored_alone_is_x():
+    new = exported(Model(WITHOUT_TABLES["whole"]), data := example())
+    Path("graph").rename("other")
+    old = of_0_4_0(data.x, tables="x itself")
+    assert dict(old.conventions)["features"] == dict(new.conventions)["features"] == "3 of x"
+    checked_model(Path("model"), Path("graph"), None)
