@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -29,6 +30,35 @@ def test_kernels_that_others_could_have_written_are_not_kept(tmp_path, mode):
     tmp_path.chmod(mode)
     assert list(_made_private(tmp_path).iterdir()) == [unrelated]
     assert tmp_path.stat().st_mode & 0o7777 == 0o700
+
+
+def test_a_home_that_cannot_be_entered_is_passed_over(tmp_path, monkeypatch):
+    """Root would enter any folder, so this one refuses by itself."""
+
+    def closed(call, path, *given, **named):
+        if (tmp_path / "home") in Path(path).parents:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return call(path, *given, **named)
+
+    monkeypatch.delenv("XDG_CACHE_HOME")
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.setattr("graphtide.kernels.caching._BESIDE_THE_CODE", tmp_path / "beside")
+    for name in ("stat", "mkdir"):
+        monkeypatch.setattr(os, name, partial(closed, getattr(os, name)))
+    assert cache_folder.__wrapped__().parent == tmp_path / "beside"
+
+
+@pytest.mark.parametrize(
+    ("setting", "value", "is_shared"),
+    [("BOUNDSCHECK", 1, False), ("LOOP_VECTORIZE", 0, False), ("OPT", 0, False), ("OPT", 3, True)],
+)
+def test_kernels_are_kept_apart_by_numbas_settings(
+    tmp_path, monkeypatch, setting, value, is_shared
+):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    usual = cache_folder.__wrapped__()
+    monkeypatch.setattr(f"numba.config.{setting}", value)
+    assert (cache_folder.__wrapped__() == usual) == is_shared
 
 
 def test_another_users_cache_is_refused(tmp_path, monkeypatch):

@@ -35,6 +35,16 @@ CACHED_KERNELS = 8192  # in each, with inline functions. Only those who edit the
 
 _BESIDE_THE_CODE = Path(__file__).parent / "__pycache__"
 _CHECKSUM_BYTES = 8
+_FULL_OPTIMIZATION = 2  # servers compile at this level, and their kernels do for any higher one
+_NUMBA_SWITCHES = (
+    "BOUNDSCHECK",
+    "DEBUGINFO_DEFAULT",
+    "DEBUG_JIT",
+    "EXTEND_VARIABLE_LIFETIMES",
+    "LOOP_VECTORIZE",
+    "SLP_VECTORIZE",
+    "USING_SVML",
+)
 _VERSION_PATTERN = "[0-9a-f]" * 16
 _UNTRUSTED = stat.S_IWGRP | stat.S_IWOTH | stat.S_ISVTX  # the last is set while it is being emptied
 
@@ -130,7 +140,8 @@ def count_cached_versions() -> int:
 def cache_folder() -> Path:
     """This package also changes how Numba compiles, in ways that no kernel names."""
     libraries = (each.__version__ for each in (numba, llvmlite, np))
-    digest = xxhash.xxh3_64(repr((version("graphtide"), sys.version, *libraries)).encode())
+    parts = version("graphtide"), sys.version, *libraries, *_numba_settings()
+    digest = xxhash.xxh3_64(repr(parts).encode())
     for source in sorted(Path(__file__).parent.glob("*.py")):
         digest.update(source.read_bytes())
     caches = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
@@ -139,6 +150,12 @@ def cache_folder() -> Path:
     with suppress(OSError):  # it may be read-only, or another process may be doing the same
         _evict_old_versions(folder)
     return folder
+
+
+def _numba_settings() -> list[object]:
+    """Those that change a kernel's code. The processor and its features are in each file's name."""
+    level = min(int(numba.config.OPT), _FULL_OPTIMIZATION)
+    return [level, *(bool(getattr(numba.config, name, False)) for name in _NUMBA_SWITCHES)]
 
 
 def is_writable(folder: Path) -> bool:
@@ -164,11 +181,11 @@ def _evict_old_versions(current: Path) -> None:
 
 def _made_private(folder: Path) -> Path:
     """Numba unpickles and runs what it finds there, so nobody else may be able to put it there."""
-    if not folder.exists():
-        try:
+    try:
+        if not folder.exists():
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        except OSError:  # then no kernel can be written there either
-            return folder
+    except OSError:  # then no kernel can be read or written there either
+        return folder
     folder = folder.resolve()  # or whoever made a link could point it elsewhere later
     if folder.stat().st_uid != os.geteuid():
         raise PermissionError(f"{folder} belongs to another user: set XDG_CACHE_HOME")
