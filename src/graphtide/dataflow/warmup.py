@@ -14,6 +14,7 @@ from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.changes import Changes
+from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.pieces import Kind, edges_piece
 from graphtide.graph.restoring import restore
@@ -26,7 +27,7 @@ from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
 from graphtide.protocol.times import NO_TIME
-from graphtide.protocol.updates import Batch, Op, type_tables
+from graphtide.protocol.updates import Batch, Op, stamped, type_tables
 
 
 class _EagerPool(Pool):
@@ -75,6 +76,15 @@ def compile_kernels(model: Model | None = None) -> None:
     Save(workers[0].graph, lambda _: None).arcs_changed(nothing)
     edges_piece(Kind.EDGES, nothing.first(0))
     _remove_a_busy_vertex(model)
+    _load_a_graph(model)
+
+
+def _load_a_graph(model: Model) -> None:
+    graph, ids = Partition(model.schema, pool=_EagerPool(), encoder=model.encoder), np.arange(2)
+    features, edges = (
+        stamped(_batch(op, ids, 1 - ids, model.schema), 0) for op in (Op.SET_FEATURES, Op.ADD_EDGE)
+    )
+    load(graph, Source([lambda: [features]], [lambda: [edges]]))
 
 
 def _remove_a_busy_vertex(model: Model) -> None:
