@@ -5,14 +5,19 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from graphtide import Op
+from graphtide import Op, Updates
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph.cached import CachedVertices
+from graphtide.model.files import load_model, save_program
+from graphtide.protocol.partition import UNKEYED
+from graphtide.protocol.updates import check
+from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import CACHES, Trial, Violation
 from tests.dataflow.test_simulated import DELTAS_ONLY, shrink_pieces
 from tests.dataflow.test_state import MODEL, audit, read, total, write
+from tests.programs import FAMILIES, WIDTH
 
 BUYERS = np.arange(1000, 21_000)
 LISTINGS = np.arange(200)  # with 100 buyers each
@@ -153,6 +158,47 @@ def test_a_read_during_a_window_does_not_get_the_row_of_a_slots_last_vertex():
     market.run(1)
     assert market.cached() == set(range(10, 20))
     assert seen["publish"].tobytes() == before.tobytes()
+
+
+def test_nor_does_it_if_the_caches_columns_move_in_that_window():
+    """A cache that begins with one vertex moves its columns and its index in different windows."""
+    market, cached, unused = Market(), LISTINGS[:0], LISTINGS
+    worker, seen = market.replica.workers[0], {}
+    for step, size in enumerate([1, 3, 7, 15, 31, 62]):
+        gone, cached = np.split(cached, [len(cached) // 2 * (step % 2 == 0)])
+        market.write(Op.REMOVE_VERTEX, gone)
+        new, unused = np.split(unused, [size - len(cached)])
+        before, cached = read(market.replica, new), np.append(cached, new)
+        worker.on_phase = lambda phase, new=new: seen.update({phase: worker.read(new)[1]})
+        market.write(Op.SET_FEATURES, 10**9, 0, np.full((1, 16), step))
+        assert market.cached() == set(cached.tolist())
+        assert seen["publish"].tobytes() == before.tobytes()
+
+
+@pytest.mark.parametrize("family", ["gat", "gatv2", "transformer"])
+def test_attention_follows_the_new_query_of_a_cached_vertex_whose_row_is_streamed(
+    monkeypatch, family
+):
+    shrink_pieces(monkeypatch)
+    program, random = FAMILIES[family](), np.random.default_rng(0)
+    model, oracle = load_model(save_program(program)), ProgramOracle(program)
+    replica, buyers = Replica(model, 2, 0, Tuning(dense_fraction=1e9)), BUYERS[:1200]
+    listings = LISTINGS[:30]  # too short for the hidden layer to cache
+
+    def features(ids):
+        return Updates(Op.SET_FEATURES, ids, features=random.normal(0, 2, (len(ids), WIDTH)))
+
+    everyone, edges = np.append(buyers, listings), Updates(Op.ADD_EDGE, buyers, buyers % 30)
+    for updates in (features(everyone), edges, features([10**9]), features(buyers[:30])):
+        replica.log.batches.append(batch := check(updates, model.schema))
+        replica.run_until_quiet()
+        oracle.apply(batch)
+        for worker in replica.workers:
+            owned = listings[UNKEYED.owners(listings, 2) == worker.index]
+            assert not oracle.reference(owned).wrong(worker.read(owned)[1]).any()
+    counts = [[len(layer.cache.members) for layer in each.layers] for each in replica.workers]
+    hidden, last = np.sum(counts, axis=0)
+    assert hidden == 0 and last > 20
 
 
 @pytest.mark.parametrize("layer", [0, 1])

@@ -101,13 +101,15 @@ def free_a_slot_before_readers_have_moved_on(update, hubs, changed):
     return rehashed
 
 
-def take_a_reused_slot_for_a_published_one(publish, reader, position, view, *clock):
-    np.maximum(view.hubs.versions[1:], 1, out=view.hubs.versions[1:])
-    publish(reader, position, view, *clock)
+def take_a_reused_slot_for_a_published_one(extend, layer):
+    extend(layer)
+    if not layer.outputs:
+        slots, vertices = layer._graph.reassigned_slots
+        layer.hub_outputs.unpublished.versions[slots[vertices != 0], 1] = vertices[vertices != 0]
 
 
-def keep_the_embedding_of_a_demoted_hub(publish, outputs, given_up):
-    return publish(outputs, given_up[:0])
+def keep_the_embedding_of_a_demoted_hub(publish, outputs, slots, vertices):
+    return publish(outputs, slots[vertices != 0], vertices[vertices != 0])
 
 
 def use_the_marks_of_the_last_update(begin, marks, slots):
@@ -292,7 +294,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (Hubs, "_link", never_remove_a_link, DELTAS),
         (Hubs, "update", link_hubs_only_when_they_are_promoted, DELTAS),
         (Hubs, "update", free_a_slot_before_readers_have_moved_on, DELTAS),
-        (Reader, "publish", take_a_reused_slot_for_a_published_one, DELTAS),
+        (Layer, "extend", take_a_reused_slot_for_a_published_one, DELTAS),
         (HubOutputs, "publish", keep_the_embedding_of_a_demoted_hub, DELTAS),
         (HubMarks, "begin", use_the_marks_of_the_last_update, DELTAS),
         (Changes, "introductions", introduce_nothing_to_one_worker, DELTAS),

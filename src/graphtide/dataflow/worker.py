@@ -478,7 +478,7 @@ class Worker:
         with self.publication.switching(), self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
             table, lists, slots, *_ = shown = self.graph.publish()
-            hubs = hub_outputs.publish(self.graph.slots_given_up)
+            hubs = hub_outputs.publish(*self.graph.reassigned_slots)
             inputs = Inputs(weights, lists, versions[-1])
             cached = self.layers[-1].cache.publish()
             view = View(0, table, inputs, slots, hubs, cached, self._blank_embeddings)

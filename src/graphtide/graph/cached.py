@@ -22,7 +22,7 @@ from graphtide.protocol.arrays import Int64s
 
 
 class CachedVertices:
-    """Right from `follow` until the graph next changes. Readers may look into `index` meanwhile."""
+    """Right from `follow` until the graph next changes. To readers, `index` is only a hint."""
 
     def __init__(self, graph: Partition) -> None:
         self.index = Index(graph.pool)  # from a vertex's number to its slot
@@ -31,6 +31,7 @@ class CachedVertices:
         self.sources = NumberSet()  # all their neighbours, and maybe others
         self.links = graph.hubs.empty_links()  # by the hub's slot
         self._linked = NumberSet()  # the cached vertices that may be in `links`
+        self.reassigned: list[Int64s] = []  # slots given out or freed, until the layer clears it
         self._graph = graph
 
     def __len__(self) -> int:
@@ -56,7 +57,8 @@ class CachedVertices:
         self.numbers.add(vertices)
         self._graph.cached.add(self.numbers)
         self._connect(vertices)
-        return self.index.add_missing(vertices, are_distinct=True)
+        self.reassigned.append(slots := self.index.add_missing(vertices, are_distinct=True))
+        return slots
 
     def remove(self, slots: Int64s) -> None:
         """These distinct slots may be given out again at once."""
@@ -70,6 +72,7 @@ class CachedVertices:
         self.numbers.remove(vertices)
         self.keepers.remove(vertices[~graph.hubs.owned_set.has(vertices)])
         self.index.release(slots)
+        self.reassigned.append(slots)
 
     def follow(self, changes: Changes) -> None:
         """After `classify`."""

@@ -47,7 +47,7 @@ class Hubs:
         self.by_vertex = (self.slots, self.sources, self.owned_set, self.part_set, self.looped)
         self.owned_count = 0
         self._is_owned = Column(np.bool_)  # by slot
-        self._free = self._demoted = np.zeros(0, np.int64)
+        self._free = self._demoted = self._unsettled = np.zeros(0, np.int64)
         self._extend_to(1)
 
     @property
@@ -61,9 +61,9 @@ class Hubs:
         return self.slots.array[self.part_set.numbers(self._pool)].astype(np.int64)
 
     @property
-    def given_up(self) -> Int64s:
-        """The slots that `settle` will free."""
-        return self.slots.array[self._demoted].astype(np.int64)
+    def reassigned(self) -> Int64s:
+        """The slots of those that have been promoted or demoted since `settle`."""
+        return self.slots.array[self._unsettled].astype(np.int64)
 
     def arcs_into(self, arcs: Arcs) -> Arcs:
         """Those that lead to hubs and have copies, with slots in place of vertices."""
@@ -98,6 +98,7 @@ class Hubs:
 
     def settle(self) -> None:
         """Readers have moved on: free the slots of the vertices that are hubs no longer."""
+        self._unsettled = self._unsettled[:0]
         if len(demoted := self._demoted):
             self._free = np.append(self._free, self.slots.array[demoted])
             self.slots.array[demoted], self._demoted = 0, demoted[:0]
@@ -156,6 +157,7 @@ class Hubs:
         is_hub = flags[rehashed] & HUB != 0
         promoted, demoted = rehashed[should_be & ~is_hub], rehashed[is_hub & ~should_be]
         self.switched = rehashed[should_be != is_hub]
+        self._unsettled = np.append(self._unsettled, self.switched)
         if len(mirrors := rehashed[flags[rehashed] & OWNED == 0]):
             self.part_set.remove(mirrors)
             self.part_set.add(mirrors[flags[mirrors] & SPLIT != 0])

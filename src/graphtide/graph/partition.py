@@ -225,9 +225,10 @@ class Partition:
         return self.hubs.links.copies > 0
 
     @property
-    def slots_given_up(self) -> Int64s:
-        """Those of the hubs that have been demoted since `settle`."""
-        return self.hubs.given_up
+    def reassigned_slots(self) -> tuple[Int64s, Int64s]:
+        """Those that have gained or lost a hub since `settle`, and the hub that each has, or 0."""
+        slots = self.hubs.reassigned
+        return slots, self.hubs.vertices.array[slots]
 
     @property
     def arc_count(self) -> int:

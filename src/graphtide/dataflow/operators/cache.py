@@ -27,7 +27,7 @@ from graphtide.dataflow.operators.scan import Inputs
 from graphtide.graph.buckets import IdTable
 from graphtide.graph.cached import CachedVertices
 from graphtide.graph.cells import Adjacency, entry_at, length_of, prefetch_block
-from graphtide.graph.columns import Column, distinct
+from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.index import FREE
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
@@ -147,14 +147,13 @@ class Cache:
         vertices = self._choose(nominees, self._savings(inputs, nominees), most_arcs)
         if len(vertices) == 0:
             return _NONE
-        slots = self.members.index.next_numbers(len(vertices))
+        slots = self.members.add(vertices)
         self._debts.extend_to(int(slots.max()) + 1)
         self.debts[slots] = 0
         if self.outputs:
             self.debts[slots] = _UNREAD_DEBT * self._graph.lengths(vertices) if is_first else 0
             self.outputs.extend_to(len(self.debts))
-            self.outputs.hand_over(slots)
-        return self.aggregates.rescan(inputs, self.members.add(vertices))
+        return self.aggregates.rescan(inputs, slots)
 
     def charge_scans(self, slots: Int64s) -> None:
         """For those that a window scanned in place of deltas."""
@@ -174,9 +173,13 @@ class Cache:
         self._leaving = [_NONE]
 
     def publish(self) -> CachedRows:
-        """No read may be running."""
+        """No read may be running. Those that leave are not shown: their numbers may be reused."""
         assert self.outputs is not None
-        outputs = self.outputs.publish(_NONE)
+        leaving = np.sort(np.concatenate(self._leaving))
+        slots = np.concatenate([leaving, *self.members.reassigned])
+        holders = self.members.vertices[slots]
+        holders[(holders == FREE) | places_in(leaving, slots)[1]] = 0
+        outputs = self.outputs.publish(slots, holders)
         return CachedRows(self.members.index.table, outputs, self.debts, self.nominees)
 
     def settle(self) -> None:
@@ -184,6 +187,7 @@ class Cache:
         if len(self._leaving) > 1:
             self.members.remove(distinct(np.concatenate(self._leaving)))
             self.forget_window()
+        self.members.reassigned.clear()
 
     @property
     def _longest(self) -> int:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators import DEGREE, Totals
-from graphtide.dataflow.operators.hub_outputs import HubRows, unpublished_row
+from graphtide.dataflow.operators.hub_outputs import HubRows, prefetch_version, unpublished_row
 from graphtide.dataflow.operators.scan import Scratch, compute_hubs
 from graphtide.graph.rows import Versions, write_row
 from graphtide.kernels.compiling import inline, kernel
@@ -63,7 +63,7 @@ def write_embeddings(
             vertices = scratch.vertices[: stop - first]
             _find_vertices(due, first, vertices)
             for slot in slots[first:stop]:
-                prefetch(outputs.versions, slot)
+                prefetch_version(outputs, slot)
                 prefetch(degrees, min(slot, len(degrees)))
             for slot in slots[first:stop]:
                 prefetch_row(outputs.rows, unpublished_row(outputs, slot))

@@ -4,7 +4,11 @@ Each slot has two rows. A window writes the one that is not published, and notes
 the slot's version. A reader has an edition too, and takes the other row if the version is newer.
 So publishing copies nothing, and no row is read while it is written.
 
-    version  | edition: 62 | the other row is valid: 1 | the latest row: 1 |    or 0 for no row
+    version  | edition: 63 | the latest row: 1 |
+
+Beside its version a slot has its *holder*: the vertex whose embedding the published row is. Only
+`publish` writes that, while no read runs. So however a reader came by a slot, and whatever a window
+has done with it since, the reader gets its own vertex's published row or none.
 """
 
 from typing import NamedTuple
@@ -13,17 +17,17 @@ import numpy as np
 
 from graphtide.graph.columns import Column
 from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import prefetch
 from graphtide.protocol.arrays import Float32s, Int64s
 
-_EDITION_SHIFT = 2
-_HAS_OTHER = 2
+_VERSION, _HOLDER = range(2)
 
 
 class HubRows(NamedTuple):
     """The embeddings as kernels see them."""
 
     rows: Float32s  # [2 * slots, width]
-    versions: Int64s  # by slot
+    versions: Int64s  # [slots, 2]: the version and the holder, which so share a cache line
     edition: int
 
     def emptied(self) -> "HubRows":
@@ -32,21 +36,27 @@ class HubRows(NamedTuple):
 
 
 @inline
-def published_row(hubs: HubRows, slot: int) -> int:
-    """0 unless the slot had a hub when this edition was published."""
-    version: int = hubs.versions[np.uint64(slot)] if slot < len(hubs.versions) else 0
-    if version >> _EDITION_SHIFT > hubs.edition:
-        return 2 * slot + 1 - (version & 1) if version & _HAS_OTHER else 0
-    return 2 * slot + (version & 1) if version else 0
+def prefetch_version(hubs: HubRows, slot: int) -> None:
+    prefetch(hubs.versions, 2 * slot)
+
+
+@inline
+def published_row(hubs: HubRows, slot: int, vertex: int) -> int:
+    """0 unless the vertex held the slot when this edition was published."""
+    holder = hubs.versions[np.uint64(slot), _HOLDER] if slot < len(hubs.versions) else 0
+    if holder == 0 or holder != vertex:
+        return 0
+    version: int = hubs.versions[np.uint64(slot), _VERSION]
+    return 2 * slot + (version & 1 ^ (version >> 1 > hubs.edition))
 
 
 @inline
 def unpublished_row(hubs: HubRows, slot: int) -> int:
     """The row that this edition has for the slot, which the caller must fill."""
-    version: int = hubs.versions[slot]
-    if version >> _EDITION_SHIFT != hubs.edition:
-        version = hubs.edition << _EDITION_SHIFT | _HAS_OTHER * (version != 0) | 1 - (version & 1)
-        hubs.versions[slot] = version
+    version: int = hubs.versions[slot, _VERSION]
+    if version >> 1 != hubs.edition:
+        version = hubs.edition << 1 | 1 - (version & 1)
+        hubs.versions[slot, _VERSION] = version
     return 2 * slot + (version & 1)
 
 
@@ -54,7 +64,8 @@ class HubOutputs:
     """Those of the last layer, by slot."""
 
     def __init__(self, width: int) -> None:
-        self._rows, self._versions, self._edition = Column(np.float32, width), Column(np.int64), 1
+        self._rows, self._versions = Column(np.float32, width), Column(np.int64, 2)
+        self._edition = 1
 
     @property
     def unpublished(self) -> HubRows:
@@ -63,25 +74,22 @@ class HubOutputs:
 
     @property
     def slot_bytes(self) -> int:
-        return 2 * self._rows.array.shape[1] * self._rows.array.itemsize + 8  # type: ignore[no-any-return]
+        return 2 * self._rows.array.shape[1] * self._rows.array.itemsize + 16  # type: ignore[no-any-return]
 
     def latest(self, slots: Int64s) -> Float32s:
         """A copy of the rows that were written last."""
-        rows: Int64s = 2 * slots + (self._versions.array[slots] & 1)
+        rows: Int64s = 2 * slots + (self._versions.array[slots, _VERSION] & 1)
         return self._rows.array[rows]
 
     def extend_to(self, slots: int) -> None:
         self._rows.extend_to(2 * slots)
         self._versions.extend_to(slots)
 
-    def hand_over(self, slots: Int64s) -> None:
-        """Before other vertices get these slots. A read may still be copying a published row."""
-        versions = self._versions.array[slots]
-        rows = versions & 1 ^ (versions >> _EDITION_SHIFT != self._edition)
-        self._versions.array[slots] = self._edition << _EDITION_SHIFT | rows
+    def publish(self, slots: Int64s, vertices: Int64s) -> HubRows:
+        """For readers, given each slot that has changed hands, and its vertex now or 0.
 
-    def publish(self, given_up: Int64s) -> HubRows:
-        """For readers, given the slots that have lost their hubs. No read may be running."""
+        No read may be running.
+        """
         published, self._edition = self.unpublished, self._edition + 1
-        published.versions[given_up] = 0
+        published.versions[slots, _HOLDER] = vertices
         return published

@@ -133,8 +133,7 @@ class Layer:
     def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
         is_incremental = trust is Trust.EVERYTHING
-        may_stream = is_incremental and self.sends_rows
-        streamed = self._upstream.take_deferred(may_stream) if self._upstream else _NONE
+        streamed = self._rows_to_stream(may_stream=is_incremental and self.sends_rows)
         self.cache.forget_window()
         self.cache.members.follow(changes)
         update = self._begin_update(self.owned_hubs, changes)
@@ -190,6 +189,21 @@ class Layer:
         """As `compute`, from inside a task of the pool."""
         work = Work(np.zeros(1, np.int64), len(vertices), len(vertices), thread)
         self._count(scan.recompute(work, *self._recomputing(vertices, self._scratch[thread])))
+
+    def _rows_to_stream(self, *, may_stream: bool) -> Int64s:
+        """The vertices whose input rows are computed during the exchange. Others are computed now.
+
+        Attention's aggregates depend on the receiver's own row, so that of a vertex which keeps
+        them must be in place before any delta. A hub's is, since it is a hub in every layer.
+        """
+        if self._upstream is None:
+            return _NONE
+        deferred, cached = self._upstream.take_deferred(may_stream), self.cache.members
+        if self._weights.aggregation.attends and len(cached) and len(deferred):
+            are_cached = cached.numbers.has(deferred)
+            self._upstream.compute(deferred.compress(are_cached))
+            return deferred.compress(~are_cached)
+        return deferred
 
     def _recomputing(self, vertices: Int64s, scratch: object) -> tuple[Any, ...]:
         assert self.outputs is not None
@@ -277,7 +291,7 @@ class Layer:
         return self.rows.changed_among(vertices)
 
     def _begin_update(self, group: HubGroup, changes: Changes) -> HubUpdate:
-        """With attention, the hubs' own rows must be in place."""
+        """With attention, the own rows of hubs and cached vertices must be in place."""
         update = HubUpdate(group, self.hubs, self.cache, self.density, self.inputs, changes)
         update.scan(changes.rehashed)
         if self._upstream:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.cache import CachedRows
-from graphtide.dataflow.operators.hub_outputs import HubRows, published_row
+from graphtide.dataflow.operators.hub_outputs import HubRows, prefetch_version, published_row
 from graphtide.dataflow.operators.nominees import nominate
 from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
 from graphtide.graph.buckets import IdTable, look_up
@@ -71,10 +71,10 @@ def _recall_cached(
     found, debts = space[: len(some)], cached.debts
     look_up(cached.table, vertices[some.start : some.stop], found)
     for slot in found:
-        prefetch(cached.outputs.versions, slot)
+        prefetch_version(cached.outputs, slot)
         prefetch(debts, slot)
     for i, slot in enumerate(found):
-        found[i] = published_row(cached.outputs, slot)
+        found[i] = published_row(cached.outputs, slot, vertices[some.start + i])
         prefetch_row(cached.outputs.rows, found[i])
         if slot < len(debts) and debts[slot]:
             debts[slot] = 0
@@ -90,9 +90,9 @@ def _prefetch_ready(view: View, memo: Memo, vertices: Int64s) -> None:
         prefetch(view.slots, max(0, vertex))
         prefetch(memo.stamps, vertex & len(memo.stamps) - 1)
     for vertex in vertices:
-        prefetch(view.hubs.versions, view.slots[np.uint64(max(0, vertex))])
+        prefetch_version(view.hubs, view.slots[np.uint64(max(0, vertex))])
     for vertex in vertices:
-        row = published_row(view.hubs, view.slots[np.uint64(max(0, vertex))])
+        row = published_row(view.hubs, view.slots[np.uint64(max(0, vertex))], vertex)
         prefetch_row(view.hubs.rows, row)
         prefetch_row(memo.rows, 0 if row else vertex & len(memo.stamps) - 1)
         prefetch(view.inputs.lists.heads, 0 if row else max(0, vertex))
@@ -101,7 +101,7 @@ def _prefetch_ready(view: View, memo: Memo, vertices: Int64s) -> None:
 @inline
 def _recall(view: View, memo: Memo, vertex: int, embeddings: Float32s, i: int) -> bool:
     """Set `embeddings[i]` if the vertex's is ready, and say whether it was."""
-    row = published_row(view.hubs, view.slots[vertex])
+    row = published_row(view.hubs, view.slots[vertex], vertex)
     if row:
         copy_row(view.hubs.rows, row, embeddings, i)
         return True
