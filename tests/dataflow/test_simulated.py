@@ -8,16 +8,13 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow import vertex_cuts
-from graphtide.dataflow.exchange import multicast, rounds, routing, tables
-from graphtide.dataflow.operators import hubs as hubs_module
 from graphtide.dataflow.operators.deltas import Deltas
 from graphtide.dataflow.operators.hubs import HubUpdate
 from graphtide.dataflow.operators.layer import Layer
-from graphtide.dataflow.serving import reader
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import index as index_module
-from graphtide.graph import lists, snapshots
 from graphtide.graph.vertex_cut import Outdated
+from graphtide_lab.runners.simulator.sizes import small_pieces
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation, run_trial
 from tests.lab.chaos.planted.queued import Queued
 
@@ -93,19 +90,8 @@ def test_a_crash_at_every_step(fatal_fraction):
 
 def shrink_pieces(monkeypatch, slice_bytes=500):
     """A trial's graph is too small to fill a piece of the real size."""
-    monkeypatch.setattr(multicast, "SLICE_BYTES", slice_bytes)
-    monkeypatch.setattr(rounds, "HELD_BYTES", 4 * slice_bytes)
-    monkeypatch.setattr(rounds, "WORTH_SENDING_BYTES", slice_bytes // 2)
-    monkeypatch.setattr(hubs_module, "EARLY_ROWS", 4)
-    monkeypatch.setattr("graphtide.dataflow.operators.deltas.QUEUED_DELTAS", 50)
-    monkeypatch.setattr("graphtide.dataflow.operators.layer.FLOODED_LENGTH", 200)
-    monkeypatch.setattr(multicast, "_BYTES_FOR_A_THREAD", 0)
-    monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 2 * slice_bytes)
-    monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
-    monkeypatch.setattr(lists, "ARCS_IN_A_SLICE", 7)
-    monkeypatch.setattr(snapshots, "_FEATURES_IN_A_PIECE", 400)
-    monkeypatch.setattr(index_module, "_LEAST_CELLS_COPIED", 1)
-    monkeypatch.setattr(reader, "_IDS_AT_ONCE", 7)
+    for name, value in small_pieces(slice_bytes).items():
+        monkeypatch.setattr(name, value)
 
 
 def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):

@@ -1,7 +1,7 @@
 """A replica in one process: real workers, whose every step is chosen by a seed."""
 
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -20,7 +20,7 @@ from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Batch
 from graphtide_lab.runners.simulator.network import Network, Runner
 
-_LARGEST_GRAIN = 24  # so that even a small graph is divided among threads
+LARGEST_GRAIN = 24  # so that even a small graph is divided among threads
 
 
 class Deadlock(Exception):
@@ -92,6 +92,10 @@ class ImageInSteps:
         return None
 
 
+def fine_pool(cores: int) -> Pool:
+    return Pool(cores, largest_grain=LARGEST_GRAIN)
+
+
 class Replica:
     """`count` workers on one log. Until the next epoch, `stopped` ones receive nothing.
 
@@ -107,10 +111,11 @@ class Replica:
         partitioner: Partitioner = UNKEYED,
         cores: int = 1,
         link_chunks: int | None = None,
+        new_pool: Callable[[int], Pool] = fine_pool,
     ) -> None:
         self._model, self._chance = model, random.Random(seed)
         self._tuning, self._partitioner, self._cores = tuning, partitioner, cores
-        self._link_chunks = link_chunks
+        self._link_chunks, self._new_pool = link_chunks, new_pool
         self.log = Log()
         self.workers = [self._new_worker(index, count, None) for index in range(count)]
         self.stopped: dict[int, bool] = {}  # whether it still sends
@@ -127,7 +132,6 @@ class Replica:
         ]
 
     def _new_worker(self, index: int, count: int, start: Image | Repartition | None) -> Worker:
-        pool = Pool(self._cores, largest_grain=_LARGEST_GRAIN)
         return Worker(
             self._model,
             index,
@@ -135,7 +139,7 @@ class Replica:
             start,
             self._tuning,
             partitioner=self._partitioner,
-            pool=pool,
+            pool=self._new_pool(self._cores),
         )
 
     def _feed_of(self, worker: Worker) -> Feed:

@@ -16,17 +16,18 @@ from graphtide.dataflow.serving.dump import Dump, Gathered
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
+from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.model.program import Program
 from graphtide.model.weights import Model
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.keep import Keep
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import MAX_ID, Batch, Op, Updates, check
 from graphtide_lab.checkers.oracle import Oracle, Reference
 from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.models import random_model
-from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica
+from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica, fine_pool
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
 from graphtide_lab.runners.simulator.times import with_times
 
@@ -208,19 +209,18 @@ class Trial:
     """Raises `Violation` from `run` if any read is wrong, goes backwards, or never catches up."""
 
     def __init__(self, seed: int, setup: Setup) -> None:
-        self._setup, self._chance = setup, random.Random(~seed)
+        self._seed, self._setup, self._chance = seed, setup, random.Random(~seed)
         model, batches, self._ids, self._references, clocks = (
             _script_for_program(seed, setup, setup.program)
             if setup.program
             else _script_for_plain(seed, setup)
         )
-        self._unsent = batches[::-1]
+        self._model, self._unsent = model, batches[::-1]
         self._owners = setup.partitioner.owners(self._ids, setup.workers)
         # A memo with room for every row would hide what is folded in the middle of a window.
         tuning = setup.tuning._replace(memo_bytes=256, hash_key=seed)
-        self.replica = Replica(
-            model, setup.workers, seed, tuning, setup.partitioner, setup.cores, setup.link_chunks
-        )
+        machines = setup.cores, setup.link_chunks, self._new_pool
+        self.replica = Replica(model, setup.workers, seed, tuning, setup.partitioner, *machines)
         self.replica.log.clocks = clocks if model.schema.has_times else []
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
         self._copies: dict[Worker, ImageInSteps] = {}
@@ -253,6 +253,35 @@ class Trial:
                 raise Violation("the replica stopped making progress")
         for worker in self.replica.workers:
             self._check(worker)
+
+    def run_and_count(self) -> Counter[str]:
+        """As `run`. Returns how often each thing happened."""
+        try:
+            self.run()
+        except Exception as error:
+            error.add_note(f"in the trial of seed {self._seed}, at step {self.steps}")
+            raise
+        for worker in self.replica.workers:
+            counters = worker.counters
+            self.events.update(
+                windows=counters.windows,
+                deltas=counters.deltas,
+                dense_passes=counters.dense_passes,
+                segments_repaired=counters.segments_repaired,
+                resumptions=counters.resumptions,
+                expired_edges=counters.expired_edges,
+                split=len(worker.graph.split_owned),
+                audits=len(worker.audits),
+            )
+        return self.events
+
+    def _new_pool(self, cores: int) -> Pool:
+        return fine_pool(cores)
+
+    def _is_read(self, worker: Worker) -> Bools:
+        """Which of the ids a client asks this worker for."""
+        are_owned: Bools = self._owners == worker.index
+        return are_owned
 
     def _step(self) -> None:
         try:
@@ -378,16 +407,19 @@ class Trial:
         if image.may_be_saved(self._split_list):
             self._images[index].append(image)
 
+    def _judge(self, position: int, asked: Bools, embeddings: Float32s) -> None:
+        answers = self._references[position].embeddings.copy()
+        answers[asked] = embeddings
+        if (wrong := self._references[position].wrong(answers)).any():
+            raise Violation(f"ids {self._ids[wrong]} are wrong at position {position}")
+
     def _check(self, worker: Worker) -> None:
-        owned = self._owners == worker.index
+        asked = self._is_read(worker)
         with worker._withdrawing:  # or a helper thread might give up the view in between
             if worker.published is None:
                 return
-            position, embeddings = worker.read(self._ids[owned])
-        answers = self._references[position].embeddings.copy()
-        answers[owned] = embeddings
-        if (wrong := self._references[position].wrong(answers)).any():
-            raise Violation(f"ids {self._ids[wrong]} are wrong at position {position}")
+            position, embeddings = worker.read(self._ids[asked])
+        self._judge(position, asked, embeddings)
         if (clocks := self.replica.log.clocks) and worker.reader.clock != clocks[position]:
             raise Violation(f"worker {worker.index} has a wrong clock at position {position}")
         if position < self._seen.get(worker, 0):
@@ -403,21 +435,4 @@ def run_trial(
 ) -> Counter[str]:
     """Run the trial that belongs to a seed, and count what happened in it."""
     trial = Trial(seed, replace(Setup.draw(seed), any_model=any_model, program=program, keep=keep))
-    try:
-        trial.run()
-    except Exception as error:
-        error.add_note(f"in the trial of seed {seed}, at step {trial.steps}")
-        raise
-    for worker in trial.replica.workers:
-        counters = worker.counters
-        trial.events.update(
-            windows=counters.windows,
-            deltas=counters.deltas,
-            dense_passes=counters.dense_passes,
-            segments_repaired=counters.segments_repaired,
-            resumptions=counters.resumptions,
-            expired_edges=counters.expired_edges,
-            split=len(worker.graph.split_owned),
-            audits=len(worker.audits),
-        )
-    return trial.events
+    return trial.run_and_count()
