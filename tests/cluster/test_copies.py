@@ -22,7 +22,7 @@ from graphtide.cluster.local import ports
 from graphtide.cluster.local.commands import Arrival
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.programs import supervised
-from graphtide.protocol import stamp
+from graphtide.protocol import places, stamp
 from graphtide.protocol.errors import ClusterError, CopiedFolder
 from tests.cluster.test_commands import Expected, refusal, write_graph
 from tests.cluster.waiting import eventually
@@ -132,6 +132,40 @@ def test_a_copy_with_the_originals_inode_is_refused(shop):
     trial = copy_of(shop, "trial")
     amend_origin(trial, inode=trial.stat().st_ino)
     assert stamp.is_copy(trial)
+
+
+@pytest.mark.parametrize("arrival", list(Arrival))
+def test_an_image_of_the_disk_is_refused_where_it_is_mounted_elsewhere(shop, monkeypatch, arrival):
+    """It keeps the folder's inode and times."""
+    original = resolve(shop, None)
+    monkeypatch.setattr(places, "disk_count", lambda _: "a later one")
+    monkeypatch.setattr(os.path, "ismount", lambda path: path == shop.parent)
+    with pytest.raises(CopiedFolder):
+        local.up(shop)
+    local.up(shop, arrival=arrival)
+    assert (resolve(shop, None) == original) == (arrival is Arrival.MOVED)
+
+
+def test_an_image_of_the_disk_is_refused_on_another_machine(shop, monkeypatch):
+    (other := shop.with_name("machine-id")).write_text("another")
+    monkeypatch.setattr(places, "_MACHINE_ID", other)
+    monkeypatch.setattr(places, "BOOT_ID", other)
+    assert stamp.is_copy(shop)
+
+
+def test_a_reboot_and_then_a_mount_in_a_container_make_no_copy(shop, monkeypatch):
+    monkeypatch.setattr(places, "BOOT_ID", "version")
+    local.up(shop)
+    monkeypatch.setattr(os.path, "ismount", lambda path: path == shop)
+    assert not stamp.is_copy(shop)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/known_k04_disk_image_takes_the_originals_writes.md"
+)
+def test_a_clone_of_the_whole_machine_is_refused(shop, monkeypatch):
+    monkeypatch.setattr(places, "BOOT_ID", "version")
+    assert stamp.is_copy(shop)
 
 
 def test_a_change_of_mode_makes_no_copy_where_births_are_known(shop):

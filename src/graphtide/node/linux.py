@@ -1,6 +1,6 @@
 """What Linux offers a process: cgroups' limits, and children that die with their parent.
 
-Supervisors use it, so it imports nothing of ours.
+Supervisors use it, so it imports nothing large.
 """
 
 import ctypes
@@ -12,8 +12,9 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
+from graphtide.protocol.places import BOOT_ID, SYS, disk_count, unless_hidden
+
 PROC = Path("/proc")
-SYS = Path("/sys")
 
 
 class Cgroup(NamedTuple):
@@ -62,7 +63,7 @@ def bound_to_this_process() -> Callable[[], None]:
 
 def boot_id() -> str:
     """What all processes under this kernel share, in whichever container. Empty if it is hidden."""
-    return _unless_hidden(PROC / "sys/kernel/random/boot_id")
+    return unless_hidden(PROC / BOOT_ID)
 
 
 def place_of(folder: Path, system: Path = SYS) -> str:
@@ -72,18 +73,7 @@ def place_of(folder: Path, system: Path = SYS) -> str:
     seen since its boot. Without that count, as on NFS, nothing shows that the disk is the one that
     was there before, and so each call gives a new place.
     """
-    status = folder.stat()
-    device = system / "dev/block" / f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
-    # A partition has no count of its own.
-    count = _unless_hidden(device / "diskseq") or _unless_hidden(device / ".." / "diskseq")
+    status, count = folder.stat(), disk_count(folder, system)
     if not (count and (boot := boot_id())):
         return secrets.token_hex(16)
     return f"{boot}/{status.st_dev}/{count}/{os.statvfs(folder).f_fsid}/{status.st_ino}"
-
-
-def _unless_hidden(path: Path) -> str:
-    """Empty if the kernel has no such file, or this process is confined and may not read it."""
-    try:
-        return path.read_text().strip()
-    except OSError:
-        return ""

@@ -2,6 +2,8 @@
 
 `up` makes an empty file in the folder, and records what no copy can be given: the folder's inode,
 and when the kernel made that file. Renaming the folder keeps both, and so does a bind mount.
+An image of the disk keeps both too. So `up` also records on which machine, and where, the disk is
+mounted. That may differ only while the disk has stayed attached, as it has for a container.
 Whether a folder that lacks them is a copy or was moved to another disk, only its owner knows.
 """
 
@@ -9,10 +11,12 @@ import ctypes
 import os
 import struct
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
 from graphtide.protocol.errors import CopiedFolder
+from graphtide.protocol.places import attachment_of, mounting_of
 
 ORIGIN_FILE = "origin.json"
 STAMPED_FILE = "stamp"
@@ -26,6 +30,18 @@ class Stamp(msgspec.Struct, frozen=True, kw_only=True):
 
     inode: int | None = None  # of the folder; `4293658` and earlier recorded none
     times_ns: tuple[int, ...] = ()  # of `STAMPED_FILE`; `7adf3aaf` and earlier recorded none
+    mounting: str = ""  # at the last `up`, as is the next; 0.4.0 and earlier recorded neither
+    attachment: str = ""
+
+    def at(self, folder: Path) -> Self:
+        """With the folder's present place."""
+        return msgspec.structs.replace(
+            self, mounting=mounting_of(folder), attachment=attachment_of(folder)
+        )
+
+    def is_from_elsewhere(self, folder: Path) -> bool:
+        here = self.at(folder)
+        return self.mounting not in ("", here.mounting) and self.attachment != here.attachment
 
 
 class _Launched(msgspec.Struct):
@@ -36,7 +52,7 @@ def new_stamp(folder: Path) -> Stamp:
     """The file is made anew, since a copy's may be a hard link to the original's."""
     (folder / STAMPED_FILE).unlink(missing_ok=True)
     (folder / STAMPED_FILE).touch(0o600)
-    return Stamp(inode=folder.stat().st_ino, times_ns=_times_ns(folder / STAMPED_FILE))
+    return Stamp(inode=folder.stat().st_ino, times_ns=_times_ns(folder / STAMPED_FILE)).at(folder)
 
 
 def is_copy(folder: Path) -> bool:
@@ -48,7 +64,7 @@ def is_copy(folder: Path) -> bool:
     try:
         if stamp.inode is None:
             return not _is_where_it_last_ran(folder)
-        if stamp.inode != folder.stat().st_ino:
+        if stamp.inode != folder.stat().st_ino or stamp.is_from_elsewhere(folder):
             return True
         return bool(stamp.times_ns) and {*stamp.times_ns}.isdisjoint(
             _times_ns(folder / STAMPED_FILE)
@@ -61,8 +77,9 @@ def refuse_copy(folder: Path) -> None:
     """Raises `CopiedFolder`."""
     if is_copy(folder):
         raise CopiedFolder(
-            f"{folder} is a copy of a cluster's folder, or was moved here from another disk, and "
-            f"still has the original's addresses and tokens. Run `graphtide up --dir {folder}` "
+            f"{folder} is a copy of a cluster's folder, or was moved here from another disk, "
+            "mount or machine, and still has the original's addresses and tokens. "
+            f"Run `graphtide up --dir {folder}` "
             "with --copy to make it a cluster of its own, or with --moved if the original will "
             "never run again. To connect to the original, use a folder with only its client.json"
         )

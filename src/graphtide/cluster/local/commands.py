@@ -290,6 +290,9 @@ def _settle_in(
         if not config.ray and not _is_running(folder):
             check_free(config.ports)  # or the original is still running
     elif origin.times_ns:
+        origin = origin.at(folder.path)
+        with suppress(OSError):  # a full disk must not keep it from starting
+            write_private(folder.origin_file, msgspec.json.encode(origin))
         return origin
     return _save_stamped(folder, origin)
 
