@@ -151,7 +151,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     def with_new_token(self, *, adds_tls: bool = False) -> "ClusterConfig":
         from graphtide.protocol.certificates import new_admin_token
 
-        token = new_admin_token(adds_tls or is_encrypted(self.token))
+        token = new_admin_token(adds_tls or is_encrypted(self.token), is_for_folder=True)
         return msgspec.structs.replace(self, token=token, first_name=self.name)
 
     def settings_of(self, node: Node, cores: int = 1) -> NodeSettings:

@@ -19,7 +19,8 @@ from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.metadata.description import Loaded
 from graphtide.node.memory import MemoryGauge
 from graphtide.protocol.access import Access
-from graphtide.protocol.tokens import require_strong
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.tokens import belongs_to_folder, require_strong
 
 
 def default_cores(access: Access, host: str, memory_limit_bytes: int | None) -> int:
@@ -61,6 +62,11 @@ def initialise(
     """Give the nodes their model and graph, unless they have them, and wait until they serve."""
     from graphtide.cluster.loading.report import ask_loaded
 
+    if belongs_to_folder(access.token):
+        raise InvalidInput(
+            "a new or restored cluster needs new tokens, and this one has those of a cluster that "
+            "`graphtide up` made. Restart every node with one that `graphtide token` has printed"
+        )
     model = bootstrap.checked_model(
         options.model, options.graph, options.feature_limit, options.clock
     )

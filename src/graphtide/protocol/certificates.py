@@ -18,9 +18,9 @@ _AUTHORITY = "graphtide"
 _VALID_FROM, _VALID_UNTIL = datetime(1950, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
 
 
-def new_admin_token(is_encrypted: bool) -> str:
+def new_admin_token(is_encrypted: bool, *, is_for_folder: bool = False) -> str:
     """With a certificate in it, all that is given the token uses TLS."""
-    token = new_token()
+    token = new_token(is_for_folder=is_for_folder)
     if not is_encrypted:
         return token
     return tls.with_certificate(token, _authority(token).public_bytes(serialization.Encoding.DER))

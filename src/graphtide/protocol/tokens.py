@@ -16,6 +16,7 @@ from enum import IntEnum
 from graphtide.protocol.errors import Unauthorized
 
 _SECRET_BYTES = 24
+_OF_FOLDER = "up-"  # begins the secret of a cluster that `up` made
 _STRONG_SECRET = re.compile(r"[\w+/=-]{22,}")  # 128 bits in base64, and no unfilled template
 _FEWEST_SYMBOLS = 8
 
@@ -32,9 +33,14 @@ class Role(IntEnum):
         return self.name.lower()
 
 
-def new_token() -> str:
+def new_token(*, is_for_folder: bool = False) -> str:
     """The admin token of a new cluster."""
-    return f"{Role.ADMIN.label}-{secrets.token_hex(_SECRET_BYTES)}"
+    return f"{Role.ADMIN.label}-{_OF_FOLDER * is_for_folder}{secrets.token_hex(_SECRET_BYTES)}"
+
+
+def belongs_to_folder(admin_token: str) -> bool:
+    """Whether it was made for the cluster in some folder, and so may be given to no other."""
+    return admin_token.startswith(f"{Role.ADMIN.label}-{_OF_FOLDER}")
 
 
 def require_strong(token: str) -> None:

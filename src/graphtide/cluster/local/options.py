@@ -111,7 +111,7 @@ class Options:
         place = dict.fromkeys(names, Placement()) | placements
         are_many = shape.workers > FEW_WORKERS
         return ClusterConfig(
-            token=new_admin_token(is_encrypted=bool(self.tls)),
+            token=new_admin_token(is_encrypted=bool(self.tls), is_for_folder=True),
             shape=shape,
             log_nodes=[Node(name, place[name], next(free)) for name in shape.log_names()],
             worker_nodes=[
