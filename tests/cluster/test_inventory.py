@@ -42,7 +42,7 @@ def write(folder: Path, *, is_backup: bool) -> Path:
     listed = msgspec.structs.asdict(list_files(folder, list_id, may_change=False))
     model = model_name(list_id.encode())
     manifest = backup.BackupManifest(position=1, model=model, feature_limit=9, **listed)
-    (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    (folder / backup.MANIFEST).write_bytes(manifest.encoded())
     return folder
 
 
@@ -99,3 +99,46 @@ def test_rows_that_a_tool_has_written_elsewhere_need_no_list(tmp_path):
     rows = pq.read_table(write(tmp_path / "backup", is_backup=True) / "edges")
     pq.write_table(rows, tmp_path / "own" / FIRST)
     assert objection(tmp_path / "own") is None
+
+
+def test_every_flipped_bit_of_a_backups_list_is_refused(tmp_path):
+    path = write(tmp_path, is_backup=True) / backup.MANIFEST
+    whole, accepted = path.read_bytes(), []
+    assert objection(tmp_path) is None
+    for place, bit in itertools.product(range(len(whole)), range(8)):
+        path.write_bytes(whole[:place] + bytes([whole[place] ^ 1 << bit]) + whole[place + 1 :])
+        accepted += [(place, bit)] * (objection(tmp_path) is None)
+    assert accepted == []
+
+
+def test_a_list_from_before_checksums_is_accepted(tmp_path):
+    path = write(tmp_path, is_backup=True) / backup.MANIFEST
+    fields = msgspec.json.decode(path.read_bytes()) | {"format": 1}
+    del fields["checksum"]
+    path.write_bytes(msgspec.json.encode(fields))
+    assert objection(tmp_path) is None
+
+
+@pytest.mark.parametrize(
+    "trace",
+    [
+        "model",
+        "metadata",
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/known_k03_old_backup_without_its_list.md"
+            ),
+        ),
+    ],
+)
+def test_an_unmarked_backup_that_has_lost_its_list_is_refused(tmp_path, trace):
+    write_batch(tmp_path, "00000", check(Updates(0, [1], [2]), SCHEMA), SCHEMA)
+    file = tmp_path / "edges/00000.parquet"
+    if trace != "metadata":
+        pq.write_table(pq.read_table(file).replace_schema_metadata(), file)
+    if trace == "model":
+        (tmp_path / backup.MODEL).touch()
+    assert "backup.json or saved.json is missing" in (objection(tmp_path) or "")
+    file.rename(file.with_stem("mine"))
+    assert objection(tmp_path) is None

@@ -15,12 +15,21 @@ from typing import Annotated
 
 import msgspec
 import numpy as np
+import xxhash
 
 from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
 from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.graph_files import TABLES, write_batch
-from graphtide.cluster.inventory import BACKUP_LIST, FileList, list_files, new_list_id, read_list
+from graphtide.cluster.inventory import (
+    BACKUP_LIST,
+    BACKUP_MODEL,
+    REMEDY,
+    FileList,
+    list_files,
+    new_list_id,
+    read_list,
+)
 from graphtide.graph.contents import Edges, Features
 from graphtide.graph.image import in_groups
 from graphtide.graph.times import times_in
@@ -46,8 +55,9 @@ from graphtide.protocol.schema import MAX_TIME, NO_TIME, ClockMode, Schema
 from graphtide.protocol.tokens import token_fingerprint
 from graphtide.protocol.updates import Batch, Op, concatenated
 
-MANIFEST, MODEL = BACKUP_LIST, "model.safetensors"
+MANIFEST, MODEL = BACKUP_LIST, BACKUP_MODEL
 
+_FORMAT = 2  # of `MANIFEST`. The first had no checksum
 _ATTEMPTS = 5
 _BYTES_IN_A_FILE = 1 << 25  # roughly
 _SNAPSHOT_BYTES_FOR_A_WRITER = 2 << 30  # so their files take little memory beside the worker's
@@ -66,6 +76,21 @@ class BackupManifest(FileList, frozen=True, kw_only=True):
     tokens: tuple[str, ...] = ()  # fingerprints: of its cluster's, and those it was restored from
     clock: ClockMode | None = None  # if edges have times
     clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
+    checksum: str = ""  # of the file's bytes, with this left empty
+
+    def encoded(self) -> bytes:
+        def with_checksum(checksum: str) -> bytes:
+            sealed = msgspec.structs.replace(self, format=_FORMAT, checksum=checksum)
+            return msgspec.json.format(msgspec.json.encode(sealed)) + b"\n"
+
+        return with_checksum(xxhash.xxh3_64_hexdigest(with_checksum("")))
+
+    def is_whole(self, encoded: bytes) -> bool:
+        """Whether the bytes that it was read from are as they were written, if that can be told."""
+        if self.format == 1 and not self.checksum:
+            return True
+        unsealed = encoded.replace(self.checksum.encode(), b"")
+        return self.checksum == xxhash.xxh3_64_hexdigest(unsealed)
 
 
 async def back_up(
@@ -81,8 +106,7 @@ async def back_up(
         folder.parent.mkdir(parents=True, exist_ok=True)
         with draft_folder(folder) as draft:
             manifest = await _attempt_patiently(log, token, draft, patience_s, progress)
-            described = msgspec.json.format(msgspec.json.encode(manifest))
-            (draft / MANIFEST).write_bytes(described + b"\n")
+            (draft / MANIFEST).write_bytes(manifest.encoded())
             sync(*draft.rglob("*"), draft)
             draft.rename(folder)
         sync(folder.parent)
@@ -137,8 +161,11 @@ def clock_in(folder: Path, *, is_mode_chosen: bool) -> int | None:
 
 
 def files_listed_in(folder: Path) -> FileList | None:
-    """As `read_list`, which does not cover the model in a backup of `7adf3aaf`."""
-    listed, manifest, model = read_list(folder), _manifest_in(folder), folder / MODEL
+    """As `read_list`, which covers neither the list itself, nor the model of `7adf3aaf`."""
+    manifest, model = _manifest_in(folder), folder / MODEL
+    if manifest and not manifest.is_whole((folder / MANIFEST).read_bytes()):
+        raise InvalidInput(f"{folder / MANIFEST} is damaged, or has been changed. {REMEDY}")
+    listed = read_list(folder)
     if manifest and not (model.exists() and model_name(model.read_bytes()) == manifest.model):
         raise InvalidInput(f"{model} is missing, or is not the backup's own model: copy it again")
     return listed
@@ -149,7 +176,7 @@ def _manifest_in(folder: Path) -> BackupManifest | None:
         return msgspec.json.decode((folder / MANIFEST).read_bytes(), type=BackupManifest)
     except FileNotFoundError:
         return None
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InvalidInput(f"cannot read {folder / MANIFEST}: {error}") from error
 
 

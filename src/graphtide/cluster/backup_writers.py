@@ -19,12 +19,16 @@ from graphtide.protocol.formats import UnknownFormat
 
 WRITERS = "writers.msgpack"
 
+# The first log format that kept writers as they are kept now. Releases since then read the file,
+# which is the way back from an upgrade. Raise it only if one of them would misread a piece.
+WRITERS_FORMAT = 8
+
 _BEGUN_KEY = "inheriting"  # is set once any load has begun to hand writers over
 _PIECE_PATIENCE_S = 5.0
 
 
 def save_writers(folder: Path, state: SequencerState) -> None:
-    (folder / WRITERS).write_bytes(msgspec.msgpack.encode(list(pieces_of(state))))
+    (folder / WRITERS).write_bytes(msgspec.msgpack.encode(list(pieces_of(state, WRITERS_FORMAT))))
 
 
 def read_writers(folder: Path) -> list[bytes]:

@@ -6,6 +6,7 @@ their marks or else their names, since its owner may edit them and add more. Eit
 renamed within its table's folder, as when the files are divided among loaders.
 """
 
+import re
 import secrets
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,10 +20,13 @@ from graphtide.cluster.graph_folder import TABLES
 from graphtide.protocol.errors import InvalidInput
 
 BACKUP_LIST, SAVED_LIST = "backup.json", "saved.json"
+BACKUP_MODEL = "model.safetensors"
 MARK_KEY = b"graphtide.file"  # in a file's footer
 
 _READ_BYTES = 1 << 20
-_REMEDY = "Copy the folder again, or add --unchecked to load it as it is"
+_NAME_IN_OLD_BACKUP = re.compile(r"\d{5}\.parquet")
+_OLD_BACKUP = "0.1.0"  # stands for the mark that its files lack
+REMEDY = "Copy the folder again, or add --unchecked to load it as it is"
 
 
 class FileList(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,9 +76,9 @@ def read_list(folder: Path) -> FileList | None:
         listed = msgspec.json.decode(path.read_bytes(), type=FileList)
         for name, digest in listed.beside.items():
             if _digest(folder / name, "") != digest:
-                raise InvalidInput(f"{folder / name} is damaged, or is another's. {_REMEDY}")
+                raise InvalidInput(f"{folder / name} is damaged, or is another's. {REMEDY}")
     except (OSError, msgspec.DecodeError) as error:
-        raise InvalidInput(f"cannot check {path}: {error}. {_REMEDY}") from error
+        raise InvalidInput(f"cannot check {path}: {error}. {REMEDY}") from error
     if listed.files is None:
         raise InvalidInput(
             f"{path} lists no files, as those of older releases do not, so nothing shows that the "
@@ -88,7 +92,7 @@ def take_inventory(folder: Path, paths: Iterable[Path], *, with_digests: bool) -
     return [
         FoundFile(
             path.relative_to(folder).as_posix(),
-            _mark_in(path) if path.suffix == ".parquet" else "",
+            _mark_in(folder, path) if path.suffix == ".parquet" else "",
             _digest_in_table(path) if with_digests else "",
         )
         for path in paths
@@ -98,7 +102,7 @@ def take_inventory(folder: Path, paths: Iterable[Path], *, with_digests: bool) -
 def discrepancy(lists: list[FileList], found: list[FoundFile]) -> str | None:
     """Why the files that all the loaders have found may not be loaded, if they may not."""
     if any(each != lists[0] for each in lists):
-        return f"the loaders have different backups, or different saved graphs. {_REMEDY}"
+        return f"the loaders have different backups, or different saved graphs. {REMEDY}"
     if lists:
         return _difference(lists[0], found)
     if not found:
@@ -106,7 +110,7 @@ def discrepancy(lists: list[FileList], found: list[FoundFile]) -> str | None:
     if marked := next((file.name for file in found if file.mark), None):
         return (
             f"{marked} is a part of a backup or a saved graph, whose {BACKUP_LIST} or "
-            f"{SAVED_LIST} is missing. {_REMEDY}"
+            f"{SAVED_LIST} is missing. {REMEDY}"
         )
     return None
 
@@ -117,22 +121,28 @@ def _difference(listed: FileList, found: list[FoundFile]) -> str | None:
     names = {digest or mark_of(listed.id, name): name for name, digest in files.items()}
     seen: dict[str, str] = {}  # by its name in the list, the one that a file has now
     for file in found:
-        name = names.get(file.mark or mark_of(listed.id, file.name) if may_change else file.digest)
-        if name is None and may_change and not file.mark:
+        mark = "" if file.mark == _OLD_BACKUP else file.mark
+        name = names.get(mark or mark_of(listed.id, file.name) if may_change else file.digest)
+        if name is None and may_change and not mark:
             continue
         if name is None or PurePosixPath(name).parent != PurePosixPath(file.name).parent:
-            return f"{file.name} is damaged, or does not belong with the other files. {_REMEDY}"
+            return f"{file.name} is damaged, or does not belong with the other files. {REMEDY}"
         if name in seen and name.startswith("edges/"):  # a vertex's row may come twice
-            return f"the graph has a file twice, as {seen[name]} and {file.name}. {_REMEDY}"
+            return f"the graph has a file twice, as {seen[name]} and {file.name}. {REMEDY}"
         seen[name] = file.name
     if missing := sorted(files.keys() - seen.keys()):
-        return f"the graph lacks {len(missing)} of its files, such as {missing[0]}. {_REMEDY}"
+        return f"the graph lacks {len(missing)} of its files, such as {missing[0]}. {REMEDY}"
     return None
 
 
-def _mark_in(path: Path) -> str:
-    mark: bytes = (pq.read_metadata(path).metadata or {}).get(MARK_KEY, b"")
-    return mark.decode(errors="replace")
+def _mark_in(folder: Path, path: Path) -> str:
+    """A file in a backup of 0.1.0 is known by its name, with our metadata or the backup's model."""
+    metadata: dict[bytes, bytes] = pq.read_metadata(path).metadata or {}
+    if MARK_KEY in metadata:
+        return metadata[MARK_KEY].decode(errors="replace")
+    has_our_keys = any(key.startswith(b"graphtide.") for key in metadata)
+    is_ours = has_our_keys or (folder / BACKUP_MODEL).exists()
+    return _OLD_BACKUP if is_ours and _NAME_IN_OLD_BACKUP.fullmatch(path.name) else ""
 
 
 def _digest_in_table(path: Path) -> str:

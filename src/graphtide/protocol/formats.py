@@ -45,12 +45,12 @@ def require_format(what: str, found: int, known: int, oldest: int | None = None)
         )
 
 
-def with_log_format(record: bytes) -> bytes:
+def with_log_format(record: bytes, log_format: int | None = None) -> bytes:
     """A MessagePack array or map for the log to keep, behind one byte that gives its format.
 
     The description is read only when a process starts. This stops one that was already running.
     """
-    return bytes([LOG_FORMAT]) + record
+    return bytes([log_format or LOG_FORMAT]) + record
 
 
 def without_log_format(what: str, record: bytes) -> bytes:

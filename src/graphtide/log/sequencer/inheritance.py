@@ -18,7 +18,7 @@ _BYTES_PER_WRITER = 1100  # at most, with its name and bookmark
 _BYTES_PER_RUN = 24
 
 
-def pieces_of(state: SequencerState) -> Iterator[bytes]:
+def pieces_of(state: SequencerState, log_format: int | None = None) -> Iterator[bytes]:
     """There is at least one."""
 
     def piece(writers: dict[str, Writer], tombstones: Tombstones) -> bytes:
@@ -29,7 +29,8 @@ def pieces_of(state: SequencerState) -> Iterator[bytes]:
                 sessions_from_ms=state.sessions_from_ms,
                 active_writers=writers,
                 tombstones=tombstones,
-            )
+            ),
+            log_format,
         )
 
     hashes, sequences, step = state.tombstones.hashes, state.tombstones.sequences, PIECE_BYTES // 2

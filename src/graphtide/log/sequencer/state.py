@@ -372,9 +372,9 @@ class SequencerState(msgspec.Struct):
         self.withdrawals = sum(map(len, self.withdrawn_ms.values()))
 
 
-def encode_state(state: SequencerState) -> bytes:
+def encode_state(state: SequencerState, log_format: int | None = None) -> bytes:
     """The sequencer state, for a checkpoint."""
-    return with_log_format(msgspec.msgpack.encode(state, enc_hook=array.tobytes))
+    return with_log_format(msgspec.msgpack.encode(state, enc_hook=array.tobytes), log_format)
 
 
 def decode_state(data: bytes) -> SequencerState:
