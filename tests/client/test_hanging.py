@@ -102,3 +102,16 @@ def test_connect_does_not_wait_for_a_gateway_that_trickles():
             graphtide.connect(url, token="read-0", timeout=0.5)
         assert len(trickled) < 100
         has_returned.set()
+
+
+def test_a_second_thread_that_closes_waits_for_the_first():
+    thread, has_begun, ended = _LoopThread(), threading.Event(), []
+
+    async def end_writes():
+        has_begun.set()
+        ended.append(await asyncio.sleep(0.5, True))
+
+    threading.Thread(target=thread.stop, args=[end_writes]).start()
+    has_begun.wait()
+    thread.stop(end_writes)
+    assert ended == [True]

@@ -202,3 +202,13 @@ def test_an_earlier_releases_folder_opens_where_it_is_and_its_copy_does_not(shop
         local.up(copy_of(shop, "trial"))
     local.up(shop)
     assert resolve(shop.rename(shop.with_name("renamed")), None) == access
+
+
+@pytest.mark.parametrize("name", ["nodes", "nodes/log-0/log", "tokens"])
+def test_a_copy_that_shares_data_with_the_original_through_a_link_is_refused(shop, name):
+    (shop / name).mkdir(parents=True, exist_ok=True)
+    (shop / name).symlink_to((shop / name).rename(shop.with_name("volume")))
+    with pytest.raises(ClusterError, match=f"{name} is a link out of the folder"):
+        local.up(copy_of(shop, "linked", symlinks=True), arrival=Arrival.COPY)
+    local.up(whole := copy_of(shop, "whole"), arrival=Arrival.COPY)
+    assert resolve(whole, None) != resolve(shop, None)

@@ -130,3 +130,12 @@ def test_a_paused_node_carries_on_when_resumed(node: Node) -> None:
     supervisor.resume()
     first.kill()
     node.child(other_than=first)
+
+
+def test_a_node_whose_folder_gives_its_name_to_another_stops(node: Node) -> None:
+    supervisor = node.start()
+    node.child()
+    psutil.Process(supervisor.pid).suspend()  # so that it never finds the name free
+    shutil.copytree(node.run.path.rename(node.root / "old"), node.run.path)
+    psutil.Process(supervisor.pid).resume()
+    assert supervisor.wait(30) == 0

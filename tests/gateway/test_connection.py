@@ -117,3 +117,9 @@ def test_a_request_with_another_behind_it_ends_when_the_caller_hangs_up() -> Non
         await until(lambda: len(asyncio.all_tasks()) == 1)
 
     uvloop.run(main())
+
+
+def test_garbage_is_refused_in_json_like_any_other_failure() -> None:
+    head, body = answers(b"\0garbage\r\n").split(b"\r\n\r\n")
+    assert b"content-type: application/json" in head
+    assert body == b'{"error":"InvalidInput","message":"Invalid HTTP request received."}'

@@ -141,7 +141,7 @@ class _LoopThread:
     def __init__(self) -> None:
         self._loop = new_event_loop()
         self._stopping = asyncio.Event()
-        self._accepting = True
+        self._stopped_by: int | None = None  # a thread. From then on, no call is accepted
         self._calls: set[asyncio.Task[Any]] = set()  # the loop does not keep its tasks alive
         self._lock = threading.RLock()  # a signal's handler may call while its thread holds it
         self._thread = threading.Thread(target=self._run_loop, name="graphtide", daemon=True)
@@ -152,7 +152,7 @@ class _LoopThread:
         outcome = None
         with self._lock:
             try:
-                outcome = self._submit(call) if self._accepting else None
+                outcome = self._submit(call) if self._stopped_by is None else None
             except RuntimeError:  # a handler may have stopped the loop since the check
                 if not self._loop.is_closed():
                     raise
@@ -164,9 +164,12 @@ class _LoopThread:
     def stop(
         self, last_call: Callable[[], Call[None]] | None = None, timeout_s: float | None = None
     ) -> None:
+        own = threading.get_ident()
         with self._lock:
-            was_accepting, self._accepting = self._accepting, False
-        if not was_accepting:
+            first, self._stopped_by = self._stopped_by, self._stopped_by or own
+        if first is not None:
+            if first != own:  # a signal's handler cannot wait for the call that it has interrupted
+                self._thread.join(timeout_s)
             return
         try:
             if last_call is not None:

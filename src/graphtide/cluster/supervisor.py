@@ -128,16 +128,21 @@ class DataFolder:
 
 
 class StopRequest:
-    """Becomes true when this process is asked to stop, or its run folder is deleted."""
+    """Becomes true when this process is asked to stop, or its run folder is deleted or renamed."""
 
     def __init__(self, run: RunFolder) -> None:
         self._run = run
+        self._own = os.fstat(os.open(run.path, os.O_PATH))  # stays open, so no other gets its inode
         self._signalled = False
         for number in signal.SIGTERM, signal.SIGINT:
             signal.signal(number, self._on_signal)
 
     def __bool__(self) -> bool:
-        return self._signalled or not self._run.claim.exists()
+        try:
+            is_own = os.path.samestat(self._run.path.stat(), self._own)
+        except (FileNotFoundError, NotADirectoryError):
+            return True
+        return self._signalled or not (is_own and self._run.claim.exists())
 
     def _on_signal(self, *_: object) -> None:
         self._signalled = True

@@ -10,17 +10,23 @@ from collections import deque
 from typing import Any
 
 import httptools
+import msgspec
 import uvicorn
 from uvicorn.protocols.http.flow_control import FlowControl
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 from graphtide.gateway.arrivals import Arrivals, UnreadBytes
+from graphtide.gateway.messages import JSON, Failure
 
 MAX_HEAD_BYTES = 64 << 10  # and as many of trailers
 MAX_HEADERS = 1000
 
 _PIECE_BYTES = 2 << 10
 _INTERIM = b"HTTP/1.1 100 "  # for which a caller waits before it sends its body
+_BAD_REQUEST = (
+    b"HTTP/1.1 400 Bad Request\r\n"
+    b"content-type: %b\r\ncontent-length: %d\r\nconnection: close\r\n\r\n%b"
+)
 
 
 class _Flow(FlowControl):
@@ -137,6 +143,11 @@ class Connection(HttpToolsProtocol):
             self._parse()
             if not self.transport.is_closing():
                 self.flow.resume_reading()
+
+    def send_400_response(self, msg: str) -> None:
+        body = msgspec.json.encode(Failure("InvalidInput", msg))
+        self.transport.write(_BAD_REQUEST % (JSON.encode(), len(body), body))
+        self.transport.close()
 
     def _parse(self) -> None:
         self._unset_keepalive_if_required()

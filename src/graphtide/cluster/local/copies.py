@@ -32,6 +32,12 @@ def require_separable(folder: ClusterFolder) -> None:
         )
     if folder.lock.stat().st_nlink > 1:
         raise ClusterError(f"the files in {folder.path} are hard links: copy their contents")
+    for path in folder.path.rglob("*"):
+        if path.is_symlink() and not path.resolve().is_relative_to(folder.path):
+            raise ClusterError(
+                f"{path} is a link out of the folder, so the original may use the same data: "
+                "copy what it leads to, as `cp -aL` does"
+            )
     if not folder.stop_mark.exists():  # it had crashed, or else its files may be torn
         try:
             check_free(config.ports)
