@@ -227,3 +227,17 @@ def test_a_small_batch_that_padding_would_make_huge_is_refused():
     require_little_padding(check(Updates(Op.REMOVE_VERTEX, ids[1:]), schema), schema)
     with pytest.raises(InvalidInput, match="batches of 4,000"):
         require_little_padding(check(Updates(Op.REMOVE_VERTEX, ids), schema), schema)
+
+
+@pytest.mark.parametrize("neighbours", [3, 40])
+def test_copies_with_a_large_payload_share_one_cell_unseen_by_readers_and_restored(neighbours):
+    schema = Schema(3, attribute_width=64)
+    graph, dst = partition(schema), 1 + np.arange(neighbours)
+    for copies in range(1, 8):
+        published, _ = publish(graph)
+        write(graph, schema, Op.ADD_EDGE, 0 * dst, dst, attributes=np.ones((len(dst), 64)))
+        for each in (graph, through_a_snapshot(graph, schema)):
+            held = each.lists.arcs(np.arange(len(each.ids))).copies
+            assert held.tolist() == [copies] * 2 * neighbours
+        for head in published.heads[published.heads > 0]:
+            assert set(layout.entries_of(published, head) & MAX_COPIES) == {copies - 1}

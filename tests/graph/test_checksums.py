@@ -28,6 +28,7 @@ from tests.graph.test_attributes import (
     through_a_snapshot,
     write,
 )
+from tests.graph.test_snapshots import save_during
 
 
 def churned(schema):
@@ -139,3 +140,57 @@ def test_a_fault_in_a_piece_before_its_checksum_is_taken_is_found(monkeypatch, s
         else:
             assert contents([flat(restored(image, graph))], schema) == right
     assert found > 0.8 * len(tried)
+
+
+def saved_during_changes(schema):
+    graph, stream = churned(schema), batches_for(schema, 1, 4)
+
+    def change(_):
+        if stream:
+            graph.apply(*route(stream.pop(), 2, widths=graph.widths)[0])
+
+    return graph, save_during(graph, change, 200)
+
+
+@each_schema
+@pytest.mark.parametrize("kind", [Kind.CHANGED_FEATURES, Kind.CHANGED_EDGES, Kind.SUMMARY])
+def test_so_is_one_in_a_piece_of_changes_or_in_the_summary(monkeypatch, schema, kind):
+    checksum, found = pieces._checksum, 0
+    graph, sound = saved_during_changes(schema)
+
+    def faulty(piece):
+        if pieces.kind_of(piece) is kind and not next(seen):
+            np.frombuffer(piece, np.int32)[word] ^= 1
+        return checksum(piece)
+
+    words = range(pieces.HEADER.size // 4, sound.find(kind)[0].size_bytes // 4)
+    for word in (tried := {*words[:20], *words[:: 1 + len(words) // 10]}):  # noqa: B007
+        seen = count()
+        try:
+            with monkeypatch.context() as patches:
+                patches.setattr(pieces, "_checksum", faulty)
+                _, image = saved_during_changes(schema)
+        except Spoiled:
+            found += 1
+        else:
+            assert image.position == sound.position
+            assert contents([flat(restored(image, graph))], schema) == contents(
+                [flat(graph)], schema
+            )
+    assert found > 0.6 * len(tried)
+
+
+@each_schema
+@pytest.mark.parametrize("told", ["arcs_changed", "features_changed"])
+def test_a_save_that_has_missed_a_change_gives_no_image(monkeypatch, schema, told):
+    graph, ids = partition(schema), np.arange(2 * NUMBERS_IN_A_RUN)
+    attributes = np.ones((len(ids), schema.attribute_width))
+    write(graph, schema, Op.ADD_EDGE, ids, ids, 0, attributes=attributes)
+    save = snapshots.Save(graph, bool, 1 << 12)
+    while save._listed_to <= NUMBERS_IN_A_RUN:  # so the first run has passed its check
+        save.advance(0)
+    monkeypatch.setattr(save, told, lambda _: None)
+    for batch in batches_for(schema, 0):
+        graph.apply(*route(batch, 1, widths=graph.widths)[0])
+    with pytest.raises(Spoiled):
+        any(map(save.advance, count()))

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph import expiry
+from graphtide.graph import expiry, matching
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
@@ -40,9 +40,13 @@ def arcs_in(graph):
 
 
 @pytest.mark.parametrize(("workers", "split"), [(1, []), (3, []), (3, [0, 2])], ids=str)
+@pytest.mark.parametrize("is_sliced", [False, True])
 def test_the_copies_and_the_counts_are_the_oracles_wherever_windows_end(
-    monkeypatch, workers, split
+    monkeypatch, workers, split, is_sliced
 ):
+    if is_sliced:  # as if every edge had too many copies to replay at once
+        monkeypatch.setattr(matching, "_stored_copies", lambda *_: None)
+        monkeypatch.setattr(matching, "CELLS_IN_A_SLICE", 9)
     monkeypatch.setattr("graphtide.graph.partition.RECORDS_IN_A_SLICE", 24)
     random, pool = np.random.default_rng(workers), Pool(3, largest_grain=64)
     graphs = [Partition(SCHEMA, workers, at, pool=pool, hub_order=3) for at in range(workers)]
@@ -82,12 +86,44 @@ def test_the_oldest_copy_is_not_one_that_has_expired_earlier_in_the_window():
     assert {copy.time for copy, _ in arcs_in(graph)} == {2}
 
 
+@pytest.mark.parametrize("size", range(2, 7))
+def test_among_peers_no_slice_parts_the_two_records_of_one_removal(monkeypatch, size):
+    """Each would take a copy."""
+    graphs, ids = [Partition(SCHEMA, 2, at) for at in range(2)], np.arange(20)
+    (one, other, *_), (stranger, *_) = (
+        ids[graphs[0].partitioner.owners(ids, 2) == at] for at in (0, 1)
+    )
+    write(graphs, 0, Op.ADD_EDGE, [one] * 10, [other] * 10, time=range(10))
+    monkeypatch.setattr("graphtide.graph.partition.RECORDS_IN_A_SLICE", size)
+    write(graphs, 0, Op.REMOVE_EDGE, [one, stranger] * 4, [other] * 8)
+    assert {copy.time for copy, _ in arcs_in(graphs[0])} == set(range(4, 10))
+
+
 def test_the_oldest_of_very_many_copies_between_two_hubs_go_in_order():
     graph, ones = Partition(SCHEMA), np.ones(100_000, np.int64)
     times = np.random.default_rng(0).permutation(len(ones))
     write([graph], 0, Op.ADD_EDGE, ones, 2 * ones, time=times)
     write([graph], 0, Op.REMOVE_EDGE, ones[2:], 2 * ones[2:])
     assert {copy.time for copy, _ in arcs_in(graph)} == {99_998, 99_999}
+
+
+@pytest.mark.parametrize("pairs", [1, 2000])
+@pytest.mark.parametrize("op", [Op.REMOVE_EDGE, Op.CLEAR_EDGES])
+def test_an_open_removal_takes_no_memory_for_each_copy_that_it_matches(monkeypatch, op, pairs):
+    monkeypatch.setattr(matching, "CELLS_IN_A_SLICE", 2048, raising=False)
+    graph, rows, ids = Partition(SCHEMA), np.arange(200_000), np.arange(pairs)
+    write([graph], 0, Op.ADD_EDGE, rows % pairs, pairs + rows % pairs, time=rows)
+    write([graph], 0, op, ids, pairs + ids, kind=2)  # which loads the kernels
+    write([graph], 0, Op.REMOVE_EDGE, ids, pairs + ids)
+    tracemalloc.start()
+    write([graph], 0, op, ids, pairs + ids)
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    left = times_in(graph.lists.arcs(graph.numbers_of(ids)).attributes)
+    assert sorted(left) == ([] if op is Op.CLEAR_EDGES else rows[2 * pairs :].tolist())
+    assert (graph.arc_count, graph.missed_removals) == (2 * len(left), pairs)
+    longest_list_bytes = graph.lists.entry_bytes * len(rows) // pairs  # which are reserved
+    assert peak_bytes < longest_list_bytes + (4 << 20)
 
 
 def test_foreseeing_what_will_expire_does_not_keep_it_from_expiring():

@@ -209,3 +209,19 @@ def test_a_leaf_that_no_page_could_hold_is_refused():
     with pytest.raises(MemoryError, match="too many"):
         change(lists, 1, np.full(3000, 7), MAX_COPIES)
     assert 2**32 < lists.copies == lists.lengths(np.array([1])) * MAX_COPIES
+
+
+@pytest.mark.parametrize("short_order", [10, 11])
+def test_leaves_that_were_crowded_with_copies_take_more_once_they_are_joined(short_order):
+    lists, copies = empty_lists(8, short_order), (1 << short_order) - 8
+    numbers, keys = np.divmod(np.arange(96, 9 * 96), 96)
+    are_merged, keys = keys >= 19, keys + 96 * numbers
+    for some in np.arange(len(keys)).reshape(8, 96).T[::-1]:
+        change(lists, numbers[some].repeat(copies), keys[some].repeat(copies), 1)
+    change(lists, numbers[are_merged].repeat(9), keys[are_merged].repeat(9), 1)
+    change(lists, numbers.repeat(64), 1, np.resize([1, -1], 64 * len(keys)))  # each joins two
+    change(lists, numbers[~are_merged].repeat(20), keys[~are_merged].repeat(20), 1)
+    entries = lists.gather(np.arange(9)).entries
+    wanted = zip(keys << TAG_BITS, copies + np.where(are_merged, 9, 20), strict=True)
+    assert count(entries) == dict(wanted)
+    assert len(entries) == sum(leaf_lengths(lists.adjacency, head).sum() for head in lists.heads)

@@ -5,8 +5,9 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
+from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
-from graphtide.protocol.updates import Op, Updates, check
+from graphtide.protocol.updates import Op, Updates, check, count_additions, pack
 from tests.graph.images import flat, restored
 from tests.graph.test_attributes import TIMED, contents, partition
 
@@ -86,6 +87,16 @@ def test_a_removal_that_finds_nothing_counts_once_whoever_knows_its_ends(workers
     replica.write(Op.ADD_EDGE, [1, 2], [3, 3])
     replica.write(Op.REMOVE_EDGE, [1, 2, 1, 99, 2, 98, 1, 1], [2, 1, 99, 2, 97, 99, 1, 3])
     assert replica.missed() == 7
+
+
+@pytest.mark.parametrize("op", Op)
+def test_only_what_admission_counts_as_an_addition_makes_a_vertex(op):
+    graph, ids = Partition(3), np.arange(10)
+    batch = check(Updates(op, ids, ids + 10, 0, np.ones((10, 3), np.float32)), graph.schema)
+    graph.apply(*route(batch, 1)[0])
+    assert graph.vertex_count == {Op.ADD_EDGE: 20, Op.SET_FEATURES: 10}.get(op, 0)
+    assert count_additions(pack(batch)) == 10 * (graph.vertex_count > 0)
+    assert graph.missed_removals == 10 * (op in (Op.REMOVE_EDGE, Op.CLEAR_EDGES))
 
 
 @pytest.mark.parametrize(("workers", "is_split"), [(1, False), (3, False), (3, True)])

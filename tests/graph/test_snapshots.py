@@ -19,7 +19,7 @@ from graphtide.kernels.threads import Pool
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
 from tests.graph.images import flat, restored
-from tests.graph.test_attributes import batches_for, contents, each_schema, partition
+from tests.graph.test_attributes import TYPED, batches_for, contents, each_schema, partition, write
 
 SCHEMA = Schema(3)
 
@@ -117,3 +117,22 @@ def test_format_6_opens_as_it_was_first_written():
         {7: [1, 2, 3], 8: [4, 5, 6], 9: [0, 0, 0]},
         {(7, 7, 514): 1, (7, 7, 515): 1, (8, 9, 11): 1, (9, 8, 10): 1},
     )
+
+
+@pytest.mark.parametrize("op", [Op.REMOVE_VERTEX, Op.SET_FEATURES])
+def test_changes_to_many_vertices_without_features_can_be_read(op):
+    """Their piece has under a bit for each, as it had in 0.4.0, which could not read it."""
+    graph, ids = partition(TYPED), np.arange(500)
+    write(graph, TYPED, Op.ADD_EDGE, ids, ids, "has")
+    features = np.zeros((400, 0), np.float32) if op is Op.SET_FEATURES else None
+
+    def change(step):
+        if step == 1:
+            write(graph, TYPED, op, ids[:400], features=features, type="tag")
+
+    image = save_during(graph, change, 4000)
+    assert [each.size_bytes for each in image.find(Kind.CHANGED_FEATURES)] == [56]
+    copied = Image.of(pieces_of(contents_of(image, partition(TYPED)), image.summary))
+    assert graph.arc_count == 2 * (100 if op is Op.REMOVE_VERTEX else 500)
+    for each in (image, copied):
+        assert contents([flat(restored(each, graph))], TYPED) == contents([flat(graph)], TYPED)

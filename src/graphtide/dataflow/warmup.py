@@ -14,9 +14,12 @@ from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.changes import Changes
+from graphtide.graph.edge_pieces import sum_of_edges
 from graphtide.graph.loading import Source, load
+from graphtide.graph.matching import compile_sifting
+from graphtide.graph.packing import Chunk
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import Kind, edges_piece
+from graphtide.graph.pieces import Kind, edges_piece, words_of
 from graphtide.graph.restoring import restore
 from graphtide.graph.snapshots import Save
 from graphtide.graph.times import FOR_EVER
@@ -74,7 +77,8 @@ def compile_kernels(model: Model | None = None) -> None:
     nothing = Arcs.empty(1, workers[0].graph.widths.payload)
     nothing.copies[:] = 0
     Save(workers[0].graph, lambda _: None).arcs_changed(nothing)
-    edges_piece(Kind.EDGES, nothing.first(0))
+    words = words_of(edges_piece(Kind.EDGES, nothing.first(0)))
+    sum_of_edges(workers[0].graph.adjacency, words, Chunk.empty(0))
     _remove_a_busy_vertex(model)
     _load_a_graph(model)
 
@@ -96,6 +100,7 @@ def _remove_a_busy_vertex(model: Model) -> None:
         graph.apply(*route(batch, 1, widths=graph.widths)[0])
     graph.advance_clock(FOR_EVER, Changes())
     graph.fullness()
+    compile_sifting(graph.lists)
 
 
 def compile_questions(model: Model) -> None:

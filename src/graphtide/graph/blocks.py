@@ -3,7 +3,8 @@
 A *shared* block is being read by other threads, up to the length that it had when it was published.
 So it may be appended to, and is copied before anything else. Whoever published it frees it.
 
-Adding never searches. Copies of one arc are merged only when they crowd a leaf.
+Where cells are small, adding never searches, and copies of one arc are merged only when they crowd
+a leaf. A large payload costs more to store again than to find, so there they are merged at once.
 """
 
 import numpy as np
@@ -38,12 +39,19 @@ from graphtide.kernels.lanes import number_at
 MOST_REPEATS = 4  # copies that are added at once as narrow cells. More widen their block
 
 _NARROW_KEYS = (1 << 32 - NARROW_TAG_BITS) - 1 << TAG_BITS | NARROW_TAG_MASK  # the bits they use
+_LARGE_PAYLOAD = 4  # words. Widening such a cell adds a fifth to it at most
 _SLACK_CLASSES = 2  # a block shrinks once it is so many too large, so none moves back and forth
 
 
 @inline
 def is_narrow(key: int) -> bool:
     return key & ~_NARROW_KEYS == 0
+
+
+@inline
+def most_repeats(lists: Adjacency) -> int:
+    """`MOST_REPEATS`, or 1 where copies are merged at once."""
+    return MOST_REPEATS if lists.payload < _LARGE_PAYLOAD else 1
 
 
 @inline
@@ -173,15 +181,21 @@ def rebuilt(
 def with_copies(heap: Heap, block: int, arc: Arc, copies: int, is_shared: bool) -> int:
     """The block's head after adding copies of an arc."""
     lists, length, old = heap.lists, length_of(block), block
-    widens = block & WIDE == 0 and (copies > MOST_REPEATS or not is_narrow(arc.key))
-    cells = length + (1 if block & WIDE else copies)
-    if widens or cells * stride_of(lists, block) > words_in(class_of(block)):
-        is_crowded = length >= 1 << lists.short_order
+    same = find(lists, block, arc, copies) if most_repeats(lists) == 1 else -1
+    fits = same < 0 and copies <= most_repeats(lists) and is_narrow(arc.key)
+    widens = block & WIDE == 0 and not fits
+    cells = length + (same < 0) * (1 if block & WIDE else copies)
+    is_outgrown = cells * stride_of(lists, block) > words_in(class_of(block))
+    if widens or is_outgrown or (is_shared and same >= 0):
+        is_crowded = same < 0 and length >= 1 << lists.short_order
         if widens or is_crowded:
             block = rebuilt(heap, (block, 0), 0, 0, True, is_crowded)
         else:
             block = _copied(heap, block, cells)
         release(heap, 0 if is_shared else old)
+    if same >= 0:
+        _count_more(lists, block, same, copies)
+        return block
     for _ in range(1 if block & WIDE else copies):
         block = append(lists, block, arc, copies)
     return block

@@ -16,7 +16,15 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.graph.arcs import EVERY_ENTRY, Arcs, Filter, arc_of, is_wanted
-from graphtide.graph.blocks import MOST_REPEATS, append, is_full, is_narrow, put_cell, with_copies
+from graphtide.graph.blocks import (
+    MOST_REPEATS,
+    append,
+    is_full,
+    is_narrow,
+    most_repeats,
+    put_cell,
+    with_copies,
+)
 from graphtide.graph.cells import (
     GRAIN,
     LEAST_DIRECTORY_ORDER,
@@ -98,7 +106,7 @@ class ListBuilder:
     def count(self, arcs: Arcs, reverse: Filter = EVERY_ENTRY) -> None:
         """Raises `Unsound`."""
         self._require_sound(arcs)
-        _count(self._plan, arcs, reverse)
+        _count(self._staging, self._plan, arcs, reverse)
 
     def lay_out(self) -> None:
         """Raises `MemoryError` if a list would be too long."""
@@ -177,8 +185,8 @@ def _side_of(arcs: Arcs, i: int, side: int, reverse: Filter) -> tuple[int, int]:
 
 
 @inline
-def _cells_for(copies: int) -> int:
-    return copies if copies <= MOST_REPEATS else 1
+def _cells_for(lists: Adjacency, copies: int) -> int:
+    return copies if copies <= most_repeats(lists) else 1
 
 
 @inline
@@ -193,7 +201,7 @@ def _in_grains(words: int) -> int:
 
 
 @kernel
-def _count(plan: _Plan, arcs: Arcs, reverse: Filter) -> None:
+def _count(lists: Adjacency, plan: _Plan, arcs: Arcs, reverse: Filter) -> None:
     """A run of arcs into one list is counted at once, or threads would fight over a hub's count."""
     last = len(arcs.vertices) - 1
     for side in range(2):
@@ -203,8 +211,9 @@ def _count(plan: _Plan, arcs: Arcs, reverse: Filter) -> None:
             number, key = _side_of(arcs, i, side, reverse)
             if number == 0:
                 continue
-            cells += _cells_for(arcs.copies[i])
-            if (arcs.copies[i] > MOST_REPEATS or not is_narrow(key)) and not plan.are_wide[number]:
+            cells += _cells_for(lists, arcs.copies[i])
+            is_wide = arcs.copies[i] > most_repeats(lists) or not is_narrow(key)
+            if is_wide and not plan.are_wide[number]:
                 plan.are_wide[number] = True
             if i == last or _side_of(arcs, i + 1, side, reverse)[0] != number:
                 fetch_add(plan.cursors, number, cells)
@@ -259,7 +268,7 @@ def _place(
             for i in range(first, stop):
                 prefetch(cursors, _side_of(arcs, min(i + _AHEAD, count - 1), side, reverse)[0])
                 number, _ = _side_of(arcs, i, side, reverse)
-                places[side, i - first], cells = -1, cells + _cells_for(arcs.copies[i])
+                places[side, i - first], cells = -1, cells + _cells_for(staging, arcs.copies[i])
                 if i + 1 == stop or _side_of(arcs, i + 1, side, reverse)[0] != number:
                     if number:
                         words = cells * stride_of(staging, WIDE * (cursors[number] & 1))
@@ -278,11 +287,12 @@ def _place(
                     arcs.copies[i],
                     cursor & 1,
                 )
-                for _ in range(_cells_for(copies)):
+                repeats = _cells_for(staging, copies)
+                for _ in range(repeats):
                     at, cursor = cursor >> 1, cursor + 2 * stride_of(staging, WIDE * width)
                     if cursor >> 1 > len(staging.words):
                         return -1
-                    put_cell(staging, at, WIDE * width, arc, copies if copies > MOST_REPEATS else 1)
+                    put_cell(staging, at, WIDE * width, arc, copies if repeats == 1 else 1)
                 note_arc(sums, 0, staging, number, arc, copies)
                 placed += copies
     return placed

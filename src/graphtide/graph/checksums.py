@@ -45,9 +45,9 @@ class Checksums:
         if (runs := -(-count // NUMBERS_IN_A_RUN)) > self.sums.shape[1]:
             self.sums = np.pad(self.sums, ((0, 0), (0, runs)))
 
-    def total(self, first: int, stop: int) -> int:
-        """The sum for these numbers, which are whole runs."""
-        return int(self.sums[:, first // NUMBERS_IN_A_RUN : stop // NUMBERS_IN_A_RUN].sum())
+    def total(self, stop: int) -> int:
+        """The sum for the numbers below this, which are whole runs."""
+        return int(self.sums[:, : stop // NUMBERS_IN_A_RUN].sum())
 
     def note_rows(self, numbers: Int64s, rows: Float32s, places: Int64s, sign: int) -> None:
         """The features of each vertex are `rows[place]`. Zeros have no term."""

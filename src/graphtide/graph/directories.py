@@ -145,13 +145,15 @@ def _with_one_leaf_fewer(heap: Heap, head: int) -> int:
     lower = head - ((last < count_segments(head)) << LEVEL_SHIFT)
     cell = start + 1 + last - count_segments(lower)
     first, second = directories[cell], directories[start + 1 + last]
-    if length_of(first) + length_of(second) > most_cells(heap.lists.short_order):
+    cells = length_of(first) + length_of(second)
+    if cells >= most_cells(heap.lists.short_order):
         return head
-    directories[cell] = rebuilt(heap, (first, second), 0, 0, False, False)
+    is_crowded = cells > 1 << heap.lists.short_order  # unmerged, it might have no room to grow
+    directories[cell] = rebuilt(heap, (first, second), 0, 0, is_crowded, is_crowded)
     release(heap, first)
     release(heap, second)
     directories[start] -= 1
-    return lower
+    return lower + length_of(directories[cell]) - cells
 
 
 @inline

@@ -26,7 +26,9 @@ from graphtide.graph.packing import (
     EDGES_IN_A_CHUNK,
     Chunk,
     end_run,
+    key_in,
     pack_chunk,
+    signed_copies_in,
     unpack_chunk,
     words_for_edges,
 )
@@ -148,7 +150,8 @@ def _pack_stretch(
 
 
 @kernel
-def _sum_of_edges(lists: Adjacency, words: Int64s, chunk: Chunk) -> np.uint64:
+def sum_of_edges(lists: Adjacency, words: Int64s, chunk: Chunk) -> np.uint64:
+    """What the arcs in these chunks add to a checksum. Those that are removed subtract."""
     at, total = 0, np.uint64(0)
     while 0 <= at < len(words):
         at, runs = unpack_chunk(words, at, chunk)
@@ -157,8 +160,8 @@ def _sum_of_edges(lists: Adjacency, words: Int64s, chunk: Chunk) -> np.uint64:
             of_list = np.uint64(0)
             for edge in range(first, first + chunk.lengths[run]):
                 entry = chunk.entries[np.uint64(edge)]
-                arc = Arc(entry >> COPY_BITS, address_of(chunk.attributes, edge))
-                of_list += term_of(lists, arc) * np.uint64(entry & MAX_COPIES)
+                arc = Arc(key_in(entry), address_of(chunk.attributes, edge))
+                of_list += term_of(lists, arc) * np.uint64(signed_copies_in(entry))
             first += chunk.lengths[run]
             total += of_list * weight_of(chunk.vertices[run])
     return total
@@ -200,5 +203,5 @@ def _sum_of_stretches(
     total, chunk = np.uint64(0), _chunk_of(chunks, work.thread)
     for some in claims(work):
         for i in some:
-            total += _sum_of_edges(lists, joined[starts[i] : starts[i] + sizes[i]], chunk)
+            total += sum_of_edges(lists, joined[starts[i] : starts[i] + sizes[i]], chunk)
     return np.int64(total)  # type: ignore[return-value]

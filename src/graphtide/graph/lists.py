@@ -276,21 +276,25 @@ class Lists:
         lengths, entries, attributes = self.gather(lists, wanted)
         return Arcs(lists.repeat(lengths), entries >> COPY_BITS, entries & MAX_COPIES, attributes)
 
-    def arcs_in_slices(self, lists: Int64s, wanted: Filter = EVERY_ENTRY) -> Iterator[Arcs]:
+    def arcs_in_slices(
+        self, lists: Int64s, wanted: Filter = EVERY_ENTRY, for_a_core: int | None = None
+    ) -> Iterator[Arcs]:
         """As `arcs`, for lists that may hold much of the graph. They may be changed meanwhile.
 
         Work on arcs takes many times the memory of their entries. A list is read whole when its
         turn comes, so one that is longer than a slice costs one copy of its entries.
         """
-        size = max(1, ARCS_IN_A_SLICE * self._threads.cores // self.arc_size)
+        size = max(1, (for_a_core or ARCS_IN_A_SLICE) * self._threads.cores // self.arc_size)
         slices_before = self.lengths(lists).cumsum() // size
         for some in np.split(lists, np.flatnonzero(np.diff(slices_before)) + 1):
             lengths, entries, attributes = self.gather(some, wanted)
             ends = lengths.cumsum()
             for first in range(0, len(entries), size):
                 counts = np.diff(ends.clip(first, first + size), prepend=first)
-                part, rows = entries[first : first + size], attributes[first : first + size]
+                part, rows = entries[first : first + size], attributes[first : first + size].copy()
                 yield Arcs(some.repeat(counts), part >> COPY_BITS, part & MAX_COPIES, rows)
+                del part
+            del entries, attributes  # or two giants' would be held at once
 
     def publish(self) -> Adjacency:
         """The lists as they are now, for readers. No read may be running. `settle` must follow."""

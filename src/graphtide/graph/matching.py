@@ -8,16 +8,23 @@ What such a removal takes depends on the records before it. So all records of th
 replayed in order, on counts. Their additions stay as they are, and their removals are replaced by
 exact ones, to be applied afterwards. See journal/open-removals.md.
 
+An edge may have any number of copies. If they are too many to replay at once, they are read a slice
+at a time. More copies can only spare a copy from removals that take one, so the replay of a slice
+shows which of its copies may still matter. Those are no more than the records, and are kept for the
+next slice. Of the others, those that are cleared go at once.
+
 A *group* is the arcs from one vertex into another, of one kind and either side. It is known by the
 index of one of its records. A *row* is a stored cell of a group, or one of its records.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from graphtide.graph.arcs import EITHER_SIDE, Arcs, arc_of
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
+from graphtide.graph.columns import distinct
 from graphtide.graph.entries import (
     COPY_BITS,
     MAX_COPIES,
@@ -26,6 +33,7 @@ from graphtide.graph.entries import (
     Arc,
     copy_attributes,
 )
+from graphtide.graph.lists import Lists
 from graphtide.graph.records import LOOP_SHIFT, TAG_MASK
 from graphtide.graph.times import times_in
 from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
@@ -38,6 +46,8 @@ from graphtide.protocol.arrays import Bools, Bytes, Int64s
 
 EXACT, OLDEST, EVERY = range(3)  # which copies a record is for
 
+CELLS_IN_A_SLICE = 1 << 15  # for each core, without attributes. As a row, each takes 250 bytes
+
 _RECORDS_AT_ONCE = 1 << 12
 _RECORDS_FOR_A_THREAD = 1 << 14  # at least, whose groups it sorts and replays
 _FOUND_AT_ONCE = 64  # places that a thread takes, so that no two write to one cache line
@@ -46,6 +56,7 @@ _HINT_BITS = 6
 _HINT_MASK = (1 << _HINT_BITS) - 1
 _LEVELS = 3  # of counts
 _LEVEL_BITS = 6
+_SINGLY, _CLEARED = range(2)  # the ways in which a copy goes
 
 
 class Placed(NamedTuple):
@@ -62,6 +73,7 @@ class _Groups(NamedTuple):
     is_symmetric: bool  # or else each list is decided by itself, and no record has a twin
     lists: Adjacency
     table: Int64s  # a hash table of the groups, with -1 in its free cells
+    group_of: Int64s  # by record, or -1
     sought: Int64s  # by group: the list to search, and then a few bits of the other end's number
 
 
@@ -74,42 +86,88 @@ class _Replay(NamedTuple):
     places: Int64s  # by row: where it is counted
     spans: Int64s  # [rows, 2], by row: the places that it looks at, if it is an open removal
     counts: Int64s  # [_LEVELS, rows, sides]: of copies at a place, and in runs of places
-    taken: Int64s  # [rows, sides]
+    taken: Int64s  # [ways, rows, sides], by place
+    losses: Int64s  # [ways, rows], by row: the outcome
+
+
+class _Outcome(NamedTuple):
+    """Of the replay of some groups."""
+
+    records: Int64s
+    rows: Arcs  # the stored, and then one for each record
+    losses: Int64s
+    missed: int
 
 
 def resolve(
-    placed: Placed, lists: Adjacency, widths: Widths, pool: Pool, *, is_symmetric: bool
+    placed: Placed,
+    lists: Lists,
+    widths: Widths,
+    pool: Pool,
+    remove: Callable[[Arcs], None],
+    *,
+    is_symmetric: bool,
 ) -> tuple[Arcs, int]:
-    """The removals that are to follow what it leaves in `placed`, and how many found nothing."""
-    arcs, step, count = placed.arcs, placed.step, len(placed.matches)
-    table = np.full(2 << int(np.count_nonzero(placed.matches)).bit_length(), -1)
-    groups = _Groups(placed, is_symmetric, lists, table, np.zeros(count, np.int64))
-    pool.share(count, _RECORDS_AT_ONCE, _enter, groups)
-    pool.share(count, _RECORDS_AT_ONCE, _look_up, groups, group_of := np.empty(count, np.int64))
-    found, size = _stored_copies(groups, pool), max(_RECORDS_FOR_A_THREAD, -(-count // pool.cores))
+    """The removals that are to follow what it leaves in `placed`, and how many found nothing.
 
-    def decide(some: slice) -> tuple[Arcs, int]:
+    If they would be very many, it first gives most of them to `remove`, a slice at a time.
+    """
+    count = len(placed.matches)
+    table = np.full(2 << int(np.count_nonzero(placed.matches)).bit_length(), -1)
+    groups = _Groups(placed, is_symmetric, lists.adjacency, table, *np.zeros((2, count), np.int64))
+    pool.share(count, _RECORDS_AT_ONCE, _enter, groups)
+    pool.share(count, _RECORDS_AT_ONCE, _look_up, groups)
+    stored = _stored_copies(groups, pool, CELLS_IN_A_SLICE * pool.cores // lists.arc_size)
+    if stored is None:
+        stored = _copies_that_matter(groups, lists, widths, pool, remove)
+    gone, missed = [], 0
+    for outcome in _outcomes(groups, stored, widths, pool):
+        gone.append(_removals(groups, outcome.rows, outcome.losses.sum(axis=0)))
+        _drop_removals(groups, outcome.records)
+        missed += outcome.missed
+    return Arcs.join(*gone), missed
+
+
+def compile_sifting(lists: Lists) -> None:
+    """Only very many copies need that kernel, so no small trial would load it."""
+    none, arcs = np.zeros(0, np.int64), Arcs.empty(0, lists.attribute_width)
+    placed = Placed(arcs, 1, np.zeros(0, np.uint8), np.zeros(0, np.bool_))
+    _sift(_Groups(placed, True, lists.adjacency, none, none, none), arcs, arcs)
+
+
+def _outcomes(groups: _Groups, found: Arcs, widths: Widths, pool: Pool) -> list[_Outcome]:
+    """What the records would do, if just these copies were stored."""
+    (arcs, step, *_), group_of = groups.placed, groups.group_of
+
+    def decide(some: slice) -> _Outcome:
         records = np.flatnonzero((some.start <= group_of) & (group_of < some.stop))
         are_theirs = (some.start <= found.vertices) & (found.vertices < some.stop)
         stored = found.select(are_theirs & (found.copies != 0))
         written = (each.take(records * step, axis=0) if len(each) else each for each in arcs[1:])
-        rows = Arcs.join(stored, Arcs._make([group_of[records], *written]))
-        missed = _replay(_sorted(rows, widths), widths.attributes, groups, records)
-        gone = Arcs.empty(2 * int(np.count_nonzero(rows.copies)), lists.payload)
-        _replace_removals(groups, records, rows, gone)
-        return gone, missed
+        replay = _sorted(Arcs.join(stored, Arcs._make([group_of[records], *written])), widths)
+        missed = _replay(replay, widths.attributes, groups, records)
+        return _Outcome(records, replay.rows, replay.losses, missed)
 
-    gone, missed = zip(*pool.map(count, size, decide), strict=True)
-    return Arcs.join(*gone), sum(missed)
+    size = max(_RECORDS_FOR_A_THREAD, -(-len(group_of) // pool.cores))
+    return pool.map(len(group_of), size, decide)
 
 
-def _stored_copies(groups: _Groups, pool: Pool) -> Arcs:
-    """As rows, among which are unused places with no copies."""
+def _removals(groups: _Groups, rows: Arcs, losses: Int64s) -> Arcs:
+    gone = Arcs.empty(2 * int(np.count_nonzero(losses)), groups.lists.payload)
+    _list_removals(groups, rows, losses, gone)
+    return gone
+
+
+def _stored_copies(groups: _Groups, pool: Pool, most: int) -> Arcs | None:
+    """As rows, among which are unused places with no copies.
+
+    None if there are over `most`, besides two for each group.
+    """
     sought = np.sort(groups.sought.compress(groups.sought != 0))
     firsts = np.flatnonzero(np.diff(sought >> _HINT_BITS, prepend=0))
     masks = np.bitwise_or.reduceat(1 << (sought & _HINT_MASK), firsts)
     walk, room = walk_blocks(pool, groups.lists, sought[firsts] >> _HINT_BITS), 2 * len(sought)
-    while True:
+    while room <= 2 * len(sought) + most:
         room += _FOUND_AT_ONCE * pool.cores
         found, used = Arcs.empty(room, groups.lists.payload), np.zeros(1, np.int64)
         found.copies.fill(0)
@@ -117,6 +175,28 @@ def _stored_copies(groups: _Groups, pool: Pool) -> Arcs:
         if used[0] <= room:
             return found
         room = used[0]
+    return None
+
+
+def _copies_that_matter(
+    groups: _Groups, lists: Lists, widths: Widths, pool: Pool, remove: Callable[[Arcs], None]
+) -> Arcs:
+    """As `_stored_copies`, with only those that removals of one copy take. Removes the cleared."""
+    kept = Arcs.empty(0, widths.payload)
+    sought = distinct(groups.sought.compress(groups.sought != 0) >> _HINT_BITS)
+    for arcs in lists.arcs_in_slices(sought, for_a_core=CELLS_IN_A_SLICE):
+        found = Arcs.empty(2 * len(arcs.copies), widths.payload)
+        if not (count := _sift(groups, arcs, found)):
+            continue
+        taken, cleared = [], []
+        for each in _outcomes(groups, Arcs.join(kept, found.first(count)), widths, pool):
+            rows = each.rows.first(stored := len(each.rows.copies) - len(each.records))
+            singly = each.losses[_SINGLY, :stored]
+            taken.append(rows._replace(copies=singly).select(singly != 0))
+            cleared.append(_removals(groups, rows, each.losses[_CLEARED, :stored]))
+        kept = Arcs.join(*taken)
+        remove(Arcs.join(*cleared))
+    return kept
 
 
 def _sorted(rows: Arcs, widths: Widths) -> _Replay:
@@ -126,7 +206,7 @@ def _sorted(rows: Arcs, widths: Widths) -> _Replay:
     if widths.attributes:
         order = order[np.lexsort(rows.attributes[order, : widths.attributes].T)]
     order = order[np.sort(rows.vertices[order] << 32 | np.arange(count)) & (1 << 32) - 1]
-    shapes = (count, (count, 2), (_LEVELS, count, 2), (count, 2))
+    shapes = (count, (count, 2), (_LEVELS, count, 2), (2, count, 2), (2, count))
     return _Replay(rows, times, order, *(np.zeros(shape, np.int64) for shape in shapes))
 
 
@@ -208,13 +288,36 @@ def _enter(work: Work, groups: _Groups) -> None:
 
 
 @kernel
-def _look_up(work: Work, groups: _Groups, group_of: Int64s) -> None:
-    arcs = groups.placed.arcs
+def _look_up(work: Work, groups: _Groups) -> None:
+    arcs, group_of = groups.placed.arcs, groups.group_of
     for some in claims(work):
         for i in some:
             at, group_of[i] = i * groups.placed.step, -1
             if _leads(groups, i):
                 group_of[i] = groups.table[_cell_for(groups, arcs.vertices[at], arcs.keys[at])]
+
+
+@inline
+def _seeker_of(groups: _Groups, number: int, stored: int, is_reversed: int) -> tuple[int, int]:
+    """The group that seeks a key of this list, or its reverse, or else -1. And what it seeks."""
+    vertex, key = _reverse_of(number, stored) if is_reversed else (number, stored)
+    if is_reversed and vertex == number:  # a self loop's reverse has a cell of its own
+        return -1, key
+    group: int = groups.table[_cell_for(groups, vertex, key)]
+    return group if group >= 0 and groups.sought[group] >> _HINT_BITS == number else -1, key
+
+
+@kernel
+def _sift(groups: _Groups, arcs: Arcs, found: Arcs) -> int:
+    """As `_search`, among arcs that have been read from the lists. Returns how many it found."""
+    count = 0
+    for i in range(len(arcs.copies)):
+        for is_reversed in range(2):
+            group, key = _seeker_of(groups, arcs.vertices[i], arcs.keys[i], is_reversed)
+            if group >= 0:
+                _put(found, count, group, Arc(key, arc_of(arcs, i).attributes), arcs.copies[i])
+                count += 1
+    return count
 
 
 @kernel
@@ -231,15 +334,13 @@ def _search(
                 entry = entry_at(lists, block, cell)
                 if mask >> (entry >> NUMBER_SHIFT & _HINT_MASK) & 1 == 0:
                     continue
-                vertex, key = number, entry >> COPY_BITS
-                for _ in range(1 + (key >> TAG_BITS != number)):
-                    group = groups.table[_cell_for(groups, vertex, key)]
-                    if group >= 0 and groups.sought[group] >> _HINT_BITS == number:
+                for is_reversed in range(2):
+                    group, key = _seeker_of(groups, number, entry >> COPY_BITS, is_reversed)
+                    if group >= 0:
                         at = at if at % _FOUND_AT_ONCE else fetch_add(used, 0, _FOUND_AT_ONCE)
                         arc = Arc(key, attributes_at(lists, block, cell))
                         _put(found, min(at, len(found.keys) - 1), group, arc, entry & MAX_COPIES)
                         at += 1
-                    vertex, key = _reverse_of(vertex, key)
 
 
 @inline
@@ -317,7 +418,7 @@ def _remove(replay: _Replay, row: int, span: Int64s, match: int) -> bool:
         copies = counts[0, place, found] if match == EVERY else 1
         _count(replay, place, found, -copies)
         if replay.times[replay.order[place]] >= replay.times[row]:  # or they are left to expire
-            replay.taken[place, found] += copies
+            replay.taken[_CLEARED if match == EVERY else _SINGLY, place, found] += copies
             has_found = True
         if match != EVERY:
             return has_found
@@ -325,35 +426,48 @@ def _remove(replay: _Replay, row: int, span: Int64s, match: int) -> bool:
 
 @kernel
 def _replay(replay: _Replay, attributes: int, groups: _Groups, records: Int64s) -> int:
-    """Leave in each row the copies that go from it. Returns how many removals count as missed."""
+    """Fill in the `losses`. Returns how many removals count as missed.
+
+    One that finds a copy never counts again: it would find one among more copies too.
+    """
     placed, rows, stored, missed = groups.placed, replay.rows, len(replay.order) - len(records), 0
     _find_spans(replay, attributes, placed, records)
     for row in range(len(replay.order)):
         if rows.copies[row] > 0:
             _count(replay, replay.places[row], rows.keys[row] & 1, rows.copies[row])
-        elif not _remove(replay, row, replay.spans[row], placed.matches[records[row - stored]]):
-            record = records[row - stored]
-            missed += placed.are_counted[record] | placed.are_counted[_twin_of(groups, record)]
+            continue
+        record = records[row - stored]
+        twin = _twin_of(groups, record)
+        if _remove(replay, row, replay.spans[row], placed.matches[record]):
+            placed.are_counted[record] = placed.are_counted[twin] = False
+        missed += placed.are_counted[record] | placed.are_counted[twin]
     for row in range(len(replay.order)):
-        place, side = replay.places[row], rows.keys[row] & 1
-        rows.copies[row] = -max(0, min(rows.copies[row], replay.taken[place, side]))
-        replay.taken[place, side] += rows.copies[row]
+        place, side, left = replay.places[row], rows.keys[row] & 1, max(0, rows.copies[row])
+        for way in (_SINGLY, _CLEARED):
+            lost = replay.losses[way, row] = min(left, replay.taken[way, place, side])
+            replay.taken[way, place, side] -= lost
+            left -= lost
     return missed
 
 
 @kernel
-def _replace_removals(groups: _Groups, records: Int64s, rows: Arcs, gone: Arcs) -> None:
-    """`gone` gets two arcs for each row that has copies. The second may have none."""
+def _list_removals(groups: _Groups, rows: Arcs, losses: Int64s, gone: Arcs) -> None:
+    """`gone` gets two arcs for each row that loses copies. The second may have none."""
     placed, at = groups.placed, 0
     for row, group in enumerate(rows.vertices):
-        if rows.copies[row]:
+        if losses[row]:
             vertex, arc = placed.arcs.vertices[group * placed.step], arc_of(rows, row)
-            _put(gone, at, vertex, arc, rows.copies[row])
+            _put(gone, at, vertex, arc, -losses[row])
             vertex, key = _reverse_of(vertex, arc.key)
             has_both = groups.is_symmetric or _has_reverse(placed, group)
             reverse = Arc(key, arc.attributes)
-            _put(gone, at + 1, vertex * has_both, reverse, rows.copies[row] * has_both)
+            _put(gone, at + 1, vertex * has_both, reverse, -losses[row] * has_both)
             at += 2
+
+
+@kernel
+def _drop_removals(groups: _Groups, records: Int64s) -> None:
+    placed = groups.placed
     for record in records:
         for i in (record, _twin_of(groups, record)):
             placed.are_counted[i] = False

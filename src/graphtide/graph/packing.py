@@ -142,6 +142,17 @@ def unpack_chunk(words: Int64s, at: int, chunk: Chunk) -> tuple[int, int]:
 
 
 @inline
+def key_in(entry: int) -> int:
+    """Of one of a chunk's entries."""
+    return (entry & ~(-1 << _SIGN_SHIFT)) >> COPY_BITS
+
+
+@inline
+def signed_copies_in(entry: int) -> int:
+    return (entry & MAX_COPIES) * (entry >> _SIGN_SHIFT | 1)
+
+
+@inline
 def end_run(chunk: Chunk, runs: int, vertex: int, length: int) -> int:
     """Returns how many runs there are then. One without edges is left out."""
     chunk.vertices[np.uint64(runs)], chunk.lengths[np.uint64(runs)] = vertex, length
@@ -178,7 +189,7 @@ def unpack_arcs(words: Int64s, at: int, chunk: Chunk, arcs: Arcs) -> tuple[int, 
                 count += 1
         for edge in range(count - first):
             entry, i = chunk.entries[np.uint64(edge)], np.uint64(first + edge)
-            arcs.keys[i] = (entry & ~(-1 << _SIGN_SHIFT)) >> COPY_BITS
-            arcs.copies[i] = (entry & MAX_COPIES) * (entry >> _SIGN_SHIFT | 1)
+            arcs.keys[i] = key_in(entry)
+            arcs.copies[i] = signed_copies_in(entry)
             copy_attributes(address_of(chunk.attributes, edge), arcs.attributes, first + edge)
     return at, count

@@ -17,6 +17,7 @@ With `latest`, only some of a list's arcs count: see `graphtide.graph.latest`.
 
 import secrets
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import pairwise
 from typing import Protocol
 
@@ -71,7 +72,7 @@ from graphtide.model.latest import Limits
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Op, are_edges
+from graphtide.protocol.updates import Op, are_additions, are_edges
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
@@ -89,6 +90,8 @@ class Recorder(Protocol):
     """Is told of each change once it has been made. See `graphtide.graph.snapshots`."""
 
     def arcs_changed(self, arcs: Arcs) -> None: ...
+
+    def features_will_change(self, numbers: Int64s) -> None: ...
 
     def features_changed(self, numbers: Int64s) -> None: ...
 
@@ -408,8 +411,7 @@ class Partition:
         for arcs in self.expiry.due(self.clock) if self.expiry else ():
             counting = count_edges, self.vertices, self.workers > 1, arcs
             self.expired_edges += sum(self.pool.share(len(arcs.keys), _RECORDS_SCANNED, *counting))
-            self.change_arcs(arcs.negated(), changes)
-            self.between_slices()
+            self._remove_slice(changes, arcs.negated())
 
     def split(self, ids: Int64s, changes: Changes, *, is_symmetric: bool = True) -> None:
         """Append these vertices to the split list, and keep only what it assigns here."""
@@ -442,11 +444,14 @@ class Partition:
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
         """Of owned vertices. None stands for zeros."""
         self._tell_watchers(numbers)
+        recorders = self.recorders if len(numbers) else ()
+        for recorder in recorders:
+            recorder.features_will_change(numbers)
         if features is None:
             self.raw_features.clear(numbers)
         else:
             self.raw_features.write(numbers, features)
-        for recorder in self.recorders if len(numbers) else ():
+        for recorder in recorders:
             recorder.features_changed(numbers)
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
@@ -594,7 +599,7 @@ class Partition:
         if (missing := np.flatnonzero(unknown)).size:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
-            new_ids = ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE]
+            new_ids = ids[are_additions(ops_of(records.take(missing >> 1, axis=0)))]
             known = len(self.index)
             self.add_vertices(new_ids)
             self.sweep_for(len(self.index) - known)
@@ -624,7 +629,7 @@ class Partition:
             changes.introduced.append(introductions)
         removals, missed = NO_ARCS, 0
         if placed.matches.any():
-            stored = self.lists.adjacency, self.widths, self.pool
+            stored = self.lists, self.widths, self.pool, partial(self._remove_slice, changes)
             removals, missed = resolve(placed, *stored, is_symmetric=is_symmetric)
         self.change_arcs(placed.arcs, changes)
         if len(removals.copies):
@@ -633,14 +638,19 @@ class Partition:
         missed += sum(self.pool.share(len(records), _RECORDS_SCANNED, *counting))
         self.missed_removals += missed
 
+    def _remove_slice(self, changes: Changes, removals: Arcs) -> None:
+        """One update or tick may remove any number of arcs. They all go by bounded slices."""
+        self.change_arcs(removals, changes)
+        self.between_slices()
+
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))
         if not is_symmetric:
             every = np.flatnonzero(self.lists.heads)
-            self.change_arcs(self.search_for_arcs_from(numbers, every).negated(), changes)
+            for outbound in self.lists.arcs_in_slices(every, self._only_from(numbers)):
+                self._remove_slice(changes, outbound.negated())
         for inbound in self.lists.arcs_in_slices(numbers):
-            self.change_arcs(removals_of(inbound, self.pool), changes)
-            self.between_slices()
+            self._remove_slice(changes, removals_of(inbound, self.pool))
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self.set_features(owned, None)
         self.sweep_for(len(owned))
@@ -663,9 +673,12 @@ class Partition:
 
     def search_for_arcs_from(self, numbers: Int64s, lists: Int64s) -> Arcs:
         """It reads all these lists, and so does not rely on their being symmetric."""
+        return self.lists.arcs(lists, self._only_from(numbers))
+
+    def _only_from(self, numbers: Int64s) -> Filter:
         is_sought = np.zeros(len(self.ids), np.uint8)
         is_sought[numbers] = 1
-        return self.lists.arcs(lists, Filter(is_sought, 1, 1))
+        return Filter(is_sought, 1, 1)
 
 
 @kernel

@@ -11,15 +11,19 @@ and the chunks.
     FEATURES, CHANGED_FEATURES  the same, with how many float32 follow and those, in place of ids
     EDGES, CHANGED_EDGES        chunks
     SUMMARY                     see `Summary`. It is the last, and says that the stream is whole
+
+Whatever makes a piece reads it back as a restore would, so that no snapshot that cannot be read
+comes to replace one that can. The functions here raise `UnknownFormat` if that fails.
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.packing import (
@@ -42,6 +46,7 @@ SNAPSHOT_FORMAT = 7  # covers the bits of a tag too
 OLDEST_FORMAT_OF_PIECES = 6  # which is the same, but has no times
 HEADER = struct.Struct("<6sHQII")
 HEADER_WORDS = HEADER.size // 8
+FEATURES_IN_A_PIECE = 1 << 20  # at most, and one vertex more. A vertex counts for one at least
 
 _CHECKED_FROM = 16  # bytes into a piece
 _MOST_NUMBERS = 1 << 31
@@ -72,7 +77,10 @@ class Summary(NamedTuple):
         counts = (self.position, self.numbers, self.list_version, widths.unit, widths.attributes)
         words = np.array([*counts, len(widths.of_types), *widths.of_types], np.int64)
         clock = np.array([~self.clock] * widths.has_times, np.int64)
-        return seal(Kind.SUMMARY, clock, words, self.partial)
+        piece = seal(Kind.SUMMARY, clock, words, self.partial)
+        self.of(sealed := words_of(piece))
+        _require_equal([sealed], [np.concatenate([clock, words, self.partial])])
+        return piece
 
     @classmethod
     def of(cls, words: Int64s) -> Self:
@@ -120,9 +128,15 @@ def words_of(piece: memoryview) -> Int64s:
     return np.require(np.frombuffer(piece[HEADER.size :], np.int64), requirements=["A", "W"])
 
 
+def _require_equal(read: Iterable[NDArray[Any]], written: Iterable[NDArray[Any]]) -> None:
+    require_sound(all(map(np.array_equal, read, written)))
+
+
 def names_piece(numbers: Int64s, ids: Int64s) -> memoryview:
     """For some numbers, in order."""
-    return seal(Kind.NAMES, _pack_numbers(numbers), ids)
+    piece = seal(Kind.NAMES, _pack_numbers(numbers), ids)
+    _require_equal(names_in(words_of(piece)), (numbers, ids))
+    return piece
 
 
 def names_in(words: Int64s) -> tuple[Int64s, Int64s]:
@@ -136,7 +150,9 @@ def features_piece(kind: Kind, numbers: Int64s, features: Float32s) -> memoryvie
     """For some numbers, in order. Their features are laid out as in `graphtide.graph.widths`."""
     room, within = room_for_features(numbers, *features.shape)
     within[:] = features
-    return seal_in_place(kind, room)
+    piece = seal_in_place(kind, room)
+    _require_equal(features_in(words_of(piece), features.shape[1]), (numbers, features))
+    return piece
 
 
 def room_for_features(numbers: Int64s, rows: int, unit: int) -> tuple[Int64s, Float32s]:
@@ -160,7 +176,12 @@ def edges_piece(kind: Kind, arcs: Arcs) -> memoryview:
     """Either arc of an edge may stand for it."""
     width = arcs.attributes.shape[1]
     words = np.empty(words_for_edges(len(arcs.copies), width), np.int64)
-    return seal(kind, words[: pack_arcs(arcs, Chunk.empty(width), words)])
+    piece, first = seal(kind, words[: pack_arcs(arcs, Chunk.empty(width), words)]), 0
+    for read in edges_in(words_of(piece), width):
+        _require_equal(read, (column[first : first + len(read.copies)] for column in arcs))
+        first += len(read.copies)
+    require_sound(first == len(arcs.copies))
+    return piece
 
 
 def edges_in(words: Int64s, attribute_width: int) -> Iterator[Arcs]:
@@ -185,8 +206,8 @@ def _pack_numbers(numbers: Int64s) -> Int64s:
 
 
 def _unpack_numbers(words: Int64s) -> tuple[Int64s, Int64s]:
-    """Returns the words that follow them too."""
-    require_sound(len(words) > 2 and 0 < words[0] <= 2 * len(words))
+    """Returns the words that follow them too. Vertices without features may take no bits at all."""
+    require_sound(len(words) > 2 and 0 < words[0] <= max(2 * len(words), FEATURES_IN_A_PIECE + 1))
     numbers = np.zeros(words[0], np.int64)
     at = unpack_column(words, 2, numbers[1:], 0, _MOST_NUMBERS - 1)
     require_sound(at != MALFORMED and 0 <= words[1] < _MOST_NUMBERS and numbers[1:].all())

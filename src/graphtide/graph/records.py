@@ -87,7 +87,8 @@ def featured_ids(records: Int64s) -> Int64s:
 def slice_bounds(records: Int64s, size: int) -> list[int]:
     """Of slices of about so many records, which part no twins."""
     starts = np.arange(size + 1, len(records), size + 1)
-    starts -= ~records[starts, DETAIL] & 1
+    # Among peers, a target's record may have no twin, and follow that of another edge's target.
+    starts -= records[starts - 1, DETAIL] & ~records[starts, DETAIL] & 1
     return [0, *starts.tolist(), len(records)] if len(records) else []
 
 

@@ -8,11 +8,13 @@ those vertices and the edges among them, and a snapshot is of the position at wh
 Only vertices that have edges or features are named, so one that was removed before the save began
 is not, though it may keep its number for a while. A number that has been named is not released.
 
-Each piece is sealed and read back, and only then compared with the graph's running checksums. So a
-fault in the graph, or in a piece before its own checksum was taken, is found before the last piece.
+Each piece, of changes too, is sealed and read back. What all of them add up to is compared with the
+graph's running checksums, for the last time just before the summary. So a fault in the graph, or in
+a piece before its own checksum was taken, is found before the snapshot can count.
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
@@ -24,17 +26,23 @@ from graphtide.graph.cells import (
 )
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled, sum_of_rows, term_of, weight_of
 from graphtide.graph.columns import Column, distinct
-from graphtide.graph.edge_pieces import STRETCHES_FOR_A_THREAD, pack_lists, stands_for_its_edge
+from graphtide.graph.edge_pieces import (
+    STRETCHES_FOR_A_THREAD,
+    pack_lists,
+    stands_for_its_edge,
+    sum_of_edges,
+)
 from graphtide.graph.entries import copy_attributes
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE
+from graphtide.graph.packing import Chunk
 from graphtide.graph.partition import Partition
 from graphtide.graph.pieces import (
+    FEATURES_IN_A_PIECE,
     Kind,
     Summary,
     edges_piece,
     features_in,
-    names_in,
     names_piece,
     room_for_features,
     seal_in_place,
@@ -45,12 +53,11 @@ from graphtide.graph.views import OWNED, SPLIT, Vertices
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Work, claims
-from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.formats import UnknownFormat
 
 _CELLS_IN_A_STEP = 1 << 19  # for each thread
 _CELLS_FOR_A_VERTEX = 4  # besides one for each feature: so many take about as long
-_FEATURES_IN_A_PIECE = 1 << 20
 _VERTICES_FOR_A_THREAD = _CHANGES_FOR_A_THREAD = 1 << 13
 _QUEUED_BYTES = 32 << 20  # for each core
 _LEAST_QUEUED_BYTES = 8 << 20
@@ -58,12 +65,24 @@ _WORKING_BYTES = 12 << 20  # for each core, to make a piece
 _BITS_FOR_A_TAG = 3  # in most graphs
 _AHEAD = 64
 _HAS_CHANGED = "the graph has changed by itself: this machine's memory may have failed"
+_IS_UNREADABLE = (
+    "a snapshot does not read back as it was made: this machine's memory may have failed"
+)
+
+
+@contextmanager
+def _reading_back() -> Iterator[None]:
+    try:
+        yield
+    except (UnknownFormat, IndexError) as error:
+        raise Spoiled(_IS_UNREADABLE) from error
 
 
 class Save:
     """Call `advance` between changes until it gives the summary, or else `close`.
 
-    `emit` is given each piece in turn, by whoever advances the save or changes the graph.
+    `emit` is given each piece in turn, by whoever advances the save or changes the graph. Either
+    may raise `Spoiled`.
     """
 
     def __init__(
@@ -73,12 +92,13 @@ class Save:
         self._cells = max(1, cells // (1 + graph.widths.payload))
         # Checksums are of runs of numbers, and one run's lists may be too many for a step. So
         # names and features go ahead to the end of the run, and the check of its lists waits.
-        self._checked_to = self._listed_to = self._named_to = 0
-        self._of_unchecked = 0
+        self._listed_to = self._named_to = 0
+        self._of_lists = self._of_features = 0  # the checksums of all that the pieces hold so far
         self._is_named = Column(np.bool_)
         self._held = 0
         graph.recorders.append(self)
 
+    @_reading_back()
     def advance(self, position: int) -> Summary | None:
         """Take one step, of a few milliseconds. The graph is at `position`. Raises `Spoiled`."""
         graph, first = self._graph, self._listed_to
@@ -86,24 +106,15 @@ class Save:
         named_to = stop + -stop % NUMBERS_IN_A_RUN
         self._is_named.extend_to(named_to)
         unnamed = range(self._named_to, min(named_to, len(graph.ids)))
-        size = 1 + _FEATURES_IN_A_PIECE // max(1, graph.width)
-        try:
-            total = sum(
-                self._vertices(unnamed[at : at + size]) for at in range(0, len(unnamed), size)
-            )
-        except (UnknownFormat, IndexError) as error:  # in reading a piece back
-            raise Spoiled(_HAS_CHANGED) from error
-        _require_intact(
-            total % 2**64 == graph.raw_features.checksums.total(self._named_to, named_to)
-        )
+        for some in self._by_piece(len(unnamed)):
+            self._vertices(unnamed[some])
+        _require_intact(self._of_features % 2**64 == graph.raw_features.checksums.total(named_to))
         stretch = 1 + self._cells // STRETCHES_FOR_A_THREAD
         pieces, total = pack_lists(graph.adjacency, range(first, stop), cells, stretch, graph.pool)
         self._listed_to, self._named_to = stop, named_to
-        self._of_unchecked += total
+        self._of_lists += total
         if stop in (named_to, len(graph.ids)):
-            of_lists = graph.lists.checksums.total(self._checked_to, named_to)
-            _require_intact(self._of_unchecked % 2**64 == of_lists)
-            self._checked_to, self._of_unchecked = stop, 0
+            _require_intact(self._of_lists % 2**64 == graph.lists.checksums.total(named_to))
         for piece in pieces:
             self._emit(piece)
         return self._end(position) if stop == len(graph.ids) else None
@@ -112,30 +123,41 @@ class Save:
         self._graph.recorders.remove(self)
         self._graph.sweep_for(self._held)
 
+    @_reading_back()
     def arcs_changed(self, arcs: Arcs) -> None:
         """These arcs have come or gone."""
         graph, count = self._graph, len(arcs.copies)
         size = graph.pool.grain(_CHANGES_FOR_A_THREAD)
         kept, unnamed = Arcs.empty(count, arcs.attributes.shape[1]), np.empty(count, np.int64)
         counts = np.empty((-(-count // size), 2), np.int64)
-        passed = (self._checked_to, self._listed_to, self._is_named.array)
+        passed = (self._listed_to, self._is_named.array)
         sifting = (graph.adjacency, arcs, *passed, kept, unnamed, counts)
-        self._of_unchecked += sum(graph.pool.share(count, size, _sift, *sifting))
+        self._of_lists += sum(graph.pool.share(count, size, _sift, *sifting))
         edges, names = _close_gaps(kept, unnamed, counts, size)
         if names:
             self._name(unnamed[:names])
         if edges:
-            self._emit(edges_piece(Kind.CHANGED_EDGES, kept.first(edges)))
+            piece = edges_piece(Kind.CHANGED_EDGES, kept.first(edges))
+            chunk = Chunk.empty(graph.widths.payload)
+            self._of_lists += int(sum_of_edges(graph.adjacency, words_of(piece), chunk))
+            self._emit(piece)
 
+    def features_will_change(self, numbers: Int64s) -> None:
+        """What the pieces hold for these vertices is about to be replaced."""
+        graph, numbers = self._graph, distinct(numbers[self.holds(numbers)])
+        for some in map(numbers.__getitem__, self._by_piece(len(numbers))):
+            graph.raw_features.read(some, old := graph.widths.zeros(self._rows_for(some)))
+            self._of_features -= self._sum_of_features(some, old)
+
+    @_reading_back()
     def features_changed(self, numbers: Int64s) -> None:
         """These vertices' features have been set or cleared."""
         graph, numbers = self._graph, distinct(numbers[numbers < self._named_to])
         unnamed = numbers[~self.holds(numbers)]
         self._name(unnamed[graph.raw_features.are_set(unnamed)])
         numbers = numbers[self.holds(numbers)] if len(unnamed) else numbers
-        size = 1 + _FEATURES_IN_A_PIECE // max(1, graph.width)
-        for first in range(0, len(numbers), size):
-            self._emit(self._features(Kind.CHANGED_FEATURES, numbers[first : first + size]))
+        for some in self._by_piece(len(numbers)):
+            self._write_features(Kind.CHANGED_FEATURES, numbers[some])
 
     def holds(self, numbers: Int64s) -> Bools:
         """Which of these have been named."""
@@ -160,8 +182,12 @@ class Save:
             stop -= stop % NUMBERS_IN_A_RUN
         return stop, cells
 
-    def _vertices(self, numbers: range) -> int:
-        """Write their names and features, and return the checksum of those.
+    def _by_piece(self, vertices: int) -> Iterator[slice]:
+        size = 1 + FEATURES_IN_A_PIECE // max(1, self._graph.width)
+        return (slice(first, first + size) for first in range(0, vertices, size))
+
+    def _vertices(self, numbers: range) -> None:
+        """Write their names and features.
 
         Ids and flags need no checksum, since there is something else to compare them with.
         """
@@ -178,25 +204,22 @@ class Save:
         _require_intact(all(graph.pool.share(len(ids), _VERTICES_FOR_A_THREAD, _agree, *found)))
         is_named[:] = (graph.adjacency.heads[some] != 0) | is_featured
         if len(named := first + np.flatnonzero(is_named)):
-            self._emit(piece := names_piece(named, ids if is_named.all() else ids[is_named]))
-            sealed, sealed_ids = names_in(words_of(piece))
-            _require_intact(np.array_equal(graph.ids.take(sealed), sealed_ids))
-        if not len(featured := first + np.flatnonzero(is_featured)):
-            return 0
-        self._emit(piece := self._features(Kind.FEATURES, featured))
-        return self._sum_of_features(piece)
+            self._emit(names_piece(named, ids if is_named.all() else ids[is_named]))
+        if len(featured := first + np.flatnonzero(is_featured)):
+            self._write_features(Kind.FEATURES, featured)
 
-    def _features(self, kind: Kind, numbers: Int64s) -> memoryview:
-        room, features = room_for_features(
-            numbers, self._rows_for(numbers), self._graph.widths.unit
-        )
+    def _write_features(self, kind: Kind, numbers: Int64s) -> None:
+        rows, unit = self._rows_for(numbers), self._graph.widths.unit
+        room, features = room_for_features(numbers, rows, unit)
         self._graph.raw_features.read(numbers, features)
-        return seal_in_place(kind, room)
+        piece = seal_in_place(kind, room)
+        sealed, features = features_in(words_of(piece), unit)
+        _require_intact(np.array_equal(sealed, numbers) and len(features) == rows)
+        self._of_features += self._sum_of_features(numbers, features)
+        self._emit(piece)
 
-    def _sum_of_features(self, piece: memoryview) -> int:
+    def _sum_of_features(self, numbers: Int64s, features: Float32s) -> int:
         widths, pool = self._graph.widths, self._graph.pool
-        numbers, features = features_in(words_of(piece), widths.unit)
-        _require_intact(len(features) == self._rows_for(numbers))
         if not widths.of_types:
             return sum_of_rows(numbers, features, pool)
         starts = widths.starts(ids := self._graph.ids.take(numbers))
@@ -324,7 +347,6 @@ def _sift(
     work: Work,
     lists: Adjacency,
     arcs: Arcs,
-    checked_to: int,
     listed_to: int,
     is_named: Bools,
     kept: Arcs,
@@ -333,7 +355,8 @@ def _sift(
 ) -> int:
     """Find the changes to record and the vertices to name, and leave them where their range begins.
 
-    `counts` gets how many each range has of both. Returns the checksum for the unchecked lists.
+    `counts` gets how many each range has of both. Returns the checksum of the other changes to the
+    lists that have been passed.
     """
     total = np.uint64(0)
     for some in claims(work):
@@ -345,10 +368,11 @@ def _sift(
                 continue
             unnamed[names] = vertex
             names += not is_named[vertex]
-            if checked_to <= vertex < listed_to:
+            is_kept = stands_for_its_edge(vertex, arcs.keys[i])
+            if vertex < listed_to and not is_kept:
                 total += term_of(lists, arc_of(arcs, i)) * weight_of(vertex) * np.uint64(copies)
             _move(arcs, i, kept, edges)
-            edges += (vertex < listed_to) & stands_for_its_edge(vertex, arcs.keys[i])
+            edges += (vertex < listed_to) & is_kept
         row = counts[some.start // work.grain]
         row[0], row[1] = edges - some.start, names - some.start
     return np.int64(total)  # type: ignore[return-value]

@@ -70,6 +70,8 @@ class Op(IntEnum):
 
 # As plain integers, which NumPy compares an array with several times faster.
 _ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _CLEAR_EDGES = map(int, Op)
+# The only ops that may make a graph larger, or give it a vertex. Admission needs room for each.
+ADDITIONS = _ADD_EDGE, _SET_FEATURES
 _IS_OF_A_VERTEX = bytes(op in (_SET_FEATURES, _REMOVE_VERTEX) for op in range(256))
 
 
@@ -144,6 +146,12 @@ def type_tables(schema: Schema) -> TypeTables:
 def are_edges(op: NDArray[Any]) -> Bools:
     """Which of these ops have a dst and a kind."""
     found: Bools = (op <= _REMOVE_EDGE) | (op == _CLEAR_EDGES)
+    return found
+
+
+def are_additions(op: NDArray[Any]) -> Bools:
+    """Which of these ops are among the `ADDITIONS`."""
+    found: Bools = np.logical_or(*(op == each for each in ADDITIONS))
     return found
 
 
@@ -351,7 +359,7 @@ def count_additions(record: bytes) -> int:
     It checks nothing. What is not a batch changes nothing, so any count will do for that.
     """
     ops = _ops_in(record)
-    return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
+    return sum(map(ops.count, ADDITIONS))
 
 
 def vertices_set_or_removed(*records: bytes) -> list[int]:

@@ -40,7 +40,7 @@ def small_pieces(slice_bytes: int) -> dict[str, int]:
         "graphtide.dataflow.serving.reader._IDS_AT_ONCE": 7,
         "graphtide.graph.index._LEAST_CELLS_COPIED": 1,
         "graphtide.graph.lists.ARCS_IN_A_SLICE": 7,
-        "graphtide.graph.snapshots._FEATURES_IN_A_PIECE": 400,
+        "graphtide.graph.snapshots.FEATURES_IN_A_PIECE": 400,
     }
 
 

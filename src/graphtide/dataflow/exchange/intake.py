@@ -18,7 +18,7 @@ from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Int32s, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
-from graphtide.protocol.updates import Batch, Op
+from graphtide.protocol.updates import ADDITIONS, Batch, Op, are_additions
 
 ANY_AMOUNT = 1 << 60
 
@@ -70,7 +70,7 @@ class Shares(NamedTuple):
 
     def cover(self, batches: Sequence[Batch], widths: Widths) -> bool:
         """Whether the batches would fit even if they were all for one worker."""
-        additions = 2 * sum(len(batch.op) - _count(batch, Op.REMOVE_EDGE) for batch in batches)
+        additions = 2 * sum(int(np.count_nonzero(are_additions(batch.op))) for batch in batches)
         size_bytes = sum(most_intake_bytes(batch, widths) for batch in batches)
         return self._fit(size_bytes, additions)
 
@@ -106,7 +106,7 @@ def _count_fitting(
             owner = owners[end, i]
             if owner >= 0:
                 left[_BYTES, owner] -= size
-                left[_ADDITIONS, owner] -= (op != Op.REMOVE_EDGE) & (op != Op.CLEAR_EDGES)
+                left[_ADDITIONS, owner] -= op in ADDITIONS
                 least_left, left_in_all = min(least_left, left[_BYTES, owner]), left_in_all - size
                 if left[_ADDITIONS, owner] < 0:
                     return i
