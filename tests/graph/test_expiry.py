@@ -86,7 +86,7 @@ def test_the_oldest_copy_is_not_one_that_has_expired_earlier_in_the_window():
     assert {copy.time for copy, _ in arcs_in(graph)} == {2}
 
 
-@pytest.mark.parametrize("size", range(2, 7))
+@pytest.mark.parametrize("size", range(1, 5))
 def test_among_peers_no_slice_parts_the_two_records_of_one_removal(monkeypatch, size):
     """Each would take a copy."""
     graphs, ids = [Partition(SCHEMA, 2, at) for at in range(2)], np.arange(20)
@@ -95,8 +95,8 @@ def test_among_peers_no_slice_parts_the_two_records_of_one_removal(monkeypatch, 
     )
     write(graphs, 0, Op.ADD_EDGE, [one] * 10, [other] * 10, time=range(10))
     monkeypatch.setattr("graphtide.graph.partition.RECORDS_IN_A_SLICE", size)
-    write(graphs, 0, Op.REMOVE_EDGE, [one, stranger] * 4, [other] * 8)
-    assert {copy.time for copy, _ in arcs_in(graphs[0])} == set(range(4, 10))
+    write(graphs, 0, Op.REMOVE_EDGE, [stranger, stranger, one, stranger], [other] * 4)
+    assert {copy.time for copy, _ in arcs_in(graphs[0])} == set(range(1, 10))
 
 
 def test_the_oldest_of_very_many_copies_between_two_hubs_go_in_order():
@@ -110,7 +110,7 @@ def test_the_oldest_of_very_many_copies_between_two_hubs_go_in_order():
 @pytest.mark.parametrize("pairs", [1, 2000])
 @pytest.mark.parametrize("op", [Op.REMOVE_EDGE, Op.CLEAR_EDGES])
 def test_an_open_removal_takes_no_memory_for_each_copy_that_it_matches(monkeypatch, op, pairs):
-    monkeypatch.setattr(matching, "CELLS_IN_A_SLICE", 2048, raising=False)
+    monkeypatch.setattr(matching, "CELLS_IN_A_SLICE", 2048)
     graph, rows, ids = Partition(SCHEMA), np.arange(200_000), np.arange(pairs)
     write([graph], 0, Op.ADD_EDGE, rows % pairs, pairs + rows % pairs, time=rows)
     write([graph], 0, op, ids, pairs + ids, kind=2)  # which loads the kernels

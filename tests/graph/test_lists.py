@@ -213,15 +213,15 @@ def test_a_leaf_that_no_page_could_hold_is_refused():
 
 @pytest.mark.parametrize("short_order", [10, 11])
 def test_leaves_that_were_crowded_with_copies_take_more_once_they_are_joined(short_order):
-    lists, copies = empty_lists(8, short_order), (1 << short_order) - 8
-    numbers, keys = np.divmod(np.arange(96, 9 * 96), 96)
-    are_merged, keys = keys >= 19, keys + 96 * numbers
-    for some in np.arange(len(keys)).reshape(8, 96).T[::-1]:
-        change(lists, numbers[some].repeat(copies), keys[some].repeat(copies), 1)
-    change(lists, numbers[are_merged].repeat(9), keys[are_merged].repeat(9), 1)
-    change(lists, numbers.repeat(64), 1, np.resize([1, -1], 64 * len(keys)))  # each joins two
-    change(lists, numbers[~are_merged].repeat(20), keys[~are_merged].repeat(20), 1)
-    entries = lists.gather(np.arange(9)).entries
-    wanted = zip(keys << TAG_BITS, copies + np.where(are_merged, 9, 20), strict=True)
-    assert count(entries) == dict(wanted)
-    assert len(entries) == sum(leaf_lengths(lists.adjacency, head).sum() for head in lists.heads)
+    lists, copies, crowd = empty_lists(1, short_order), (1 << short_order) - 8, range(1, 40_000)
+    change(lists, 1, crowd, 1)
+    leaves = blocks_of(lists.adjacency, lists.heads[1])
+    pair = np.array([entries_of(lists.adjacency, leaves[at])[0] >> 32 for at in (0, 512)])
+    others = np.concatenate([entries_of(lists.adjacency, leaves[at]) >> 32 for at in (0, 512)])
+    change(lists, 1, others, -1)
+    change(lists, 1, pair.repeat(copies), 1)
+    change(lists, 1, np.setdiff1d(crowd, others), -1)
+    change(lists, 1, pair.repeat(20), 1)
+    entries = lists.gather(np.array([1])).entries
+    assert count(entries) == dict.fromkeys(pair << TAG_BITS, copies + 20)
+    assert len(entries) == leaf_lengths(lists.adjacency, lists.heads[1]).sum()
