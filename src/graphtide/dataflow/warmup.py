@@ -100,7 +100,7 @@ def _remove_a_busy_vertex(model: Model) -> None:
         graph.apply(*route(batch, 1, widths=graph.widths)[0])
     graph.advance_clock(FOR_EVER, Changes())
     graph.fullness()
-    compile_sifting(graph.lists)
+    compile_sifting(graph.adjacency)
 
 
 def compile_questions(model: Model) -> None:

@@ -128,11 +128,11 @@ def resolve(
     return Arcs.join(*gone), missed
 
 
-def compile_sifting(lists: Lists) -> None:
+def compile_sifting(lists: Adjacency) -> None:
     """Only very many copies need that kernel, so no small trial would load it."""
-    none, arcs = np.zeros(0, np.int64), Arcs.empty(0, lists.attribute_width)
+    none, arcs = np.zeros(0, np.int64), Arcs.empty(0, lists.payload)
     placed = Placed(arcs, 1, np.zeros(0, np.uint8), np.zeros(0, np.bool_))
-    _sift(_Groups(placed, True, lists.adjacency, none, none, none), arcs, arcs)
+    _sift(_Groups(placed, True, lists, none, none, none), arcs, arcs)
 
 
 def _outcomes(groups: _Groups, found: Arcs, widths: Widths, pool: Pool) -> list[_Outcome]:
