@@ -16,6 +16,7 @@ from graphtide import InvalidInput
 from graphtide.cluster.graph_files import write_batch
 from graphtide.connectors import files
 from graphtide.connectors.files import bounded_memory, open_input
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.conventions import DIRECTED, EDGES, TABLES, UNDIRECTED
 from graphtide.protocol.parquet import MAX_READ_BYTES, open_parquet, read_rows
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
@@ -40,8 +41,8 @@ def write(path: Path, *rows: dict, **options: object) -> Path:
     return path
 
 
-def read(path: Path, schema: Schema = PLAIN) -> Batch:
-    with open_input(path) as source:
+def read(path: Path, schema: Schema = PLAIN, choices: ColumnChoices = NO_CHOICES) -> Batch:
+    with open_input(path, choices.for_schema(schema)) as source:
         while not source.is_ended:
             rows = source.fill(10**9)
         return source.peek(rows, schema)
@@ -136,6 +137,15 @@ def test_a_graph_that_was_saved_for_another_model_is_refused(tmp_path: Path) -> 
 def test_the_features_of_an_edge_are_not_dropped(tmp_path: Path, form: str) -> None:
     with pytest.raises(InvalidInput, match="features"):
         read(write(tmp_path / f"0.{form}", {"src": 1, "dst": 2, "features": [1.0, 2.0]}))
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_types_name_may_have_spaces_and_capitals(tmp_path: Path, form: str) -> None:
+    edge = {"src": 1, "dst": 2, "attributes": 1.0}
+    for name in " Rates ", "USER__RATES__MOVIE", ["User", " rates", "Movie"]:
+        assert read(write(tmp_path / f"0.{form}", edge | {"kind": name}), TYPED).kind[0] == 1
+    vertex = write(tmp_path / f"0.{form}", {"op": 3, "src": 0, "type": "MOVIE "})
+    assert read(vertex, ONE_TYPE).src.tolist() == [1 << 56]
 
 
 def test_a_damaged_page_is_refused(tmp_path: Path) -> None:

@@ -16,7 +16,6 @@ from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Update, updates_from_objects
-from graphtide.protocol.parquet import ParquetFile, watched_columns
 from graphtide.protocol.schema import Schema
 
 SCHEMA = Schema(2)
@@ -136,11 +135,17 @@ def test_ordinary_columns_stop_nothing(read: Any, tmp_path: Path) -> None:
     assert read(edges(**ORDINARY), tmp_path).tolist() == [1, 2]
 
 
-def test_a_files_long_or_varied_text_is_not_read(tmp_path: Path) -> None:
-    keys = [f"{each:036}" for each in range(1000)]
-    table = pa.table({"src": range(1000), "key": keys, "what": ["add", "delete"] * 500})
-    pq.write_table(table, tmp_path / "0.parquet", use_dictionary=False)
-    assert watched_columns(ParquetFile(pa.OSFile(str(tmp_path / "0.parquet"))), ["src"]) == ["what"]
+@WAYS
+def test_a_marker_is_seen_among_long_text(read: Any, tmp_path: Path) -> None:
+    with pytest.raises(InvalidInput, match="x is 'delete'"):
+        read(edges(x=["long " * 1000, "delete"]), tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="a neutral name and value cannot be told from data")
+@pytest.mark.parametrize("column", [{"flag": [0, 1]}, {"x": ["I", "D"]}])
+def test_a_delete_with_a_neutral_mark_is_not_added(column: dict, tmp_path: Path) -> None:
+    with pytest.raises(InvalidInput):
+        as_file(edges(**column), tmp_path)
 
 
 def test_a_marker_within_a_struct_is_read_across_row_groups(tmp_path: Path) -> None:

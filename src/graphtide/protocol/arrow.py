@@ -2,8 +2,9 @@
 
 A table of updates has the columns of `Updates`, in any letter case, of which only `src` must be
 there. That of a vertex may be called `id`. Others are ignored, unless they look meant for the model
-or mark a row as deleted. A cell may be null wherever its row's op ignores it. Without `op`, a table
-with `dst` adds edges, and any other sets features. So the files of a graph are tables of updates.
+or mark a row as deleted, or may hold the times that its edges lack. A cell may be null wherever its
+row's op ignores it. Without `op`, a table with `dst` adds edges, and any other sets features. So
+the files of a graph are tables of updates.
 """
 
 from collections.abc import Sequence
@@ -23,7 +24,7 @@ from graphtide.protocol.frames import as_table
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR
-from graphtide.protocol.unused_columns import refuse_marked_rows
+from graphtide.protocol.unused_columns import refuse_marked_rows, refuse_unused_times
 from graphtide.protocol.updates import Op, Updates, are_edges
 
 # What PyG and others call a column of edges, and what we do.
@@ -70,6 +71,8 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         refuse_marked_rows(table.select([names.index("type")]), op == Op.ADD_EDGE, is_edge & False)
     if is_edge.any():
         refuse_unused(names, schema)
+    if schema.has_times and "time" not in names:
+        refuse_unused_times(table.select(unused), is_copy)
     kind: Names | None = None
     if "kind" in names:
         kind = (_names if schema.is_typed else integers)(table, "kind", is_edge)
@@ -127,6 +130,8 @@ def refuse_unused(names: list[str], schema: Schema) -> None:
         ours = misnamed[name]
         is_of_use = ours not in names and (ours != "attributes" or schema.attribute_width)
         advice = f"name it {ours}" if is_of_use else "drop it, or export a model that takes it"
+        if ours == "time":
+            advice += f". For a file, give --column time={name} or --ignore {name}"
         raise InvalidInput(
             f"the column {name} looks meant for the model, but would not be used: {advice}"
         )

@@ -40,7 +40,7 @@ _STRING_VIEWS = pa.StringViewArray | pa.BinaryViewArray
 def read_stream(
     body: bytes, columns: Collection[str], max_rows: int, *, must_be_plain: bool = False
 ) -> pa.Table:
-    """Those of the `columns` that it has, and any that could mark a row as deleted, checked.
+    """Those of the `columns` that it has, and any that must be watched, checked.
 
     A plain stream has no compression and no dictionaries. Raises `InvalidInput`.
     """
@@ -72,7 +72,8 @@ def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
     is_wanted = [name in columns or name.strip().lower() in columns for name in table.column_names]
     if is_wanted and all(is_wanted):
         return table
-    others = watched(table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist()))
+    lacks_time = "time" in columns and "time" not in (x.strip().lower() for x in table.column_names)
+    others = watched(table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist()), lacks_time)
     if len(table) and not any(is_wanted):  # a table that is built of no columns has no rows
         raise InvalidInput(
             f"none of its columns {table.column_names!s:.200} is one that is read, "

@@ -4,6 +4,7 @@ No cast changes a value. So floats are never ids: they may have been rounded alr
 """
 
 import re
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -111,6 +112,10 @@ def as_numbers(name: str, values: pa.Array) -> pa.Array:
         values = pc.utf8_trim_whitespace(values)
     elif not _is_number(values.type) and not pa.types.is_null(values.type):
         raise InvalidInput(f"{name} must hold numbers, not {values.type}. Cast it to float32")
+    with suppress(pa.ArrowInvalid):
+        return values.cast(pa.float64())
+    for word, number in ("false", "0"), ("true", "1"):
+        values = pc.replace_substring_regex(values.cast(pa.large_string()), f"(?i)^{word}$", number)
     try:
         return values.cast(pa.float64())
     except pa.ArrowInvalid:

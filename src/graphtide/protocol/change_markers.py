@@ -76,18 +76,23 @@ class Rule(NamedTuple):
     pattern: str  # of a whole cell as text, in any letter case, with spaces around it
     allows: bool  # only the cells that match, or else only those that do not
     is_for_text: bool = False  # so a column of any other type need not be read
-    is_for_words: bool = False  # so a column of long text need not be read either
+    is_for_words: bool = False  # so a column of raw bytes, such as UUIDs, need not be read either
 
     @property
     def anchored(self) -> str:
         return rf"(?is)^\s*(?:{self.pattern})\s*$"
 
 
+def words_of(name: str) -> list[str]:
+    """Those of a column's name, however it joins them, in lower case."""
+    own_name = re.split(r"[./]", name[-_MAX_NAME_LENGTH:])[-1]
+    return [each.lower() for each in re.findall(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+", own_name)]
+
+
 @lru_cache(maxsize=4096)
 def rule_for(name: str, is_edge: bool = True) -> Rule | None:
     """For a column that is not used otherwise. A nested field's name has dots."""
-    own_name = re.split(r"[./]", name[-_MAX_NAME_LENGTH:])[-1]
-    words = "_".join(re.findall(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+", own_name)).lower()
+    words = "_".join(words_of(name))
     is_a_tools = name.startswith("_") or "$" in name
     if (_DELETION.fullmatch(words) and not _COUNTS.fullmatch(words)) or (
         is_a_tools and words in ("end_at", "valid_to")

@@ -1,6 +1,7 @@
 """Data frames as Arrow tables, with what pandas keeps outside their columns."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.times import NO_TIME, time_in, time_text
 
 _UNCONVERTIBLE = (pa.ArrowException, OverflowError, ValueError, TypeError)
 
@@ -21,6 +23,7 @@ class _Range(msgspec.Struct):
 
 class _PandasMetadata(msgspec.Struct):
     index_columns: list[str | _Range] = []
+    columns: list[dict[str, Any]] = []
 
 
 def as_table(given: Any, used: Collection[str]) -> pa.Table:
@@ -29,43 +32,70 @@ def as_table(given: Any, used: Collection[str]) -> pa.Table:
         table = _converted(given, used)
     except _UNCONVERTIBLE as error:
         raise InvalidInput(f"this cannot be made an Arrow table: {error}") from error
+    ours = [name for name in table.column_names if name.strip().lower() in used]
+    require_same_as_indexes(table, hidden_indexes(table.schema, len(table), ours), 0)
     for name, ids in index_ranges(table.schema, len(table)).items():
         table = table.append_column(name, pa.array(np.arange(ids.start, ids.stop, ids.step)))
     return table
 
 
 def index_ranges(columns: pa.Schema, rows: int) -> dict[str, range]:
-    """An index of evenly spaced integers is no column: pandas notes only its ends.
+    """An index of evenly spaced integers is no column: pandas notes only its ends."""
+    indexes = _indexes(columns, rows).items()
+    return {name: x for name, x in indexes if isinstance(x, range) and name not in columns.names}
 
-    That note is copied to parts of the table too, so it counts only if it has the right length.
+
+def hidden_indexes(columns: pa.Schema, rows: int, used: Collection[str]) -> dict[str, str | range]:
+    """Those that have the name of a `used` column beside them: their values, or where they are."""
+    indexes = _indexes(columns, rows).items()
+    return {n: x for n, x in indexes if n in used and n != x and columns.names.count(n) == 1}
+
+
+def require_same_as_indexes(
+    table: pa.Table, hidden: Mapping[str, str | range], first_row: int
+) -> None:
+    """Raise `InvalidInput` if a column and an index of one name disagree."""
+    for name, index in hidden.items():
+        cells = table[index] if isinstance(index, str) else index[first_row:][: len(table)]
+        is_same = isinstance(index, str) and table[name].equals(cells)
+        if not is_same and not np.array_equal(table[name].to_numpy(), np.asarray(cells)):
+            raise InvalidInput(
+                f"its column {name} and its index of that name differ: drop or rename one of them"
+            )
+
+
+def _indexes(columns: pa.Schema, rows: int) -> dict[str, str | range]:
+    """Those that have names. A range counts only if it has the right length.
+
+    That is because pandas' note is copied to parts of the table too.
     """
+    found: dict[str, str | range] = {}
+    if not (noted := (columns.metadata or {}).get(b"pandas")):
+        return found
     try:
-        noted = (columns.metadata or {}).get(b"pandas", b"{}")
-        indexes = msgspec.json.decode(noted, type=_PandasMetadata).index_columns
-        ranges = {
-            each.name: range(each.start, each.stop, each.step)
-            for each in indexes
-            if isinstance(each, _Range) and isinstance(each.name, str)
-        }
-        return {
-            name: ids
-            for name, ids in ranges.items()
-            if name not in columns.names
-            and len(ids) == rows
-            and abs(ids.start) + abs(ids.stop) < 2**63
-        }
+        metadata = msgspec.json.decode(noted, type=_PandasMetadata)
+        for index in metadata.index_columns:
+            if isinstance(index, _Range):
+                ids = range(index.start, index.stop, index.step)
+                fits = len(ids) == rows and abs(ids.start) + abs(ids.stop) < 2**63
+                if fits and isinstance(index.name, str):
+                    found[index.name] = ids
+            elif columns.names.count(index) == 1:
+                names = (x.get("name") for x in metadata.columns if x.get("field_name") == index)
+                found |= {name: index for name in names if isinstance(name, str)}
     except (ValueError, OverflowError):  # the columns themselves can still be read
         return {}
+    return found
 
 
 def _converted(given: Any, used: Collection[str]) -> pa.Table:
-    try:
+    if not hasattr(given, "isetitem"):  # it is no frame of pandas
         return pa.table(given)
-    except _UNCONVERTIBLE:
-        if not hasattr(given, "set_axis"):
-            raise
-    # A pandas column may mix types. As text, it can still be watched for marks of deletion.
-    frame = given.copy(deep=False)
+    frame = _with_times_as_text(given) if "time" in used else given
+    with suppress(*_UNCONVERTIBLE):
+        return pa.table(frame)
+    # A column may mix types. As text, it can still be watched.
+    frame = frame.copy(deep=False)
     for at, (name, cells) in enumerate(given.items()):
         if str(name).strip().lower() not in used:
             try:
@@ -73,3 +103,28 @@ def _converted(given: Any, used: Collection[str]) -> pa.Table:
             except _UNCONVERTIBLE:
                 frame.isetitem(at, cells.map(str, na_action="ignore").astype(object))
     return pa.table(frame)
+
+
+def _with_times_as_text(given: Any) -> Any:
+    """Arrow casts Python's objects to the type of the first: a time to a date, or 5 to a time."""
+
+    def is_mixed(name: object, cells: Any) -> bool:
+        values = getattr(cells.dtype, "categories", cells)
+        return str(name).strip().lower() == "time" and values.dtype == object
+
+    frame = given.copy(deep=False)
+    for at, (name, cells) in enumerate(given.items()):
+        if is_mixed(name, cells):
+            frame.isetitem(at, np.array(list(map(_time_as_text, cells)), object))
+    levels = list(map(given.index.get_level_values, range(given.index.nlevels)))
+    if any(is_mixed(each.name, each) for each in levels):
+        return frame.set_index([x.map(_time_as_text) if is_mixed(x.name, x) else x for x in levels])
+    return frame
+
+
+def _time_as_text(cell: object) -> str | None:
+    try:
+        time = time_in("time", cell)
+    except InvalidInput:  # it is refused later, if its row needs a time
+        return str(cell)
+    return None if time == NO_TIME else time_text(time)

@@ -12,9 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from graphtide.protocol.change_markers import rule_for
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.unused_columns import watched_names
 
 MAGIC = b"PAR1"
 MAX_READ_BYTES = 64_000_000  # decoded at once, as far as the footer and the dictionaries tell
@@ -23,7 +21,6 @@ MAX_GROWTH_BYTES = 4 << 30  # of a process, while it reads
 _BUFFER_BYTES = 1 << 20
 _MAX_READ_ROWS = 1 << 16
 _VALUE_BYTES = 8
-_MAX_MARKER_BYTES = 32  # of a row, on average. More than that is a key or free text
 _MAX_CODED_BYTES = 2  # of a row, on average, in a column of so few values that it is read as codes
 _HEADER_BYTES = 1024  # of a column in a row group, beside its rows
 # The end of one file's footer, the footer's length, and the start of the next file.
@@ -37,8 +34,14 @@ class ParquetFile(pq.ParquetFile):  # type: ignore[misc]
     """One that checks its pages, and can be opened again to keep its dictionaries as they are."""
 
     def __init__(self, file: pa.NativeFile, **options: object) -> None:
-        checked = {"pre_buffer": False, "page_checksum_verification": True}
-        super().__init__(file, buffer_size=_BUFFER_BYTES, **checked, **options)
+        super().__init__(
+            file,
+            buffer_size=_BUFFER_BYTES,
+            pre_buffer=False,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit="us",  # Spark's. As nanoseconds, they wrap around in 2262
+            **options,
+        )
         self._file = file
 
     def with_dictionaries(self, paths: list[str]) -> "ParquetFile":
@@ -74,18 +77,6 @@ def capped_growth(size_bytes: int = MAX_GROWTH_BYTES) -> Iterator[None]:
                 resource.setrlimit(resource.RLIMIT_AS, (most_bytes, limits[1]))
                 stack.callback(resource.setrlimit, resource.RLIMIT_AS, limits)
         yield
-
-
-def watched_columns(parquet: ParquetFile, used: list[str]) -> list[str]:
-    """Those others that could mark a row as deleted, and so must be read too."""
-    names = watched_names(each for each in parquet.schema_arrow if each.name not in used)
-    short = _text_within(parquet, _MAX_MARKER_BYTES, range(parquet.num_row_groups))
-    long = {path for path, is_short in short.items() if not any(is_short)}
-    return [
-        name
-        for name in dict.fromkeys(names)
-        if not (name in long and (rule := rule_for(name)) and rule.is_for_words)
-    ]
 
 
 def read_rows(

@@ -1,6 +1,6 @@
 """A Parquet or text file as tables with our names for its columns.
 
-Only the columns that are used are read, and those that could mark a row as deleted.
+Only the columns that are used are read, and those that could mark a row as deleted or be its time.
 """
 
 from abc import ABC, abstractmethod
@@ -18,8 +18,8 @@ from graphtide.protocol.arrow import noticed_columns, our_names
 from graphtide.protocol.casts import as_numbers, plain
 from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import index_ranges
-from graphtide.protocol.parquet import open_parquet, read_rows, watched_columns
+from graphtide.protocol.frames import hidden_indexes, index_ranges, require_same_as_indexes
+from graphtide.protocol.parquet import open_parquet, read_rows
 from graphtide.protocol.unused_columns import watched_names
 
 _TEXT_ROW_BYTES = 16  # a guess, for sharing out files whose rows have not been counted
@@ -53,9 +53,16 @@ class TableFile(ABC):
         self.columns = pa.schema(
             zip(our_names(table.column_names), table.schema.types, strict=True), found.metadata
         )
+        unused = (x for x in found if x.name not in used and x.name not in self._spoken_for)
+        lacks_time = choices.has_times and "time" not in self.columns.names
+        self._hidden = hidden_indexes(found, rows or 0, used)
+        indexes = (each for each in self._hidden.values() if isinstance(each, str))
+        needed = *self._used, *indexes, *watched_names(unused, lacks_time)
+        self._needed = list(dict.fromkeys(needed))
 
     def read(self, groups: Sequence[int], first_row: int = 0) -> Iterator[pa.Table]:
         for table in self._read(groups):
+            require_same_as_indexes(table, self._hidden, first_row)
             try:
                 named = self._named(table, first_row)
             except InvalidRow as bad:
@@ -95,8 +102,7 @@ class ParquetTable(TableFile):
         super().__init__(parquet.schema_arrow, choices, parquet.metadata.num_rows)
 
     def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        watched = watched_columns(self._parquet, [*self._used, *self._spoken_for])
-        return map(pa.table, read_rows(self._parquet, [*self._used, *watched], groups))
+        return map(pa.table, read_rows(self._parquet, self._needed, groups))
 
 
 class TextTable(TableFile):
@@ -117,9 +123,7 @@ class TextTable(TableFile):
         super().__init__(self._found, choices, None)
 
     def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        taken = {*self._used, *self._spoken_for}
-        others = watched_names(each for each in self._found if each.name not in taken)
-        columns = [*self._used, *dict.fromkeys(others)]
+        columns = self._needed
         for table in text_tables.read_text(self._path, self._layout, columns):
             try:
                 used = [table[name].cast(pa.string()) for name in self._used]

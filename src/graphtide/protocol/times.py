@@ -6,7 +6,6 @@ unknown. NaT or None stands for the default.
 
 import re
 from collections.abc import Sequence
-from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from fractions import Fraction
 from typing import Any, Literal
@@ -21,6 +20,7 @@ from graphtide.protocol.schema import MAX_TIME as MAX_TIME
 from graphtide.protocol.schema import MIN_TIME as MIN_TIME
 from graphtide.protocol.schema import NO_KEEP as NO_KEEP
 from graphtide.protocol.schema import NO_TIME as NO_TIME
+from graphtide.protocol.time_texts import parse_time
 
 NO_TIMES = np.zeros(0, np.int64)
 TICK_MS = 250  # a real clock takes a position of its own once it has had none for so long
@@ -36,13 +36,9 @@ Times = Time | Sequence[Time | None] | ArrayLike
 Unit = Literal["s", "ms", "us", "ns"]
 
 _NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+_MILLISECONDS = {"W": 604_800_000, "D": 86_400_000, "h": 3_600_000, "m": 60_000, "s": 1000}
+_FINE_UNITS = ("ms", "us", "ns", "ps", "fs", "as")  # each is a thousandth of the last
 _NUMBER = re.compile(r"[-+]?\d{1,25}(\.\d{0,25})?([eE][-+]?\d\d?)?")
-# Python alone would take any character for the T, and read 2026-01-31+01:00 as one o'clock.
-# Snowflake puts a space before the zone, and BigQuery writes UTC.
-_TEXT = re.compile(
-    r"(\d{4}-?\d\d-?\d\d)"
-    r"(?:([T ]\d\d(?::?\d\d(?::?\d\d(?:[.,]\d+)?)?)?)(?: ?(Z|[-+][\d:]+))?(?: UTC)?)?"
-)
 _OUT_OF_RANGE = " is not in the years 1 to 9999: check its unit"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MILLISECOND = timedelta(milliseconds=1)
@@ -126,6 +122,8 @@ def _no_unit(name: str) -> str:
 def _as_column(name: str, values: Any) -> NDArray[Any]:
     if isinstance(values, list | tuple):  # NumPy would turn a number among times into one
         return np.fromiter(values, object, len(values))
+    if isinstance(values, np.ndarray) and hasattr(values, "filled") and values.dtype.kind == "M":
+        return np.asarray(values.filled(np.datetime64("NaT")))  # a masked array
     dtype = getattr(values, "dtype", None)
     if dtype is not None and hasattr(dtype, "tz"):  # pandas would make an object of each
         return np.asarray(values, f"datetime64[{dtype.unit}]")
@@ -136,12 +134,19 @@ def _as_column(name: str, values: Any) -> NDArray[Any]:
 
 
 def _of_datetime64(name: str, column: NDArray[np.datetime64]) -> Int64s:
-    if not np.can_cast(column.dtype, "datetime64[ms]"):  # it is finer
-        return column.astype("datetime64[ms]").view(np.int64)
-    # A cast to a finer unit wraps around, so what is far out of range is first brought near.
-    low, high = np.array([MIN_TIME, MAX_TIME], "datetime64[ms]").astype(column.dtype)
-    times: Int64s = column.clip(low - 1, high + 1).astype("datetime64[ms]").view(np.int64)
-    return times
+    """NumPy's own casts wrap around near the ends of a unit's range, whichever way they go."""
+    unit, step = np.datetime_data(column.dtype)
+    counts = column.astype(np.int64)
+    if step != 1:  # such as datetime64[10us]. Python's integers do not wrap
+        counts = counts.astype(object) * step
+    if unit in _FINE_UNITS:
+        times = counts // 1000 ** _FINE_UNITS.index(unit)
+    else:  # what is far out of range is first brought near. No month is shorter than a week
+        most = MAX_TIME // _MILLISECONDS.get(unit, _MILLISECONDS["W"]) + 1
+        near = counts.clip(-most, most).astype(np.int64).view(f"datetime64[{unit}]")
+        times = near.astype("datetime64[ms]").view(np.int64)
+    times = times.clip(MIN_TIME - 1, MAX_TIME + 1).astype(np.int64, copy=False)
+    return np.where(np.isnat(column), NO_TIME, times)
 
 
 def _of_objects(name: str, column: NDArray[Any]) -> Int64s:
@@ -159,6 +164,8 @@ def _of_object(name: str, value: object) -> int:
         value = _parse(name, value.strip()) if value.strip() else None
     if _is_null(value):
         return NO_TIME
+    if hasattr(value, "to_datetime64"):  # pandas' own arithmetic has a narrow range
+        value = value.to_datetime64()
     if isinstance(value, datetime):
         aware = value if value.utcoffset() is not None else value.replace(tzinfo=UTC)
         return (aware - _EPOCH) // _MILLISECOND
@@ -188,9 +195,4 @@ def _counted(name: str, cell: object, unit: Unit) -> int:
 def _parse(name: str, text: str) -> datetime:
     if _NUMBER.fullmatch(text):  # some would pass for dates
         raise NoUnit(_no_unit(name))
-    if parts := _TEXT.fullmatch(text.upper()):
-        with suppress(ValueError):
-            return datetime.fromisoformat("".join(parts.groups("")))
-    raise InvalidInput(
-        f"{name} is {text[:40]!r}, not a time in ISO 8601, such as '2026-01-31T12:00:00Z'"
-    )
+    return parse_time(name, text)

@@ -2,7 +2,8 @@
 
 A vertex type is named by a string. An edge type is named by PyG's triple (src, name, dst), by the
 three joined with "__", or by its name alone if no other has it. Either may be given by its number,
-and may be left out if the graph has only one.
+and may be left out if the graph has only one. Letter case and spaces around a name count only where
+they tell two types apart.
 """
 
 import numbers
@@ -13,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from graphtide.protocol.arrays import Bools, Bytes
-from graphtide.protocol.columns import Coded
+from graphtide.protocol.columns import Coded, Name
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import EdgeType, Schema
 
@@ -58,6 +59,8 @@ def vertex_type_number(name: Any, schema: Schema) -> int:
         raise InvalidInput(NO_TYPES)
     if isinstance(name, str) and name in names:
         return names.index(name)
+    if len(alike := [at for at, each in enumerate(names) if _folded(each) == _folded(name)]) == 1:
+        return alike[0]
     if _is_number_below(name, len(names)):
         return int(name)
     problem = "a vertex needs a type" if name is None else f"there is no vertex type {name!r}"
@@ -72,6 +75,9 @@ def edge_type_number(name: Any, schema: Schema) -> int:
     if _is_number_below(name, len(types)):
         return int(name)
     found = [kind for kind, each in enumerate(types) if _is_called(each, name)]
+    found = found or [
+        kind for kind, each in enumerate(types) if _folded(name) in map(_folded, _names_of(each))
+    ]
     if len(found) == 1:
         return found[0]
     for each in types:
@@ -133,5 +139,15 @@ def _is_number_below(name: Any, end: int) -> bool:
 
 
 def _is_called(edge_type: EdgeType, name: Any) -> bool:
-    names = triple(edge_type), joined_name(edge_type), edge_type.name
-    return isinstance(name, str | tuple) and name in names
+    return isinstance(name, str | tuple) and name in _names_of(edge_type)
+
+
+def _names_of(edge_type: EdgeType) -> tuple[Name, ...]:
+    return triple(edge_type), joined_name(edge_type), edge_type.name
+
+
+def _folded(name: Any) -> object:
+    if isinstance(name, tuple):
+        return tuple(map(_folded, name))
+    parts = name.split(SEPARATOR) if isinstance(name, str) else []
+    return [each.strip().casefold() for each in parts]

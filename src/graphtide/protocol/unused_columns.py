@@ -1,4 +1,4 @@
-"""The columns of an Arrow table that we do not use, but must watch for marks of change."""
+"""The columns of a table that we do not use, but must watch for marks of change and times."""
 
 from collections.abc import Iterable, Iterator
 
@@ -8,26 +8,32 @@ import pyarrow.compute as pc
 
 from graphtide.protocol.arrays import Bools
 from graphtide.protocol.change_markers import Rule, complaint, rule_for
-from graphtide.protocol.errors import InvalidRow
+from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.unused_times import (
+    are_times,
+    complaint_about_time,
+    is_moment,
+    number_pattern,
+)
 
 _TEXT = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
 
 
-def watched_names(fields: Iterable[pa.Field], within: str = "") -> Iterator[str]:
-    """Those that could mark a row as deleted. A struct's fields are named with dots."""
+def watched_names(fields: Iterable[pa.Field], with_times: bool, within: str = "") -> Iterator[str]:
+    """Those that could mark a row as deleted, or hold times. A struct's fields get dotted names."""
     for field in fields:
         if pa.types.is_struct(field.type):
-            yield from watched_names(field.type, f"{within}{field.name}.")
-        elif _is_watched(within + field.name, field.type):
+            yield from watched_names(field.type, with_times, f"{within}{field.name}.")
+        elif _is_watched(within + field.name, field.type, with_times):
             yield within + field.name
 
 
-def watched(table: pa.Table) -> pa.Table:
+def watched(table: pa.Table, with_times: bool = False) -> pa.Table:
     """The columns that `watched_names` names."""
     while any(map(pa.types.is_struct, table.schema.types)):
         table = table.flatten()
     fields = enumerate(table.schema)
-    return table.select([at for at, field in fields if _is_watched(field.name, field.type)])
+    return table.select([at for at, it in fields if _is_watched(it.name, it.type, with_times)])
 
 
 def refuse_marked_rows(unused: pa.Table, adds_edge: Bools, sets_features: Bools) -> None:
@@ -42,7 +48,20 @@ def refuse_marked_rows(unused: pa.Table, adds_edge: Bools, sets_features: Bools)
                 raise InvalidRow(row, complaint(name, bytes(cell).decode(errors="replace")))
 
 
-def _is_watched(name: str, found: pa.DataType) -> bool:
+def refuse_unused_times(unused: pa.Table, lacks_time: Bools) -> None:
+    """Raise `InvalidInput` if one of these columns may have the times of those rows."""
+    table = watched(unused, with_times=True)
+    for field, column in zip(table.schema, table.columns, strict=True):
+        if _may_hold_times(field.name, field.type) and lacks_time.any():
+            text = pa.chunked_array(map(_as_text, column.chunks)).filter(lacks_time)
+            is_typed = is_moment(_value_type(field.type)) and text.null_count < len(text)
+            if is_typed or are_times(field.name, text):
+                raise InvalidInput(complaint_about_time(field.name))
+
+
+def _is_watched(name: str, found: pa.DataType, with_times: bool = False) -> bool:
+    if with_times and _may_hold_times(name, found):
+        return True
     if pa.types.is_dictionary(found):
         found = found.value_type
     if isinstance(found, pa.BaseExtensionType):
@@ -56,6 +75,18 @@ def _is_watched(name: str, found: pa.DataType) -> bool:
     is_scalar = pa.types.is_primitive(found) or pa.types.is_decimal(found)
     is_scalar = is_scalar and not pa.types.is_null(found) and not pa.types.is_interval(found)
     return found in _TEXT or (is_scalar and not rule.is_for_text)
+
+
+def _may_hold_times(name: str, found: pa.DataType) -> bool:
+    if is_moment(found := _value_type(found)) or found in _TEXT:
+        return True
+    types = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
+    return any(each(found) for each in types) and number_pattern(name) is not None
+
+
+def _value_type(found: pa.DataType) -> pa.DataType:
+    is_coded = pa.types.is_dictionary(found) or pa.types.is_run_end_encoded(found)
+    return found.value_type if is_coded else found
 
 
 def _breaks(rule: Rule, column: pa.ChunkedArray) -> Bools:
