@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.cluster.graph_files import find_pieces, fingerprint, read_piece
 from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.connectors.files import open_input
 from graphtide.protocol.schema import Schema
@@ -86,6 +86,33 @@ def test_tables_may_be_text_with_columns_of_their_own(tmp_path: Path) -> None:
     (tmp_path / "columns.toml").write_text(f"[nodes]\n{choices}")
     with pytest.raises(InvalidInput, match=r"\[nodes\] is not one of vertices, edges"):
         loaded(tmp_path)
+
+
+def test_the_files_of_a_table_are_read_alike(tmp_path: Path) -> None:
+    for table in "vertices", "edges":
+        (tmp_path / table).mkdir()
+    (tmp_path / "vertices/a.csv").write_text("id,f1,f2\n1,1,2\n")
+    (tmp_path / "vertices/b.csv").write_text("id,f2,f1\n2,2,1\n")
+    (tmp_path / "edges/a.csv").write_text("0,1\n")
+    (tmp_path / "columns.toml").write_text('[vertices]\nfeatures = "f*"\n[edges]\nheader = false')
+    [first], [second], [edges] = (read_piece(x, SCHEMA) for x in find_pieces(tmp_path, SCHEMA))
+    assert first.features.tolist() == second.features.tolist() == [[1, 2]]
+    assert edges.dst.tolist() == [1]
+    (tmp_path / "edges/b.csv").write_text("dst,src\n3,4\n")
+    with pytest.raises(InvalidInput, match="another file has dst first"):
+        [list(read_piece(each, SCHEMA)) for each in find_pieces(tmp_path, SCHEMA)]
+
+
+def test_an_edit_in_the_middle_of_a_large_file_changes_the_fingerprint(tmp_path: Path) -> None:
+    (tmp_path / "edges").mkdir()
+
+    def with_middle(line: str, recorded: int | None = None) -> int | None:
+        (tmp_path / "edges/a.csv").write_text("1,2\n" * 300_000 + line + "1,2\n" * 300_000)
+        return fingerprint(find_pieces(tmp_path, SCHEMA), recorded)
+
+    first, of_an_earlier_release = with_middle("3,4\n"), 2652713810500901503
+    assert with_middle("3,4\n", first) == first != with_middle("3,5\n", first)
+    assert with_middle("3,4\n", of_an_earlier_release) == of_an_earlier_release
 
 
 def test_parts_with_only_a_header_are_not_copies_of_each_other(tmp_path: Path) -> None:

@@ -15,11 +15,11 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.cluster.graph_files import write_batch
 from graphtide.connectors import files
-from graphtide.connectors.files import bounded_memory, open_input
+from graphtide.connectors.files import bounded_memory, open_input, settled_choices
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.conventions import DIRECTED, EDGES, TABLES, UNDIRECTED
 from graphtide.protocol.parquet import MAX_READ_BYTES, open_parquet, read_rows
-from graphtide.protocol.schema import EdgeType, Schema, VertexType
+from graphtide.protocol.schema import EdgeType, KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Op, encode
 from tests.protocol.schemas import RATES, TYPED
 
@@ -29,6 +29,7 @@ ONE_TYPE = Schema(
     vertex_types=(VertexType("user", 2, 2), VertexType("movie", 2, 2)),
     edge_types=(EdgeType(*RATES, reverse="rev_rates"),),
 )
+TIMED = Schema(2, keep=(KeepRule(1000, 2),))
 FORMS = ["parquet", "jsonl"]
 
 
@@ -88,7 +89,7 @@ def test_a_folder_that_the_path_leaves_again_gives_no_type(tmp_path: Path, form:
     ("folder", "own", "op", "kind"),
     [
         ("op=remove_edge/day=1/kind=3", {}, Op.REMOVE_EDGE, 3),
-        ("op=1/kind=3", {"op": "add_edge", "kind": 4}, Op.ADD_EDGE, 4),
+        ("op=1/kind=3", {"op": "remove_edge", "kind": 3}, Op.REMOVE_EDGE, 3),
         ("op=remove_edge/kind=__HIVE_DEFAULT_PARTITION__", {"kind": 4}, Op.REMOVE_EDGE, 4),
         ("kind=3/backlog/type=clicks/id=7", {}, Op.ADD_EDGE, 0),
     ],
@@ -113,6 +114,50 @@ def test_a_partition_that_cannot_be_used_is_refused(tmp_path: Path, form: str, f
     path = write(tmp_path / folder / f"0.{form}", {"src": 1, "dst": 2})
     with pytest.raises(InvalidInput, match=rf"0\.{form}: .*{folder.partition('=')[0]}"):
         read(path)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize(
+    ("folder", "own", "schema"),
+    [
+        ("op=1", {"op": "add_edge"}, PLAIN),
+        ("Kind=3", {"kind": 4}, PLAIN),
+        ("dst=300", {}, PLAIN),
+        ("time=2026-01-30", {"time": "2026-01-31"}, TIMED),
+        ("edges/user__rates__movie", {"kind": 0}, TYPED),
+        ("vertices/user", {"op": "remove_vertex", "type": "movie"}, TYPED),
+    ],
+)
+def test_a_row_that_disagrees_with_its_folder_is_refused(
+    tmp_path: Path, form: str, folder: str, own: dict, schema: Schema
+) -> None:
+    with pytest.raises(InvalidInput, match=f"is not that of its folder {folder}/"):
+        read(write(tmp_path / folder / f"0.{form}", {"src": 1, "dst": 2} | own), schema)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("name", ["dt", "date"])
+def test_a_folders_date_is_refused_until_it_is_chosen_or_ignored(
+    tmp_path: Path, form: str, name: str
+) -> None:
+    path = write(tmp_path / f"{name}=1970-01-02/0.{form}", {"src": 1, "dst": 2})
+    with pytest.raises(InvalidInput, match=f"--ignore '?{name}"):
+        read(path, TIMED)
+    assert read(path, TIMED, ColumnChoices({"time": [name]})).time.tolist() == [86_400_000]
+    assert read(path, TIMED, ColumnChoices(ignored=[name])).time.tolist() == [-(2**63)]
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_pattern_means_the_same_columns_in_every_file(tmp_path: Path, form: str) -> None:
+    rows = {"id": 1, "f2": 2, "f10": 10}, {"id": 1, "f10": 10, "f2": 2}, {"id": 1, "f2": 2, "f3": 3}
+    rising, falling, other = (write(tmp_path / f"{at}.{form}", row) for at, row in enumerate(rows))
+    given = ColumnChoices({"id": ["id"], "features": ["f*"]})
+    choices = settled_choices([rising, falling], PLAIN, given)
+    assert read(falling, PLAIN, choices).features.tolist() == [[2, 10]]
+    with pytest.raises(InvalidInput, match="Name each in the model's order"):
+        read(other, PLAIN, choices)
+    with pytest.raises(InvalidInput, match=r"do not count up.* features=f10\.\.f2"):
+        read(falling, PLAIN, given)
 
 
 def test_an_edges_id_is_not_taken_for_the_src_that_its_folder_names(tmp_path: Path) -> None:

@@ -132,6 +132,35 @@ def test_a_slip_on_the_command_line_neither_replaces_nor_doubles_events(again):
         again("--events last.parquet ./last.parquet --queries queries.parquet out.parquet")
 
 
+def test_only_an_earlier_output_is_replaced(again, tmp_path):
+    words = "--events events-0.parquet --queries queries.parquet"
+    pq.write_table(pq.read_table("out.parquet"), "derived.parquet")
+    (tmp_path / "last.edges").write_text("1 2\n")
+    for name in "derived.parquet", "last.edges":
+        with pytest.raises(InvalidInput, match="would be replaced"):
+            again(f"{words} {name}")
+    assert len(again(f"{words} out.parquet")) == len(QUERIES)
+
+
+def test_events_of_one_moment_come_in_the_order_of_the_command_line(again, tmp_path):
+    for name, op, dst in ("a", 1, 2), ("b", 0, 1), ("c", 1, 1), ("d", 1, 3):
+        save(tmp_path / f"{name}.csv", [{"op": op, "src": 0, "dst": dst, "at": day(2)}])
+    save(tmp_path / "q.csv", [{"id": each, "time": day(3)} for each in (0, 99)])
+    found = again("--events a.csv b.csv --events=c.csv d.csv --queries q.csv out.parquet")
+    assert list(found.embedding[0]) == list(found.embedding[1])
+
+
+@pytest.mark.parametrize("form", ["parquet", "jsonl"])
+def test_a_partitions_folder_may_say_when_its_events_happened(again, tmp_path, form):
+    (folder := tmp_path / f"at={day(5)}").mkdir()
+    events = save(folder / f"0.{form}", [{"src": 0, "dst": 1, "time": day(1)}])
+    save(tmp_path / "q.csv", [{"id": x, "time": day(at)} for x, at in ((99, 3), (0, 3), (0, 6))])
+    blank, before, after = map(
+        list, again(f"--events {events} --queries q.csv out.parquet").embedding
+    )
+    assert blank == before != after
+
+
 def test_the_graph_may_be_the_backup_of_a_cluster_with_a_manual_clock(again, tmp_path, monkeypatch):
     (tmp_path / "graph" / backup.MODEL).write_bytes(model := stand_in(keep=KEEPS[1]))
     manifest = backup.BackupManifest(

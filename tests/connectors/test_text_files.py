@@ -18,6 +18,7 @@ from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.updates import Batch
 
 SCHEMA = Schema(2)
+NUMBERED = ColumnChoices.of({"id": ["#"], "features": ["*"]}, [])
 LINES = b'{"src": 1, "dst": 2}\n{"src": 3, "dst": 4}\n'
 
 
@@ -41,6 +42,16 @@ def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_C
         b",src,dst\n0,1.0,2.0\n1,3.0,4.0\n",
         b"# Nodes: 4 Edges: 2\n# FromNodeId\tToNodeId\n1\t2\n% more\n  3   4 \n",
         b"# dst src\n2 1\n4 3\n",
+        b"# dst src\n\n# 2 edges\n2 1\n4 3\n",
+        b"# Columns: dst, src\n# user id\n2,1\n4,3\n",
+        b"Follows by user id\n\nsrc,dst\n1,2\n3,4\n",
+        b'Report id,17\n"Top 10 of 2026\nsrc,dst\n1,2\n3,4\n',
+        b"Edges by src and dst and time\nsrc,dst\n1,2\n3,4\n",
+        b"Follows\n1,2\n3,4\n",
+        b"Follows;\n;\n1;2\n3;4\n",
+        b'"src" "dst"\n1 2\n3 4\n',
+        b'"dst" "src" "note"\n"1" 2 1 "a b"\n"2" 4 3 "c"\n',
+        b'src,dst,"long\nnote"\n1,2,"a,\nb, c, d"\n3,4,total\n',
         gzip.compress(b"1,2\n3,4\n", mtime=0),
         bz2.compress(b"src dst\n1 2\n3 4\n"),
         b"\xef\xbb\xbf" + LINES,
@@ -63,6 +74,14 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"1 2\n#DIV/0! 4\n", "row 1: src must hold integers from 0, not '#DIV/0!'"),
         (b'src,dst,note\n1,2,"big\n3,4,x\n', "opens a quote that no cell closes"),
         (b'src\tdst\tnote\n1\t2\t"big\n3\t4\t"a\n5\t6\tb\n', "opens a quote"),
+        (b'src,dst,note\n1,2,"big\n3,4,b\n5,6,27"\n', "a later row closes"),
+        (b'a,b,src,dst\n5" nail,"big,1,2\nx,27",3,4\n', "a later row closes"),
+        (b"\t2\n3\t4\n", "row 0: src is null"),
+        (b"# edges\n" + LINES, "JSON lines below a title or a comment"),
+        (b"0,1\n30,31\n", "could be a header or data. .*--no-header"),
+        (b"name,src,dst\na,1,2\nTotal,1,2\n", "totals"),
+        (b"src;dst\n40;41\n42;43\n82;84\n", "totals"),
+        (b"# each line is dst and then src\n2 1\n", "comments leave in doubt"),
         (b"1.0e+00 2.0e+00\n", "fmt='%d'"),
         (b"src,target\n1,2\n", "edges need a column named dst"),
         (b"ARROW1\0\0", "Arrow's own format"),
@@ -90,15 +109,59 @@ def test_a_refusal_names_its_cause(tmp_path: Path, content: bytes, reason: str) 
         (b"key,f1,f2,src,is_active\n0,1,2,x,no\n1,3,4,y,no\n", "KEY", "f*"),
         (b"0\t1\t2\tpaper\n1\t3\t4\tbook\n", "1", "2..3"),
         (b"1,2\n3,4\n", "#", "*"),
+        (b"is_active,id,f1,f2\nno,0,1,2\nno,1,3,4\nThe end,,,\n", "id", "f*"),
+        (b"id,f1,fold,f2\n0,True,9,2\n1,3,9,4\n", "id", "f*"),
         (b'{"id": 0, "v": [1, 2], "is_active": false}\n{"id": 1, "v": [3, 4]}\n', "id", "v"),
     ],
 )
 def test_users_say_which_columns_mean_what(
     tmp_path: Path, content: bytes, ids: str, features: str
 ) -> None:
-    choices = ColumnChoices.of({"id": [ids], "features": [features]}, ["is_active", "src"])
+    choices = ColumnChoices.of({"id": [ids], "features": [features]}, ["is_active", "src", "fold"])
     batch = read(tmp_path / "vertices.csv", content, choices)
     assert (batch.src.tolist(), batch.features.tolist()) == ([0, 1], [[1, 2], [3, 4]])
+
+
+def test_a_first_row_of_values_is_no_header(tmp_path: Path) -> None:
+    path, by_number = tmp_path / "0.csv", ColumnChoices.of({"src": ["2"], "dst": ["3"]}, [])
+    assert read(path, b"2026-01-30,3,2\n2026-01-31,3,7\n", by_number).dst.tolist() == [2, 7]
+    path.write_bytes(b"1.0e+01\n2.0e+01\n")
+    with open_input(path, NUMBERED) as source:
+        assert source.peek(source.fill(9), Schema(1)).features.tolist() == [[10], [20]]
+
+
+@pytest.mark.parametrize(("has_header", "src"), [(True, [30]), (False, [0, 30])])
+def test_users_say_what_a_doubtful_first_row_is(
+    tmp_path: Path, has_header: bool, src: list
+) -> None:
+    batch = read(tmp_path / "0.csv", b"0,1\n30,31", ColumnChoices(has_header=has_header))
+    assert batch.src.tolist() == src
+    assert read(tmp_path / "0.txt", b"# From\tTo\n0\t1\n").src.tolist() == [0]
+
+
+@pytest.mark.parametrize(
+    ("content", "reason"),
+    [
+        (b"1,2\n\n3,4\n", "row 1: it is empty"),
+        (b",\n3,4\n", "row 0: it is empty"),
+        (b",2\n3,4\n", "row 0: features must be finite"),
+        (b"2,\n3,4\n", "row 0: features must be finite"),
+        (b"nan,\n3,4\n", "row 0: features must be finite"),
+        (b"nan,nan\n3,4\n", "row 0: features must be finite"),
+        (b"x,2020\n3,4\n", "could be a header or data"),
+    ],
+)
+def test_no_row_is_passed_over_where_rows_number_the_vertices(
+    tmp_path: Path, content: bytes, reason: str
+) -> None:
+    with pytest.raises(InvalidInput, match=reason):
+        read(tmp_path / "0.csv", content, NUMBERED)
+
+
+def test_a_decimal_comma_does_not_make_two_features(tmp_path: Path) -> None:
+    with pytest.raises(InvalidInput, match="decimal comma"):
+        read(tmp_path / "0.csv", b"id;features\n1;0,5\n")
+    assert read(tmp_path / "0.csv", b"id;features\n1;[0,5]\n").features.tolist() == [[0, 5]]
 
 
 def test_a_parquet_files_index_is_read_and_its_unused_columns_are_not(tmp_path: Path) -> None:
@@ -145,3 +208,15 @@ def test_a_piped_list_is_checked_for_edges_both_ways_and_can_still_be_read() -> 
         with pytest.raises(InvalidInput, match="listed both ways"):
             refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
         assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 2]
+
+
+def test_piped_json_lines_that_come_at_once_are_checked_for_edges_both_ways() -> None:
+    reading, writing = os.pipe()
+    os.write(writing, LINES + b'{"src": 2, "dst": 1}\n{"src": 4, "dst": 3}\n')
+    os.close(writing)
+    with os.fdopen(reading), open_input(Path(f"/dev/fd/{reading}")) as source:
+        while not source.is_ended:
+            source.fill(10)
+        with pytest.raises(InvalidInput, match="listed both ways"):
+            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
+        assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 3, 2, 4]

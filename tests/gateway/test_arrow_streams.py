@@ -8,6 +8,7 @@ import pytest
 
 from graphtide import InvalidInput, Updates
 from graphtide.gateway.arrow_streams import decode, encode
+from graphtide.gateway.data import _updates
 from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import check
@@ -56,6 +57,11 @@ def test_what_could_expand_is_refused(body: bytes, complaint: str) -> None:
 def test_rows_with_no_known_column_are_not_taken_for_no_rows(table: pa.Table) -> None:
     with pytest.raises(InvalidInput, match=r"none of its columns .* such as op, src, id, dst"):
         decode(encode(table), max_rows=4)
+
+
+def test_nor_does_a_second_list_in_json_hide_the_first() -> None:
+    with pytest.raises(InvalidInput, match="twice"):
+        _updates(b'{"updates": [{"src": 1, "dst": 2}], "updates": []}', False, Schema(2))
 
 
 def test_a_damaged_body_is_refused_or_valid() -> None:

@@ -36,6 +36,7 @@ from graphtide.log.sequencer import checkpoints, state, timekeeping
 from graphtide.metadata import (
     description,
     garbage,
+    loaded_files,
     membership,
     relays,
     skipped,
@@ -164,6 +165,7 @@ def _log() -> Format:
         "uploads": ownership.Uploads,
         "store": stores.Store,
         "skipped": skipped.Skipped,
+        "loaded file": loaded_files.Beginning,
         "applicant": rules.Applicant,
         "plan": rules.Plan,
         "bookmark": ingest.Bookmark,
@@ -211,6 +213,7 @@ def _registry_keys() -> list[str]:
         *(search._RESERVATIONS_PREFIX, search._TAKEOVERS_PREFIX),
         *sorted(garbage._OF_REPLICAS),
         skipped.SKIPPED_KEY,
+        loaded_files._key(1, 2),
         ownership.uploads_key(1, 2),
     ]
 

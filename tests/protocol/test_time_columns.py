@@ -183,6 +183,12 @@ def test_edges_without_a_time_are_refused_if_another_column_may_be_it(
         assert way(edges(name, cells), tmp_path) == [NO_TIME] * len(cells)
 
 
+@pytest.mark.xfail(strict=True, reason="a bare number cannot be told from an id")
+def test_a_bare_number_under_a_neutral_name_is_not_dropped() -> None:
+    with pytest.raises(InvalidInput):
+        as_table(edges("x", [1_580_472_000]))
+
+
 @pytest.mark.parametrize("way", [as_table, as_parquet])
 def test_a_frames_index_is_judged_with_its_columns(way: Any, tmp_path: Path) -> None:
     frame = pd.DataFrame({"src": [1, 2, 7], "dst": 3})

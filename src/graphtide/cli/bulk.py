@@ -4,7 +4,7 @@ import asyncio
 import logging
 import signal
 import time
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -12,6 +12,7 @@ import typer
 
 from graphtide.cli import options as shared
 from graphtide.cli import parsing
+from graphtide.cli.column_uses import UsePrinter
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
 from graphtide.protocol.column_choices import ColumnChoices
@@ -67,6 +68,10 @@ Ignored = Annotated[
     list[str] | None,
     typer.Option("--ignore", metavar="COLUMN", help="A column that says nothing about the graph."),
 ]
+Header = Annotated[
+    bool | None,
+    typer.Option(help="Whether a text file's first row is a header, if it could be data too."),
+]
 Writer = Annotated[
     str | None, typer.Option(help="A name to resume by: needed for a pipe, or on another machine.")
 ]
@@ -80,6 +85,7 @@ def ingest(
     writer: Writer = None,
     columns: Columns = None,
     ignored: Ignored = None,
+    header: Header = None,
     follow: Follow = None,
     dead_letter: DeadLetter = None,
     metrics: Metrics = None,
@@ -100,9 +106,9 @@ def ingest(
         raise typer.BadParameter("with --follow, the name is the mapping's topic or slot")
     if files and (dead_letter or metrics or state):
         raise typer.BadParameter("--dead-letter, --metrics and --state go with --follow")
-    if follow and (columns or ignored):
+    if follow and (columns or ignored or header is not None):
         raise typer.BadParameter("with --follow, the mapping says which columns mean what")
-    choices = column_choices(columns or [], ignored or [])
+    choices = column_choices(columns or [], ignored or [], header)
     if choices.counts_rows and len(files or ()) > 1:
         raise typer.BadParameter("rows are numbered from 0 in each file, so give only one")
     cluster = shared.access(folder, log, token)
@@ -113,7 +119,10 @@ def ingest(
 
 
 def column_choices(
-    columns: list[str], ignored: list[str], has_moments: bool = False
+    columns: list[str],
+    ignored: list[str],
+    has_header: bool | None = None,
+    has_moments: bool = False,
 ) -> ColumnChoices:
     sources: dict[str, list[str]] = {}
     for each in columns:
@@ -121,7 +130,7 @@ def column_choices(
         if not equals:
             raise typer.BadParameter(f"write --column FIELD=COLUMN, not {each}")
         sources.setdefault(field, []).extend(names.split(","))
-    return ColumnChoices.of(sources, ignored, has_moments)
+    return ColumnChoices.of(sources, ignored, has_moments, has_header)
 
 
 def require_parquet_name(file: Path, what: str) -> None:
@@ -175,6 +184,8 @@ def _ingest_files(
         tally = asyncio.run(run(report))
     earlier = f", after {tally.earlier_rows:,} from before" if tally.earlier_rows else ""
     typer.echo(f"Ingested {tally.rows:,} rows{earlier}, up to position {tally.position}.")
+    if tally.false_rows:
+        raise typer.Exit(1)
 
 
 def dump(
@@ -247,14 +258,26 @@ async def _ingest_all(
     writer: str | None,
     report: "Report",
 ) -> None:
-    from graphtide.connectors.copies import refuse_copy
-    from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
+    from graphtide.connectors.copies import refuse_copy, refuse_loaded
+    from graphtide.connectors.files import (
+        open_input,
+        refuse_mirrored,
+        refuse_mirrored_pipe,
+        settled_choices,
+    )
+    from graphtide.connectors.growing import files_being_written, finished_bytes
+    from graphtide.connectors.ingest import writer_name
+    from graphtide.log.registry import Registry
+    from graphtide.metadata.loaded_files import read_loaded
 
-    choices = choices.for_schema(schema)
+    choices = await asyncio.to_thread(settled_choices, files, schema, choices.for_schema(schema))
     await asyncio.to_thread(refuse_mirrored, files, schema, choices)
-    began_s = time.monotonic()
+    loaded = await read_loaded(Registry(ingester.log))
+    written = cache(files_being_written)
+    began_s, printer = time.monotonic(), UsePrinter()
 
     def on_progress() -> None:
+        printer.show(source.name, use)
         tally = ingester.tally
         rate = tally.rows / (time.monotonic() - began_s)
         activity = f"{source.name}: {tally.earlier_rows + tally.rows:,} rows in all, {rate:,.0f}/s"
@@ -262,9 +285,15 @@ async def _ingest_all(
 
     for path in files:
         with open_input(path, choices) as source:
+            use = source.use()
             if not path.is_file():
                 await asyncio.to_thread(refuse_mirrored_pipe, source, schema)
             name = _input_name(path, writer)
-            if name and writer is None:
-                await refuse_copy(ingester, path, name, choices)
-            await ingester.ingest(source, name, on_progress)
+            is_meant = writer is not None  # even if it is a copy
+            with finished_bytes(path, source, written) as size_bytes:
+                finished = source if size_bytes is None else source.cut_at(size_bytes)
+                if not is_meant and not (name and await ingester.has_begun(writer_name(name))):
+                    await asyncio.to_thread(refuse_loaded, finished, loaded, schema)
+                if name and path.is_file():
+                    await refuse_copy(ingester, path, name, choices, is_meant, size_bytes)
+                await ingester.ingest(finished, name, on_progress)

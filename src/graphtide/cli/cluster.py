@@ -83,7 +83,7 @@ def up(
 ) -> None:
     """Start a cluster on this machine or on Ray, or restart whatever of it is down."""
     from graphtide.cli.display import progress_bar
-    from graphtide.cli.loaded import print_loaded
+    from graphtide.cli.loaded import print_columns, print_loaded
     from graphtide.cluster.config import load_config
     from graphtide.cluster.layout import ClusterFolder
     from graphtide.cluster.loading.report import ask_loaded
@@ -124,6 +124,7 @@ def up(
     ) as report:
         local.up(folder, options, report, timeout, arrival)
     if graph or loaders:
+        print_columns(graph, load_config(config_file).access, timeout)
         print_loaded(ask_loaded(load_config(config_file).access, timeout))
     typer.echo(f"Serving. Connect with graphtide.connect({str(folder)!r}).")
     url = load_config(config_file).gateway_url

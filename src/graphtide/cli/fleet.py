@@ -168,7 +168,7 @@ def init(
     """Give running nodes the cluster's size, model and graph, and wait until they serve."""
     from graphtide.cli.bulk import PLAIN_PROGRESS_S
     from graphtide.cli.display import progress_bar
-    from graphtide.cli.loaded import print_loaded
+    from graphtide.cli.loaded import print_columns, print_loaded
     from graphtide.cluster import fleet
 
     graph = None if loaders else graph  # one file of options may serve `load` too
@@ -179,6 +179,7 @@ def init(
         fleet.require_tls(access)
     with progress_bar(plain_interval_s=PLAIN_PROGRESS_S) as report:
         loaded = fleet.initialise(access, options, report, timeout)
+    print_columns(options.graph, access, timeout)
     print_loaded(loaded)
     typer.echo("Serving.")
 

@@ -1,8 +1,19 @@
 """What `up` and `init` say of the graph that a cluster began with."""
 
+from pathlib import Path
+
 import typer
 
+from graphtide.cli.column_uses import print_graph_uses
+from graphtide.cluster.loading.report import ask_schema
 from graphtide.metadata.description import Loaded
+from graphtide.protocol.access import Access
+
+
+def print_columns(graph: Path | None, access: Access, timeout_s: float) -> None:
+    """Of a graph that is on this machine."""
+    if graph and graph.is_dir():
+        print_graph_uses(graph, ask_schema(access, timeout_s))
 
 
 def print_loaded(loaded: Loaded | None) -> None:

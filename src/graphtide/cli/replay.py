@@ -1,14 +1,19 @@
 """The command that makes a training set of embeddings as of past moments."""
 
 import time
+from itertools import pairwise
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperCommand
 
 from graphtide.cli import bulk
 from graphtide.cli import options as shared
+from graphtide.cli.column_uses import UsePrinter, print_graph_uses
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
+
+_WORDS = "graphtide.words"
 
 Files = Annotated[
     list[Path],
@@ -24,7 +29,16 @@ Events = Annotated[
 ]
 
 
+class Command(TyperCommand):
+    """It keeps its words, since the parser forgets how options and arguments were interleaved."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        ctx.meta[_WORDS] = list(args)
+        return super().parse_args(ctx, args)
+
+
 def replay(
+    context: typer.Context,
     files: Files,
     model: Annotated[Path, typer.Option(help="A file from graphtide.export.")],
     events: Events,
@@ -34,6 +48,7 @@ def replay(
     graph: Annotated[Path | None, typer.Option(help="The graph before the events.")] = None,
     columns: bulk.Columns = None,
     ignored: bulk.Ignored = None,
+    header: bulk.Header = None,
     cores: Annotated[int | None, typer.Option(min=1, help="By default, all.")] = None,
     feature_limit: shared.FeatureLimit = None,
 ) -> None:
@@ -46,20 +61,35 @@ def replay(
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import checked_model
     from graphtide.cluster.cores import allowed_cores
+    from graphtide.connectors.files import open_input
     from graphtide.connectors.replay import command
     from graphtide.model.files import load_model
     from graphtide.node.compiler.on_demand import compiling_on_demand
 
     *more_events, target = files
     bulk.require_parquet_name(target, "the output")
-    choices = bulk.column_choices(columns or [], ignored or [], has_moments=True)
-    inputs, began_s = (
-        command.Inputs(graph, events + more_events, queries, choices),
-        time.monotonic(),
-    )
+    choices = bulk.column_choices(columns or [], ignored or [], header, has_moments=True)
+    events = _as_typed(events + more_events, context.meta[_WORDS])
+    inputs, began_s = command.Inputs(graph, events, queries, choices), time.monotonic()
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
         content = checked_model(model, graph, feature_limit, is_replayed=True)
         loaded = load_model(content, feature_limit or DEFAULT_FEATURE_LIMIT)
         with compiling_on_demand(loaded, cores := cores or allowed_cores()):
             count = command.replay(loaded, inputs, target, cores, report)
+    if graph:
+        print_graph_uses(graph, loaded.schema)
+    printer = UsePrinter()
+    for path in filter(Path.is_file, events):
+        with open_input(path, choices) as source:
+            printer.show(source.name, source.use())
     typer.echo(f"Wrote {count:,} embeddings to {target} in {time.monotonic() - began_s:.1f} s.")
+
+
+def _as_typed(events: list[Path], words: list[str]) -> list[Path]:
+    """In the order of the command line, on which one of them may be the queries too."""
+    places = {
+        Path(word.removeprefix("--events=")): at
+        for at, (before, word) in enumerate(pairwise(["", *words]))
+        if before != "--queries"
+    }
+    return sorted(events, key=lambda path: places.get(path, -1))

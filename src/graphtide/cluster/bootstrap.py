@@ -307,14 +307,14 @@ def _limit(feature_limit: float | None) -> float:
     return DEFAULT_FEATURE_LIMIT if feature_limit is None else feature_limit
 
 
-def _founding(options: Options, schema: Schema) -> Founding:
+def _founding(options: Options, schema: Schema, recorded: int | None = None) -> Founding:
     from graphtide.cluster.backup import is_backup
     from graphtide.cluster.graph_files import find_pieces, fingerprint
 
     size, folder = (options.shape.workers, options.shape.replicas, options.loaders), options.graph
     if folder is None:
         return Founding(*size)
-    graph = fingerprint(find_pieces(folder, schema))
+    graph = fingerprint(find_pieces(folder, schema), recorded)
     return Founding(*size, graph, is_restored=is_backup(folder))
 
 
@@ -355,7 +355,7 @@ def _require_agreement(options: Options, description: Description, topology: Top
         accepted["replicas"] = options.replicas, [serving.replicas, (first or serving).replicas]
     if first:
         accepted["loaders"] = options.loaders, [first.loaders]
-        accepted["graph"] = _founding(options, description.schema).graph, [first.graph]
+        accepted["graph"] = _founding(options, description.schema, first.graph).graph, [first.graph]
     for name, (given, values) in accepted.items():
         if given is not None and given not in values:
             is_size = name in ("workers", "replicas")

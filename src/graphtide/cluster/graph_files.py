@@ -12,7 +12,7 @@ import dataclasses
 import filecmp
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from itertools import accumulate
+from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -86,6 +86,7 @@ class FilePiece(NamedTuple):
     rows: int  # of a text file, only a guess
     is_literal: bool = True  # each row is one edge: we wrote the file, or it has a column `op`
     choices: ColumnChoices = NO_CHOICES
+    use: str = ""  # of its columns, in words
 
 
 def find_pieces(folder: Path, schema: Schema) -> list[FilePiece]:
@@ -94,17 +95,27 @@ def find_pieces(folder: Path, schema: Schema) -> list[FilePiece]:
         raise InvalidInput(f"{folder}: there is no such folder")
     names = table_files(str(folder), children_on_disk(folder), schema)
     choices_for, pieces = column_choices(folder, schema), list[FilePiece]()
-    for name in names:
-        table, choices = name.partition("/")[0], choices_for(name)
+    for within, some in groupby(names, lambda name: name.rpartition("/")[0] + "/"):
+        table, choices = within.partition("/")[0], choices_for(within)
         choices = choices._replace(ignored=(*choices.ignored, *_UNUSED[table]))
         choices = choices.for_schema(schema) if table == "edges" else choices
-        pieces += _split(folder / name, table, choices, schema)
+        own = list[FilePiece]()
+        for path in (folder / name for name in some):
+            with _open(path, choices) as file:
+                own += _split(path, table, file, schema)
+                choices = file.choices
+        pieces += [each._replace(choices=choices) for each in own]
     for path in {each.path.resolve().parent: each.path for each in pieces}.values():
         refuse_managed(path)
     _refuse_copies(
         folder, [each for each in pieces if each.table == "edges" and not each.is_literal]
     )
     return pieces
+
+
+def column_uses(pieces: list[FilePiece]) -> list[str]:
+    """Each different way in which their columns are read, in words."""
+    return list(dict.fromkeys(f"{each.table}/: {each.use}" for each in pieces))
 
 
 def is_literal(columns: pa.Schema) -> bool:
@@ -138,19 +149,31 @@ def listing_of(names_and_sizes: list[tuple[str, int]]) -> int:
     return xxhash.xxh3_64_intdigest(ascii(names_and_sizes).encode())
 
 
-def fingerprint(pieces: list[FilePiece]) -> int | None:
-    """A number that is the same for copies of the pieces' files, or None if there are none."""
-    return xxhash.xxh3_64_intdigest(ascii(list(fingerprints(pieces))).encode()) if pieces else None
+def fingerprint(pieces: list[FilePiece], recorded: int | None = None) -> int | None:
+    """A number that is the same for copies of the pieces' files, or None if there are none.
+
+    Earlier releases hashed only each file's ends. If what they `recorded` fits, that is returned.
+    """
+
+    def of(is_whole: bool) -> int:
+        return xxhash.xxh3_64_intdigest(ascii(list(fingerprints(pieces, is_whole))).encode())
+
+    if not pieces:
+        return None
+    return recorded if recorded is not None and of(False) == recorded else of(True)
 
 
-def fingerprints(pieces: list[FilePiece]) -> dict[int, str]:
-    """The name of each of the pieces' files, by a number that is the same for its copies."""
+def fingerprints(pieces: list[FilePiece], is_whole: bool = False) -> dict[int, str]:
+    """The name of each of the pieces' files, by a hash of its ends, or of the whole of it."""
     found = {}
     for path, type_number in dict.fromkeys((piece.path, piece.type) for piece in pieces):
         digest = xxhash.xxh3_64(seed=type_number)
+        tail = max(0, path.stat().st_size - _FINGERPRINTED_BYTES)
         with path.open("rb") as file:
             digest.update(file.read(_FINGERPRINTED_BYTES))
-            file.seek(max(0, path.stat().st_size - _FINGERPRINTED_BYTES))
+            for start in range(_FINGERPRINTED_BYTES, tail * is_whole, _FINGERPRINTED_BYTES):
+                digest.update(file.read(min(_FINGERPRINTED_BYTES, tail - start)))
+            file.seek(tail)
             digest.update(file.read())
         found[digest.intdigest()] = path.name
     return found
@@ -256,19 +279,20 @@ def _open(path: Path, choices: ColumnChoices) -> Iterator[TableFile]:
         raise InvalidInput(f"{path}: not a readable {form} file: {error}") from error
 
 
-def _split(path: Path, table: str, choices: ColumnChoices, schema: Schema) -> Iterator[FilePiece]:
+def _split(path: Path, table: str, file: TableFile, schema: Schema) -> Iterator[FilePiece]:
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
-    with _open(path, choices) as file:
-        if not any(file.group_rows):
-            return
-        _check_columns(table, _width(table, number, schema), file, schema)
-        require_conventions(schema.conventions, file.columns)
+    if not any(file.group_rows):
+        return
+    _check_columns(table, _width(table, number, schema), file, schema)
+    require_conventions(schema.conventions, file.columns)
     first_group = first_row = rows = 0
     for end, group_rows in enumerate(file.group_rows, 1):
         rows += group_rows
         if rows >= _PIECE_ROWS or end == len(file.group_rows):
             groups, literal = range(first_group, end), is_literal(file.columns)
-            yield FilePiece(path, table, number, groups, first_row, rows, literal, choices)
+            yield FilePiece(
+                path, table, number, groups, first_row, rows, literal, use=str(file.use)
+            )
             first_group, first_row, rows = end, first_row + rows, 0
 
 

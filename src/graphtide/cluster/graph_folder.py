@@ -97,13 +97,15 @@ def column_choices(folder: Path, schema: Schema) -> Callable[[str], ColumnChoice
     known = [*TABLES, *(typed if schema.is_typed else ())]
     try:
         document = tomllib.loads(path.read_text("utf-8-sig")) if path.exists() else {}
-        sections = msgspec.convert(document, dict[str, dict[str, str | list[str]]])
+        sections = msgspec.convert(document, dict[str, dict[str, bool | str | list[str]]])
         for section, fields in sections.items():
             if section not in known:
                 raise InvalidInput(f"[{section}] is not one of {', '.join(known)}")
-            lists = {key: [each] if isinstance(each, str) else each for key, each in fields.items()}
+            has_header = msgspec.convert(fields.pop("header", None), bool | None)
+            names = msgspec.convert(fields, dict[str, str | list[str]])
+            lists = {key: [each] if isinstance(each, str) else each for key, each in names.items()}
             ignored = lists.pop("ignore", [])
-            found[section] = ColumnChoices.of(lists, ignored)
+            found[section] = ColumnChoices.of(lists, ignored, has_header=has_header)
             if found[section].counts_rows:
                 raise InvalidInput("row numbers begin again in each file: use `graphtide ingest`")
     except (OSError, ValueError, msgspec.ValidationError, InvalidInput) as error:

@@ -1,58 +1,117 @@
 """Noticing that a file is a moved or copied one, whose rows have been ingested under another path.
 
-Beside its writer, a file has an *alias*: a second name, made from a sample of its bytes, whose
-bookmark is the name of that writer. An alias only says where to look. It is the writer's own
+Beside its writer, a file has an *alias*: a second name, made from a sample of its first updates,
+whose bookmark is the name of that writer. An alias only says where to look. It is the writer's own
 bookmark that shows whether a file begins with the rows that were applied.
 
 Several files may have one sample. The newest has its alias, and each has a link to the one before
 it: another alias, made from that one and its own writer.
+
+Earlier releases sampled a file's bytes. Their aliases are still looked for.
 """
 
 import asyncio
 import re
+from collections.abc import Collection
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import xxhash
 
-from graphtide.connectors.files import open_input
+from graphtide.connectors.files import InputBuffer, open_input
 from graphtide.connectors.ingest import Ingester, writer_name
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
+from graphtide.metadata.loaded_files import MOST_ROWS, Beginning
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.parquet import MAGIC
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.text_tables import open_bytes
+from graphtide.protocol.updates import Batch, Op, pack, slices_at
 
+_SAMPLE_ROWS = 16
 _SAMPLE_BYTES = 4096
 _END_OF_A_ROW = re.compile(rb"[}\n]")
 
 
 async def refuse_copy(
-    ingester: Ingester, path: Path, name: str, choices: ColumnChoices = NO_CHOICES
+    ingester: Ingester,
+    path: Path,
+    name: str,
+    choices: ColumnChoices = NO_CHOICES,
+    is_meant: bool = False,
+    size_bytes: int | None = None,
 ) -> None:
-    """Raise `InvalidInput` if it is one. Otherwise see to it that its own copies are noticed.
+    """Raise `InvalidInput` if it is one, unless that `is_meant`. Its own copies will be noticed.
 
     A copy is not simply passed over, since the same updates may be meant to be applied again.
     """
-    sample, writer = _sample(path), writer_name(name)
-    is_new = not await ingester.has_begun(writer)
-    if not sample.strip():  # files without updates are all alike
+    opened = partial(open_input, path, choices, size_bytes)
+    with opened() as source:
+        samples = await asyncio.to_thread(_samples, path, source, ingester.schema)
+    if not samples:  # files without updates are all alike
         return
-    is_small = len(sample) < _SAMPLE_BYTES
-    samples = [sample, *(_beginnings(sample) if is_new or is_small else ())]
-    owners = await asyncio.gather(*(_owners(ingester.log, each) for each in samples))
-    known = set[str]().union(*owners)
-    if is_new and (others := known - {writer}):
-        await _require_other_rows(ingester, path, choices, others)
+    log, writer = ingester.log, writer_name(name)
+    known = await _owners_of_any(log, samples)
+    if not is_meant and not await ingester.has_begun(writer):
+        earlier = await _owners_of_any(log, _samples_of_bytes(path))
+        if others := (known | earlier) - {writer}:
+            with opened() as source:
+                await _require_other_rows(ingester, source, others)
     if writer not in known:  # or each growth takes a name
         await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
-        await _take_alias(ingester.log, sample, writer)
+        await _take_alias(log, samples[-1], writer)
 
 
-def _beginnings(sample: bytes) -> list[bytes]:
-    """A file that was smaller than a sample got its alias from the lines that it had then."""
-    if sample.startswith(MAGIC):
+def refuse_loaded(source: InputBuffer, loaded: Collection[Beginning], schema: Schema) -> None:
+    """Raise `InvalidInput` if the input begins as a file did that the cluster was loaded from."""
+    if loaded and (batch := _first_updates(source, MOST_ROWS, schema)):
+        for rows in {each.rows for each in loaded if each.rows <= len(batch.op)}:
+            if Beginning.of(batch, schema, rows) in loaded:
+                raise InvalidInput(
+                    f"{source.name} begins with the same {rows:,} edges as a file of the graph "
+                    "that this cluster was loaded from. To add them again, give a --writer"
+                )
+
+
+def _first_updates(source: InputBuffer, most: int, schema: Schema) -> Batch | None:
+    """Fewer if one of them is bad, which is reported in its turn."""
+    while (held := source.fill(most)) < most and not (source.is_ended or source.is_streamed):
+        pass
+    rows = min(held, most)
+    while rows:
+        with suppress(InvalidInput):
+            return source.peek(rows, schema)
+        rows //= 2
+    return None
+
+
+def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
+    """Those that it had as it grew, and last the one that it has now."""
+    if not (batch := _first_updates(source, MOST_ROWS, schema)):
         return []
-    return [sample[: end.end()] for end in _END_OF_A_ROW.finditer(sample[:-1])]
+    with open_bytes(path) as file:
+        # Today's table of vertices often begins with all of yesterday's, and Parquet never grows.
+        if file.read(len(MAGIC)) == MAGIC and (batch.op == Op.SET_FEATURES).all():
+            return _samples_of_bytes(path)
+    ends = range(1, min(len(batch.op), _SAMPLE_ROWS) + 1)
+    return [pack(*slices_at(batch, schema, [end])) for end in ends]
+
+
+def _samples_of_bytes(path: Path) -> list[bytes]:
+    """It may have been compressed since. Parquet files often begin alike, and differ at the end."""
+    with path.open("rb") as file, open_bytes(path) as unpacked:
+        sample, text = file.read(_SAMPLE_BYTES), unpacked.read(_SAMPLE_BYTES)
+        if sample.startswith(MAGIC):
+            file.seek(max(0, path.stat().st_size - _SAMPLE_BYTES))
+            return [sample + file.read(_SAMPLE_BYTES)]
+    return [*{sample, text}, *(text[: end.end()] for end in _END_OF_A_ROW.finditer(text[:-1]))]
+
+
+async def _owners_of_any(log: Log, samples: list[bytes]) -> set[str]:
+    return set[str]().union(*await asyncio.gather(*(_owners(log, each) for each in samples)))
 
 
 async def _owners(log: Log, sample: bytes) -> set[str]:
@@ -90,22 +149,10 @@ def _alias(sample: bytes) -> str:
     return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
 
 
-async def _require_other_rows(
-    ingester: Ingester, path: Path, choices: ColumnChoices, originals: set[str]
-) -> None:
-    with open_input(path, choices) as source:
-        if rows := await ingester.rows_in_common(source, originals):
-            raise InvalidInput(
-                f"{path} begins with the {rows:,} rows that were ingested from another path. "
-                "To go on after them, put it back there. To apply them again, give a --writer"
-            )
-
-
-def _sample(path: Path) -> bytes:
-    """Text may grow. Parquet files often begin alike, and differ in their footers."""
-    with path.open("rb") as file:
-        sample = file.read(_SAMPLE_BYTES)
-        if sample.startswith(MAGIC):
-            file.seek(max(0, path.stat().st_size - _SAMPLE_BYTES))
-            sample += file.read(_SAMPLE_BYTES)
-    return sample
+async def _require_other_rows(ingester: Ingester, source: InputBuffer, originals: set[str]) -> None:
+    if rows := await ingester.rows_in_common(source, originals):
+        raise InvalidInput(
+            f"{source.name} begins with the {rows:,} rows that were ingested from another path, or "
+            "with a --writer. To go on after them, give the same as then. To apply them again, "
+            "give a new --writer"
+        )

@@ -4,6 +4,7 @@ A row of JSON lines is a line, blank or not. Errors name the input, and the line
 """
 
 import codecs
+import copy
 import dataclasses
 import os
 import re
@@ -14,10 +15,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
-from itertools import takewhile
 from pathlib import Path
 from typing import IO, Any, NamedTuple, Protocol
-from urllib.parse import unquote
 
 import msgspec
 import numpy as np
@@ -26,17 +25,14 @@ import pyarrow as pa
 from graphtide.cluster.graph_files import is_literal, require_conventions
 from graphtide.cluster.graph_folder import refuse_managed
 from graphtide.cluster.loading import mirrors
+from graphtide.connectors.folder_columns import FolderColumns
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.arrow import (
-    COLUMNS,
-    OPTIONAL_COLUMNS,
     our_names,
-    refuse_unused,
     updates_from_table,
 )
-from graphtide.protocol.change_markers import refuse_marked
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices, ColumnUse
 from graphtide.protocol.conventions import lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import EDGE_OPS, OPS, JsonTime, Update, updates_from_objects
@@ -49,15 +45,16 @@ from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.times import as_times
-from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
-from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check, most_updates
+from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check, most_updates
 
 STANDARD_INPUT = Path("-")
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
 
 _PIPE_NAME = "standard input"
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _SCANNED_ROWS = 20_000
+_SETTLING_LINES = 20
+_QUICK_LINES = 100  # in `FILL_S`. A pipe that gives fewer is not waited for
+_NOT_GROWN = "it is not a text table that has grown"
 _NOT_FINITE = re.compile(rb"[\s\[,:-](NaN|Infinity)\b")
 _READ_BYTES = 1 << 18
 _HELD_BYTES = 2 * MAX_BATCH_BYTES  # of JSON, which takes many times as much once it is parsed
@@ -69,6 +66,15 @@ class InputBuffer(Protocol):
     name: str
     is_literal: bool  # each row is one edge, even if all are listed both ways
     is_ended: bool  # no rows follow those that are held
+    choices: ColumnChoices  # for the other inputs of its data set
+    is_streamed: bool  # its rows are sent as they come, before the later ones can be looked at
+    unended_bytes: int  # the size of a text table whose last line has no end, and otherwise 0
+
+    def cut_at(self, size_bytes: int) -> "InputBuffer":
+        """From its start again, as it was when it had that size. Raises `InvalidInput`."""
+
+    def use(self) -> ColumnUse | None:
+        """What is made of its columns. None for JSON lines, whose fields are never passed over."""
 
     def fill(self, rows: int) -> int:
         """Read, for a moment at most, towards holding `rows`. Returns how many are held."""
@@ -90,7 +96,9 @@ class InputBuffer(Protocol):
 
 
 @contextmanager
-def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[InputBuffer]:
+def open_input(
+    path: Path, choices: ColumnChoices = NO_CHOICES, size_bytes: int | None = None
+) -> Iterator[InputBuffer]:
     """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
     name = _PIPE_NAME if path == STANDARD_INPUT else str(path)
     if path.is_dir():
@@ -98,39 +106,56 @@ def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[Inpu
     with ExitStack() as stack:
         with _reading(name), _naming(name):
             found = _opened(name, path, choices, stack)
-        yield found
+        yield found if size_bytes is None else found.cut_at(size_bytes)
 
 
 def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> InputBuffer:
     file = stack.enter_context(sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb"))
-    head = _read_head(file)
+    head, folder = (
+        _read_head(file),
+        FolderColumns(None if path == STANDARD_INPUT else path, choices),
+    )
     if path.suffix.lower() == ".parquet" and not head:
         raise InvalidInput("it is empty, which no Parquet file is: export it again")
     if is_json(head, path):
         size_bytes = os.fstat(file.fileno()).st_size if file.seekable() else 0
         read, is_ready = partial(os.read, file.fileno()), partial(readable, [file.fileno()])
-        return _JsonLines(name, _Bytes(head, read, is_ready, size_bytes), choices)
+        return _JsonLines(
+            name, _Bytes(head, read, is_ready, size_bytes), folder, not path.is_file()
+        )
     if not file.seekable():  # other formats are not read just once, from start to end
-        copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-        copy.write(head)
-        shutil.copyfileobj(file, copy)
-        copy.flush()
-        file = copy
+        kept = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+        kept.write(head)
+        shutil.copyfileobj(file, kept)
+        kept.flush()
+        file = kept
     elif head == MAGIC and path != STANDARD_INPUT:
         refuse_managed(path)
     if head == MAGIC:
-        return _Table(name, ParquetTable(pa.PythonFile(file, mode="r"), choices))
+        return _Table(name, ParquetTable(pa.PythonFile(file, mode="r"), folder.choices), folder)
     again = Path(f"/dev/fd/{file.fileno()}")  # for Arrow to open, though it may have no name
     unpacked = stack.enter_context(text_tables.open_bytes(again))
     if is_json(head := unpacked.read(len(MAGIC)), path):
-        return _JsonLines(name, _Bytes(head, unpacked.read, lambda _: True, 0), choices)
-    return _Table(name, TextTable(again, choices))
+        return _JsonLines(
+            name, _Bytes(head, unpacked.read, lambda _: True, 0), folder, not path.is_file()
+        )
+    return _Table(name, TextTable(again, folder.choices), folder)
 
 
 def is_json(head: bytes, path: Path) -> bool:
     """Where the first bytes are blank, or there are none, the file's name decides."""
     start = head.removeprefix(codecs.BOM_UTF8).lstrip()
     return start[:1] in b"{[" if start else not text_tables.NAME.fullmatch(path.name)
+
+
+def settled_choices(paths: Iterable[Path], schema: Schema, choices: ColumnChoices) -> ColumnChoices:
+    """Those by which all of these files are read alike. A bad file is reported in its turn."""
+    for path in filter(Path.is_file, paths):
+        with suppress(InvalidInput), open_input(path, choices) as source:
+            if source.use() is None:
+                source.peek(min(source.fill(_SETTLING_LINES), _SETTLING_LINES), schema)
+            choices = source.choices._replace(given_elsewhere=())
+    return choices
 
 
 def refuse_mirrored(
@@ -145,13 +170,17 @@ def refuse_mirrored(
     for path in filter(Path.is_file, paths if schema.undirected_kinds else ()):
         with suppress(InvalidInput), open_input(path, choices) as source:
             balances = mirrors.total(balances, _balances(source, schema))
-    _refuse_balanced(balances, schema)
+    refuse_balanced(balances, schema)
 
 
 def refuse_mirrored_pipe(source: InputBuffer, schema: Schema) -> None:
-    """Likewise for a piped table, which we have kept. JSON lines are sent as they come."""
-    if schema.undirected_kinds and isinstance(source, _Table):
-        _refuse_balanced(_balances(_Table(source.name, source.file), schema), schema)
+    """Likewise for a pipe, unless it `is_streamed` even after this."""
+    if not schema.undirected_kinds:
+        return
+    if isinstance(source, _Table):
+        refuse_balanced(_balances(_Table(source.name, source.file, source.folder), schema), schema)
+    elif isinstance(source, _JsonLines) and (whole := source.whole()):
+        refuse_balanced(_balances(whole, schema), schema)
 
 
 def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
@@ -165,7 +194,7 @@ def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
     return {} if source.is_literal else balances
 
 
-def _refuse_balanced(balances: mirrors.Balances, schema: Schema) -> None:
+def refuse_balanced(balances: mirrors.Balances, schema: Schema) -> None:
     if reason := mirrors.doubt_about(balances, schema):
         raise InvalidInput(reason)
     for relation in mirrors.mirrored(balances):
@@ -197,62 +226,6 @@ def _reading(name: str) -> Iterator[None]:
         raise InvalidInput(f"cannot read {name}: {error}") from error
 
 
-def _folders(name: str) -> list[Path]:
-    """Those that an input is in, from its own upwards. Links are followed only to undo a `..`."""
-    if name == _PIPE_NAME:
-        return []
-    path = Path(name).absolute()
-    if last_up := next((each for each in path.parents if each.name == ".."), None):
-        path = last_up.resolve() / path.relative_to(last_up)
-    return list(path.parents)
-
-
-def _partition(name: str) -> dict[str, int | str | None]:
-    """The columns that a partitioned dataset keeps in its folders' names, such as `kind=3`."""
-    names = takewhile(lambda each: "=" in each, (folder.name for folder in _folders(name)))
-    pairs = [each.split("=", 1) for each in names][::-1]
-    cells = {unquote(column): text for column, text in pairs}
-    named = zip(cells, our_names(list(cells)), cells.values(), strict=True)
-    return {
-        theirs if ours == "op" else ours: _cell(ours, text)
-        for theirs, ours, text in named
-        if ours in (*OPTIONAL_COLUMNS, "src") or ours not in COLUMNS
-    }
-
-
-def _cell(column: str, text: str) -> int | str | None:
-    if column != "type" and text.isdecimal() and int(text) <= np.iinfo(np.uint8).max:
-        return int(text)
-    return None if text == _NULL_PARTITION else unquote(text)
-
-
-class _TypeFolder(NamedTuple):
-    """A folder of a graph's, which names the type of those rows that name none themselves."""
-
-    column: str  # that it stands for
-    number: int | None  # None if the model has no such type
-    complaint: str
-
-    def type_number(self) -> int:
-        if self.number is None:
-            raise InvalidInput(self.complaint)
-        return self.number
-
-
-def _type_folder(name: str, schema: Schema) -> _TypeFolder | None:
-    """Further up than the file's own folder, a name must look like a type's to be taken for one."""
-    for depth, folder in enumerate(_folders(name)):
-        if (table := folder.parent.name) not in ("vertices", "edges"):
-            continue
-        known = type_folders(table, schema) if schema.is_typed else []
-        number = known.index(folder.name) if folder.name in known else None
-        is_triple = table == "edges" and folder.name.count(SEPARATOR) == 2
-        if number is not None or is_triple or (schema.is_typed and not depth):
-            complaint = f"{table}/{folder.name}: {no_such_folder(table, folder.name, schema)}"
-            return _TypeFolder("type" if table == "vertices" else "kind", number, complaint)
-    return None
-
-
 @contextmanager
 def _naming(name: str) -> Iterator[None]:
     try:
@@ -262,12 +235,14 @@ def _naming(name: str) -> Iterator[None]:
 
 
 class _Table:
-    def __init__(self, name: str, file: TableFile) -> None:
-        self.name, self.file = name, file
+    def __init__(self, name: str, file: TableFile, folder: FolderColumns) -> None:
+        self.name, self.file, self.folder, self.choices = name, file, folder, file.choices
         self.is_ended = False
         self.is_literal = is_literal(file.columns)
+        self.is_streamed = False
+        self.unended_bytes = file.unended_bytes if isinstance(file, TextTable) else 0
         columns = file.columns.names
-        if "dst" in columns and "src" not in columns and "src" in _partition(name):
+        if "dst" in columns and "src" not in columns and "src" in folder.cells:
             raise InvalidInput("it is partitioned by src: keep that column in the file")
         if "src" not in columns and "id" not in columns:
             raise InvalidInput(
@@ -277,6 +252,16 @@ class _Table:
         self._unread = file.read(range(len(file.group_rows)))
         self._held = pa.table({})
         self._removed = 0
+
+    def use(self) -> ColumnUse | None:
+        return self.folder.beside(self.file.use)
+
+    def cut_at(self, size_bytes: int) -> InputBuffer:
+        with _reading(self.name), _naming(self.name):
+            if not isinstance(self.file, TextTable) or size_bytes > self.file.size_bytes:
+                raise InvalidInput(_NOT_GROWN)
+            cut = TextTable(self.file.path, self.choices, size_bytes)
+            return _Table(self.name, cut, self.folder)
 
     def fill(self, rows: int) -> int:
         while len(self._held) < rows and not self.is_ended:
@@ -292,14 +277,14 @@ class _Table:
     def peek(self, rows: int, schema: Schema) -> Batch:
         with _reading(self.name), _naming(self.name):
             require_conventions(lasting(schema.conventions), self.file.columns)
-            table = self._held[:rows]
-            for column, cell in _partition(self.name).items():
-                if column.strip().lower() not in ("src", *our_names(table.column_names)):
-                    table = table.append_column(column, pa.repeat(pa.scalar(cell), len(table)))
+            table = self.folder.added_to(self._held[:rows])
+            if self.choices.has_moments:  # or it would be taken for a time that is not used
+                table = table.drop([x for x in table.column_names if x.strip().lower() == "at"])
             try:
                 updates = updates_from_table(table, schema)
                 columns = our_names(table.column_names)
                 batch = check(self._typed_by_folder(updates, columns, schema), schema)
+                self.folder.require_agreement(batch, schema)
             except InvalidRow as bad:
                 raise InvalidRow(self._removed + bad.row, bad.reason) from bad
             if batch.features.size:
@@ -310,9 +295,11 @@ class _Table:
         return InvalidInput(f"{self.name}: {InvalidRow(self._removed + update, reason)}")
 
     def times(self, name: str, needed: Bools) -> Int64s:
-        table = self._held[: len(needed)]
+        table = self.folder.added_to(self._held[: len(needed)])
         table = table.rename_columns([each.strip().lower() for each in table.column_names])
-        return arrow.times(table, name, needed & (name in table.column_names)).view(np.int64)
+        times = arrow.times(table, name, needed & (name in table.column_names)).view(np.int64)
+        self.folder.require_same_times(name, times, needed)
+        return times
 
     def _require_same_tables(self, schema: Schema) -> None:
         try:
@@ -331,7 +318,7 @@ class _Table:
         return self._removed / self.file.rows if self.file.rows else None
 
     def _typed_by_folder(self, updates: Updates, columns: list[str], schema: Schema) -> Updates:
-        folder = _type_folder(self.name, schema)
+        folder = self.folder.type_folder(schema)
         if not folder or folder.column in columns:
             return updates
         named: dict[str, Any] = {folder.column: folder.type_number()}
@@ -350,18 +337,37 @@ class _Event(Update, forbid_unknown_fields=True, gc=False):
 
 
 class _JsonLines:
-    def __init__(self, name: str, source: _Bytes, choices: ColumnChoices) -> None:
+    def __init__(self, name: str, source: _Bytes, folder: FolderColumns, is_piped: bool) -> None:
         self.name = name
         self.is_ended = False
         self.is_literal = False  # until an edge's line has an op, as every vertex's must
-        self._source, self._choices = source, choices
+        self.is_streamed = is_piped
+        self.unended_bytes = 0  # half an object is never valid
+        self._source, self._folder, self.choices = source, folder, folder.choices
         self._read_bytes = self._held_bytes = len(source.head)
         text_tables.refuse_unreadable(source.head)
         *self._held, self._unfinished = source.head.removeprefix(codecs.BOM_UTF8).split(b"\n")
         self._removed = 0
-        self._type = _Event if choices.has_moments else Update
+        self._type = _Event if self.choices.has_moments else Update
         self._decoder = msgspec.json.Decoder(self._type)
         self._times: dict[str, list[Any]] = {}
+
+    def use(self) -> ColumnUse | None:
+        return None
+
+    def cut_at(self, size_bytes: int) -> InputBuffer:
+        raise InvalidInput(f"{self.name}: {_NOT_GROWN}")
+
+    def whole(self) -> "_JsonLines | None":
+        """Another reader of all the lines, if they come at once and are few enough to hold."""
+        held = 0
+        while self._held_bytes <= _HELD_BYTES and self.fill(sys.maxsize) >= held + _QUICK_LINES:
+            held = len(self._held)
+        if not self.is_ended:
+            return None
+        self.is_streamed, other = False, copy.copy(self)
+        other._held = self._held.copy()
+        return other
 
     def fill(self, rows: int) -> int:
         deadline_s = time.monotonic() + FILL_S
@@ -376,22 +382,21 @@ class _JsonLines:
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         objects = [self._decode(row) for row in self._filled(rows)]
-        for name in ("at", "time") if self._choices.has_moments else ():
-            self._times[name] = [getattr(each, name) for each in objects]
-        for each in () if schema.has_times else objects:
-            each.time = None
         self.is_literal |= any(
             each.op is not msgspec.UNSET and OPS[each.op] in EDGE_OPS for each in objects
         )
         with _naming(self.name):
-            if partition := _partition(self.name):
-                _fill_in_partition(objects, partition, schema)
-            if folder := _type_folder(self.name, schema):
-                _fill_in_type(objects, folder)
+            self._folder.fill_in(objects, schema)
+        for name in ("at", "time") if self.choices.has_moments else ():
+            self._times[name] = [getattr(each, name) for each in objects]
+        for each in () if schema.has_times else objects:
+            each.time = None
         try:
-            return check(updates_from_objects(objects, schema), schema)
+            batch = check(updates_from_objects(objects, schema), schema)
+            self._folder.require_agreement(batch, schema)
         except InvalidRow as bad:
             raise self.complaint(bad.row, bad.reason) from bad
+        return batch
 
     def complaint(self, update: int, reason: str) -> InvalidInput:
         return self._complaint(self._filled(len(self._held))[update], reason)
@@ -405,7 +410,9 @@ class _JsonLines:
         return self._read_bytes / size_bytes if (size_bytes := self._source.size_bytes) else None
 
     def times(self, name: str, needed: Bools) -> Int64s:
-        return as_times(name, self._times[name], len(needed), needed)
+        times = as_times(name, self._times[name], len(needed), needed)
+        self._folder.require_same_times(name, times, needed)
+        return times
 
     def _filled(self, rows: int) -> list[int]:
         return [row for row, line in enumerate(self._held[:rows]) if line.strip()]
@@ -426,10 +433,11 @@ class _JsonLines:
     def _decode(self, row: int) -> Update:
         line = self._held[row]
         try:
-            if not self._choices.sources and not self._choices.ignored:
+            if not self.choices.sources and not self.choices.ignored:
                 return self._decoder.decode(line)
             fields = msgspec.json.decode(line, type=dict[str, Any])
-            return msgspec.convert(_chosen_fields(fields, self._choices), self._type)
+            self.choices = self.choices.settled_by(chosen := self.choices.chosen(list(fields)))
+            return msgspec.convert(_chosen_fields(fields, chosen, self.choices), self._type)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InvalidInput) as error:
             raise self._complaint(row, f"{error}{_advice(line, str(error))}") from error
 
@@ -437,10 +445,11 @@ class _JsonLines:
         return InvalidInput(f"{self.name}: line {self._removed + row + 1}: {reason}")
 
 
-def _chosen_fields(fields: dict[str, Any], choices: ColumnChoices) -> dict[str, Any]:
+def _chosen_fields(
+    fields: dict[str, Any], chosen: dict[str, list[str]], choices: ColumnChoices
+) -> dict[str, Any]:
     if choices.counts_rows:
         raise InvalidInput("JSON lines have no row numbers to take for ids")
-    chosen = choices.chosen(list(fields))
     taken = choices.left_out(list(fields)).union(*chosen.values())
     kept = {name: value for name, value in fields.items() if name not in taken}
     for field, names in chosen.items():
@@ -460,27 +469,3 @@ def _advice(line: bytes, error: str) -> str:
     if line.strip() in (b"{", b"[") or line.lstrip().startswith(b"["):
         return ". Write each update as one object on a line of its own"
     return ""
-
-
-def _fill_in_partition(objects: list[Update], partition: dict[str, Any], schema: Schema) -> None:
-    """As in a table, a column is used only for the rows that it is about."""
-    for each in objects:
-        if each.op is msgspec.UNSET and "op" in partition:
-            if partition["op"] not in OPS:
-                raise InvalidInput(f"its folder gives the op {partition['op']}, which is unknown")
-            each.op = partition["op"]
-        column = "kind" if OPS[each.op] in EDGE_OPS else "type"
-        if getattr(each, column) is None:
-            setattr(each, column, partition.get(column))
-        if each.time is None and schema.has_times:
-            each.time = partition.get("time")
-        if OPS[each.op] in (Op.ADD_EDGE, Op.SET_FEATURES):
-            refuse_marked(partition, column == "kind", used=("op", column))
-    if any(OPS[each.op] in EDGE_OPS for each in objects):
-        refuse_unused(list(partition), schema)
-
-
-def _fill_in_type(objects: list[Update], folder: _TypeFolder) -> None:
-    for each in objects:
-        if getattr(each, folder.column) is None:
-            setattr(each, folder.column, folder.type_number())

@@ -2,13 +2,15 @@
 
 A batch's sequence is its first row, plus one for each batch that was abandoned. Whoever finds an
 input's bookmark sees to the batch that it names, once it has checked that its input is the same up
-to there. A batch that turns out too large is replaced by its first rows.
+to there. A batch that turns out too large is replaced by its first rows. A last line that was
+applied without its end, and has grown since, is replaced by a batch of its own.
 """
 
 import asyncio
 import contextlib
+import logging
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -16,6 +18,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from graphtide.cluster.loading import mirrors
 from graphtide.connectors.exactly_once import (
     SMALL_BATCH_ROWS,
     BookmarkedWriter,
@@ -24,7 +27,8 @@ from graphtide.connectors.exactly_once import (
     TooLarge,
     share_of,
 )
-from graphtide.connectors.files import InputBuffer
+from graphtide.connectors.files import InputBuffer, refuse_balanced
+from graphtide.connectors.growing import leaves_a_trace, trace_of, undoing
 from graphtide.log.connection import Log
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
@@ -35,7 +39,9 @@ from graphtide.protocol.conventions import merged, of_tables
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NO_TIME, too_far_ahead
-from graphtide.protocol.updates import Batch, Op, encode, most_updates
+from graphtide.protocol.updates import Batch, Op, concatenated, encode, most_updates, take
+
+logger = logging.getLogger(__name__)
 
 
 class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -46,7 +52,11 @@ class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     rows: int  # 0 if no batch has been sent
     checksum: int  # of all updates up to the batch's end
     run: str = ""  # of the process that has taken it over, until its first batch
-    abandoned: int = 0  # batches, so far
+    abandoned: int = 0  # or mended batches, so far
+    unended_bytes: int = 0  # the size of the file, if its last line had no end
+    mends_bytes: int = (
+        0  # if the batch first undoes half of its row, the file's size with that half
+    )
 
     @property
     def sequence(self) -> int:
@@ -66,6 +76,7 @@ class _Reading:
         last = "attributes" if schema.attribute_width else "features"
         columns = Batch._fields.index("time" if schema.has_times else last) + 1
         self._digests = [xxhash.xxh3_64() for _ in range(columns)]
+        self._balances: mirrors.Balances = {}
 
     async def gather(self, least: int, most: int) -> int:
         """How many rows to take next. Fewer than `least` only at the end of the input."""
@@ -80,7 +91,15 @@ class _Reading:
     def drop(self, rows: int, batch: Batch) -> None:
         """Go past the rows that this batch was peeked from."""
         self.source.drop(rows)
-        self._digests = self._digests_with(batch)
+        self._digests, self._balances = self._digests_with(batch), self._balances_with(batch)
+
+    def refuse_mirrored(self, peeked: Batch) -> None:
+        """A stream cannot be judged whole, so it stops once its rows so far would be refused."""
+        try:
+            refuse_balanced(self._balances_with(peeked) if len(peeked.op) else {}, self.schema)
+        except InvalidInput as error:
+            reason = f"{error}. Only the lines before this one were applied"
+            raise self.source.complaint(0, reason) from error
 
     async def take(self, rows: int) -> None:
         self.drop(rows, await self.peek(rows))
@@ -89,6 +108,11 @@ class _Reading:
         """Of the rows that were taken, and of this batch after them."""
         digests = self._digests if peeked is None else self._digests_with(peeked)
         return checksum(b"".join(digest.digest() for digest in digests))
+
+    def _balances_with(self, batch: Batch) -> mirrors.Balances:
+        if self.source.is_literal or not self.source.is_streamed:
+            return {}
+        return mirrors.total(self._balances, mirrors.balances_of(batch, self.schema))
 
     def _digests_with(self, batch: Batch) -> list[xxhash.xxh3_64]:
         digests = [digest.copy() for digest in self._digests]
@@ -102,12 +126,21 @@ class _Part(NamedTuple):
 
     bookmark: Bookmark
     batch: Batch
+    undoing: Sequence[Batch] = ()  # what is sent before it
 
     @staticmethod
     async def of(reading: _Reading, first_row: int, rows: int, abandoned: int) -> "_Part":
         batch = await reading.peek(rows)
         named = first_row, rows, reading.checksum(batch)
-        return _Part(Bookmark(2 if abandoned else 1, *named, abandoned=abandoned), batch)
+        others = "", abandoned, reading.source.unended_bytes
+        return _Part(Bookmark(2 if abandoned else 1, *named, *others), batch)
+
+    def mending(self, size_bytes: int, undone: Sequence[Batch]) -> "_Part":
+        bookmark = msgspec.structs.replace(self.bookmark, mends_bytes=size_bytes)
+        return _Part(bookmark, self.batch, undone)
+
+    def record(self) -> bytes:
+        return encode(concatenated([*self.undoing, self.batch]) if self.undoing else self.batch)
 
 
 @dataclass
@@ -116,6 +149,7 @@ class Tally:
 
     rows: int = 0  # sent by this process, not counting a repeat
     earlier_rows: int = 0
+    false_rows: int = 0  # halves of lines that were applied, and cannot be taken back
     position: int = 0
 
 
@@ -124,9 +158,9 @@ class Ingester:
 
     def __init__(self, log: Log, schema: Schema, batch_rows: int, rows_per_s: float | None) -> None:
         self.log = log
+        self.schema = schema
         self.tally = Tally()
         self._sender = Sender(log, min(batch_rows, most_updates(schema)), rows_per_s)
-        self._schema = schema
         self._batch_rows = self._sender.batch_rows
         self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
 
@@ -137,13 +171,14 @@ class Ingester:
 
         An input with no name cannot be resumed, so it takes no writer's name and no bookmark.
         """
-        reading = _Reading(source, self._schema)
+        reading = _Reading(source, self.schema)
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
-            if of_tables(self._schema.conventions):  # a rollout may have replaced them
-                reading.schema = self._schema = await with_served_tables(self.log, self._schema)
+            if of_tables(self.schema.conventions):  # a rollout may have replaced them
+                reading.schema = self.schema = await with_served_tables(self.log, self.schema)
             part = await self._within_room(reading, last, rows)
+            reading.refuse_mirrored(part.batch)
             await self._require_near_times(source, part)
             await self._sender.pace(part.bookmark.rows)
             if writer:
@@ -163,7 +198,19 @@ class Ingester:
         """How many rows one of those has sent, if they are the first of this input. Or else 0."""
         bookmarks = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
         ends = sorted((each.first_row + each.rows, each.checksum) for each in bookmarks)
-        reading, taken = _Reading(source, self._schema), 0
+        if rows := await self._first_match(_Reading(source, self.schema), ends):
+            return rows
+        for each in bookmarks:  # its last line may have grown
+            end = each.first_row + each.rows, each.checksum
+            with contextlib.suppress(InvalidInput):
+                before = self._as_it_was(source, each.unended_bytes)
+                if rows := await self._first_match(before, [end]):
+                    return rows
+        return 0
+
+    async def _first_match(self, reading: _Reading, ends: list[tuple[int, int]]) -> int:
+        """The first of these numbers of rows at which it has the checksum beside it. Or else 0."""
+        taken = 0
         with contextlib.suppress(InvalidInput):  # those rows were all valid
             for end, expected in ends:
                 taken += await self._skip(reading, end - taken, lambda _: None)
@@ -186,7 +233,7 @@ class Ingester:
 
     async def _require_near_times(self, source: InputBuffer, part: _Part) -> None:
         """Once a batch is bookmarked, its rows can no longer be corrected."""
-        if self._schema.has_times:
+        if self.schema.has_times:
             times = part.batch.time
             if not await self._sender.accepts_time(int(times.max(initial=NO_TIME))):
                 bad = too_far_ahead(times)
@@ -199,9 +246,9 @@ class Ingester:
         while True:
             try:
                 if writer:
-                    await writer.repeat(part.bookmark.sequence, encode(part.batch), True)
+                    await writer.repeat(part.bookmark.sequence, part.record(), True)
                 else:
-                    await self._sender.write(encode(part.batch), None, None, True)
+                    await self._sender.write(part.record(), None, None, True)
             except TooLarge as refusal:
                 self._fitting_rows = share_of(refusal.room)
                 part = await _cut(reading, writer, part, self._fitting_rows)
@@ -221,12 +268,11 @@ class Ingester:
         bookmark = await _take_over(writer)
         if not bookmark.rows:
             return bookmark
-        if (batch := await self._read_up_to(reading, bookmark, on_rows)) is None:
-            raise InvalidInput(
-                f"{reading.source.name} differs from what was ingested under its name before; "
-                "to apply it as a new input, give a new --writer"
-            )
-        part = _Part(bookmark, batch)
+        batch = await self._read_up_to(reading, bookmark, on_rows)
+        undone = await self._undoing_of(reading.source, bookmark)
+        if batch is None:
+            return await self._mend(reading, writer, bookmark, undone)
+        part = _Part(bookmark, batch, undone)
         if bookmark.rows > self._batch_rows:
             part = await _cut(reading, writer, part, self._batch_rows)
         applied = await self._apply(reading, writer, part)
@@ -235,6 +281,60 @@ class Ingester:
         else:
             self.tally.rows += applied.rows
         return applied
+
+    async def _mend(
+        self, reading: _Reading, writer: BookmarkedWriter, bookmark: Bookmark, undone: list[Batch]
+    ) -> Bookmark:
+        """As `_resume`, if the input differs only in that its last line has grown."""
+        source, rows = reading.source, bookmark.rows
+        before = self._as_it_was(source, bookmark.unended_bytes)
+        batch = await self._read_up_to(before, bookmark, lambda _: None)
+        is_last = batch is not None and await before.gather(rows + 1, rows + 1) == rows
+        if batch is None or not is_last or await reading.gather(rows, rows) < rows:
+            raise _differs(source)
+        grown = await _Part.of(reading, bookmark.first_row, rows, bookmark.abandoned)
+        await self._require_near_times(source, grown)
+        sent = _Part(bookmark, batch, undone)
+        if (part := await _cut(reading, writer, sent, rows)) is not sent:
+            applied = await self._apply(reading, writer, part)
+            self.tally.rows += applied.rows
+            return applied
+        await writer.repeat(bookmark.sequence, sent.record())
+        if rows > 1:
+            await reading.take(rows - 1)
+        self.tally.earlier_rows += rows - 1
+        half = take(batch, np.array([rows - 1]), self.schema)
+        return await self._replace_half(reading, writer, bookmark, half)
+
+    async def _replace_half(
+        self, reading: _Reading, writer: BookmarkedWriter, last: Bookmark, half: Batch
+    ) -> Bookmark:
+        """Apply the next row in place of `half`, which was the end of the `last` batch."""
+        row = last.first_row + last.rows - 1
+        part = await _Part.of(reading, row, 1, last.abandoned + 1)
+        part = part.mending(last.unended_bytes, undoing(half))
+        if leaves_a_trace(half, part.batch):  # said first, since a crash must not hide it
+            logger.error("%s: row %d: %s", reading.source.name, row, trace_of(half, self.schema))
+            self.tally.false_rows += 1
+        await writer.move(msgspec.json.encode(part.bookmark))
+        self.tally.rows += 1
+        return await self._apply(reading, writer, part)
+
+    async def _undoing_of(self, source: InputBuffer, bookmark: Bookmark) -> list[Batch]:
+        """What the bookmark's batch has before the rows of the input."""
+        if not bookmark.mends_bytes:
+            return []
+        before = self._as_it_was(source, bookmark.mends_bytes)
+        await self._skip(before, bookmark.first_row, lambda _: None)
+        if await before.gather(2, 2) != 1:
+            raise _differs(source)
+        return undoing(await before.peek(1))
+
+    def _as_it_was(self, source: InputBuffer, size_bytes: int) -> _Reading:
+        with contextlib.suppress(InvalidInput):
+            if size_bytes:
+                return _Reading(source.cut_at(size_bytes), self.schema)
+        raise _differs(source)
 
     async def _read_up_to(
         self, reading: _Reading, bookmark: Bookmark, on_rows: Callable[[int], None]
@@ -261,10 +361,18 @@ async def with_served_tables(log: Log, schema: Schema) -> Schema:
     return schema._replace(conventions=merged(schema.conventions, digests))
 
 
+def _differs(source: InputBuffer) -> InvalidInput:
+    return InvalidInput(
+        f"{source.name} differs from what was ingested under its name before; "
+        "to apply it as a new input, give a new --writer"
+    )
+
+
 async def _cut(reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int) -> _Part:
     """Put the first rows of a batch in its place, unless it turns out to have been applied."""
     old = part.bookmark
     smaller = await _Part.of(reading, old.first_row, rows, old.abandoned + 1)
+    smaller = smaller.mending(old.mends_bytes, part.undoing)
     if writer and not await writer.replace(msgspec.json.encode(smaller.bookmark), old.sequence):
         return part
     return smaller

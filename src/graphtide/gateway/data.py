@@ -1,6 +1,7 @@
 """The requests that write and read. A read is answered in its own form: JSON, or Arrow."""
 
 import asyncio
+import re
 from collections.abc import Callable, Coroutine
 from contextlib import aclosing
 from functools import partial
@@ -50,6 +51,7 @@ from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
 ASSUMING_KEY = b"graphtide.assuming"  # likewise, with a list of updates as JSON
+_UPDATES_KEY = re.compile(rb'"updates"\s*:')
 
 _VALUES_IN_A_READ = 1 << 20  # of JSON
 _Read = Callable[[], Coroutine[None, None, tuple[ReadResult, str]]]
@@ -226,4 +228,6 @@ def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
 def _updates(body: bytes, is_arrow: bool, schema: Schema) -> Updates:
     if is_arrow:
         return updates_from_table(arrow_streams.decode(body, MAX_UPDATES, schema.has_times), schema)
+    if (first := _UPDATES_KEY.search(body)) and _UPDATES_KEY.search(body, first.end()):
+        raise InvalidInput("it has `updates` twice, and only the last would be read: join them")
     return updates_from_objects(requests.json(body, WriteRequest, MAX_JSON_VALUES).updates, schema)

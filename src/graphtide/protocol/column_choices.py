@@ -1,7 +1,7 @@
 """A user's word on which of a file's columns mean what, and which mean nothing."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
@@ -12,7 +12,19 @@ FIELDS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type", "t
 ROW_NUMBER = "#"  # as the name of a column
 
 _LISTED = ("features", "attributes")  # which may be put together from several columns
+_MOST_SHOWN = 12  # of a list of names
 _RANGE = re.compile(r"(.+?)\.\.(.+)")
+
+
+class ColumnUse(NamedTuple):
+    """What was made of a file's columns, for the commands to print."""
+
+    sources: dict[str, list[str]]  # by field
+    ignored: list[str]
+
+    def __str__(self) -> str:
+        used = ", ".join(f"{field} from {_listed(each)}" for field, each in self.sources.items())
+        return used + f"; ignoring {_listed(self.ignored)}" * bool(self.ignored)
 
 
 class ColumnChoices(NamedTuple):
@@ -22,16 +34,25 @@ class ColumnChoices(NamedTuple):
     ignored: Sequence[str] = ()
     has_times: bool = False  # or else `time` is one more column that is not used
     has_moments: bool = False  # for `replay`: `at` or else `time` says when each row happened
+    has_header: bool | None = None  # of a text file, if the user has said
+    given_elsewhere: Collection[
+        str
+    ] = ()  # fields that a file may lack, since its folders have them
+    settled: Mapping[str, Sequence[str]] = {}  # the columns of a data set's first file, by field
+    has_dst_first: bool = False  # whether another file of the data set has the header dst, src
 
     @staticmethod
     def of(
-        sources: Mapping[str, Sequence[str]], ignored: Iterable[str], has_moments: bool = False
+        sources: Mapping[str, Sequence[str]],
+        ignored: Iterable[str],
+        has_moments: bool = False,
+        has_header: bool | None = None,
     ) -> "ColumnChoices":
         """Raises `InvalidInput`."""
         fields = (*FIELDS, "at") if has_moments else FIELDS
         if unknown := sources.keys() - fields:
             raise InvalidInput(f"{min(unknown)!r} is not one of the fields {', '.join(fields)}")
-        return ColumnChoices(sources, tuple(ignored), has_moments, has_moments)
+        return ColumnChoices(sources, tuple(ignored), has_moments, has_moments, has_header)
 
     def for_schema(self, schema: Schema) -> "ColumnChoices":
         """Raises `InvalidInput` if a column was chosen for times that the model has no use for."""
@@ -43,31 +64,115 @@ class ColumnChoices(NamedTuple):
     def counts_rows(self) -> bool:
         return any(ROW_NUMBER in each for each in self.sources.values())
 
+    @property
+    def fields(self) -> list[str]:
+        """Those that are used."""
+        return [x for x in FIELDS if x != "time" or self.has_times] + ["at"] * self.has_moments
+
+    def names_a_key(self, cells: Sequence[str]) -> bool:
+        """Whether a line has a name that only a header would: src, id or one that was chosen."""
+        own = () if self.sources.keys() & {"src", "id"} else ("src", "id")
+        return any(_matches(each, cells) for each in (*own, *self._chosen_names()))
+
+    def count_known(self, cells: Sequence[str]) -> int:
+        """How many of a line's cells are names of fields, or were chosen."""
+        return len({x for each in (*FIELDS, *self._chosen_names()) for x in _matches(each, cells)})
+
     def chosen(self, names: Sequence[str]) -> dict[str, list[str]]:
         """The columns for each field that has a choice. Raises `InvalidInput`."""
         found: dict[str, list[str]] = {}
         for field, patterns in self.sources.items():
-            for pattern in patterns:
-                if not (matches := _matches(pattern, names)):
-                    raise InvalidInput(f"it has no column {pattern} for {field}, among {names}")
-                found.setdefault(field, []).extend(matches)
-            if len(found.get(field, ())) != 1 and field not in _LISTED:
-                raise InvalidInput(f"{field} needs one column, not {found.get(field, [])}")
-        return found
+            matches = [self._picked(pattern, names) for pattern in patterns]
+            if not any(matches) and field in self.given_elsewhere:
+                continue
+            if [] in matches:
+                lacking = patterns[matches.index([])]
+                raise InvalidInput(f"it has no column {lacking} for {field}, among {names}")
+            if field not in self.settled:
+                for pattern, some in zip(patterns, matches, strict=True):
+                    _require_one_order(field, pattern, some)
+            found[field] = self._as_settled(field, [x for each in matches for x in each], names)
+            if len(found[field]) != 1 and field not in _LISTED:
+                raise InvalidInput(f"{field} needs one column, not {found[field]}")
+        return {field: columns for field, columns in found.items() if columns}
+
+    def chosen_among(self, names: Sequence[str]) -> dict[str, str]:
+        """For each field that was given just one of these by its name, that one."""
+        return {
+            field: name
+            for field, patterns in self.sources.items()
+            for name in names
+            if list(map(_folded, patterns)) == [_folded(name)]
+        }
+
+    def settled_by(self, chosen: Mapping[str, Sequence[str]]) -> "ColumnChoices":
+        """For the rest of a data set, given what was `chosen` in one of its files."""
+        lists = {field: list(map(_folded, chosen[field])) for field in _LISTED if field in chosen}
+        return self._replace(settled={**lists, **self.settled})
 
     def left_out(self, names: Sequence[str]) -> set[str]:
         """Those that are ignored, and those whose field is given another column."""
-        ignored = {name for pattern in self.ignored for name in _matches(pattern, names)}
-        return ignored | {name for name in names if name.strip().lower() in self.sources}
+        return self._ignored(names) | {name for name in names if _folded(name) in self.sources}
+
+    def _chosen_names(self) -> list[str]:
+        """Those that are not numbers of columns."""
+        return [x for each in self.sources.values() for x in each if any(map(str.isalpha, x))]
+
+    def _ignored(self, names: Sequence[str]) -> set[str]:
+        return {name for pattern in self.ignored for name in _matches(pattern, names)}
+
+    def _picked(self, pattern: str, names: Sequence[str]) -> list[str]:
+        """A pattern yields to one in `ignored` that is narrower, and not to `*`."""
+        matches = _matches(pattern, names)
+        ignored = (set(_matches(each, names)) for each in self.ignored)
+        unwanted = set[str]().union(*(each for each in ignored if not each.issuperset(matches)))
+        return [name for name in matches if name not in unwanted]
+
+    def _as_settled(self, field: str, own: list[str], names: Sequence[str]) -> list[str]:
+        """Of two orders, only one that counts up, as f1, f2, f10 does, is beyond doubt."""
+        first, folded = self.settled.get(field), list(map(_folded, own))
+        if first is None or first == folded:
+            return own
+        spelled = {_folded(name): name for name in names}
+        if set(folded) <= set(first) <= spelled.keys() and first == sorted(first, key=_by_number):
+            return [spelled[name] for name in first]
+        raise InvalidInput(
+            f"its {field} would be {_listed(own)}, and those before it are {_listed(first)}. "
+            f"Name each in the model's order, as in {field}=a,b,c"
+        )
 
 
 NO_CHOICES = ColumnChoices()
 
 
+def _folded(name: str) -> str:
+    return name.strip().lower()
+
+
+def _require_one_order(field: str, pattern: str, names: list[str]) -> None:
+    """A pivot sorts f1, f10, f2 as text, and the model may have been trained on either order."""
+    is_numbered = len({re.sub(r"\d+", "", _folded(name)) for name in names}) == 1
+    if is_numbered and not _RANGE.fullmatch(pattern) and names != sorted(names, key=_by_number):
+        raise InvalidInput(
+            f"{pattern} matches {_listed(names)}, which do not count up. For that order give "
+            f"{field}={names[0]}..{names[-1]}, and for another name each, or give one pattern "
+            f"for each length, as in {field}=f?,f??"
+        )
+
+
+def _by_number(name: str) -> str:
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(20), _folded(name))
+
+
+def _listed(names: Sequence[str]) -> str:
+    shown = " ".join(map(repr, names[:_MOST_SHOWN]))
+    return shown + f" and {len(names) - _MOST_SHOWN:,} more" * (len(names) > _MOST_SHOWN)
+
+
 def _matches(pattern: str, names: Sequence[str]) -> list[str]:
     if pattern in names or pattern == ROW_NUMBER:
         return [pattern]
-    folded, pattern = [name.strip().lower() for name in names], pattern.strip().lower()
+    folded, pattern = list(map(_folded, names)), _folded(pattern)
     if (ends := _RANGE.fullmatch(pattern)) and ends[1] in folded and ends[2] in folded:
         return list(names[folded.index(ends[1]) : folded.index(ends[2]) + 1])
     return [name for name, each in zip(names, folded, strict=True) if fnmatchcase(each, pattern)]

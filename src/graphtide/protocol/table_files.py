@@ -6,7 +6,7 @@ Only the columns that are used are read, and those that could mark a row as dele
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 
 import numpy as np
@@ -16,13 +16,15 @@ import pyarrow.compute as pc
 from graphtide.protocol import text_tables
 from graphtide.protocol.arrow import noticed_columns, our_names
 from graphtide.protocol.casts import as_numbers, plain
-from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices
+from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices, ColumnUse
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.frames import hidden_indexes, index_ranges, require_same_as_indexes
 from graphtide.protocol.parquet import open_parquet, read_rows
+from graphtide.protocol.totals import without_totals
 from graphtide.protocol.unused_columns import watched_names
 
 _TEXT_ROW_BYTES = 16  # a guess, for sharing out files whose rows have not been counted
+_DECIMAL_COMMAS = r"^\s*([-+]?\d+\s+)*[-+]?\d+,\d+(\s+[-+]?\d+(,\d+)?)*\s*$"
 
 
 class TableFile(ABC):
@@ -35,6 +37,7 @@ class TableFile(ABC):
         self._ranges = index_ranges(found, rows) if rows is not None else {}
         self.their_names = names = [*found.names, *self._ranges]
         self._sources = choices.chosen(names)
+        self.choices = choices.settled_by(self._sources)  # for the data set's other files
         self._spoken_for = choices.left_out(names).union(*self._sources.values())
         others = [name for name in names if name not in self._spoken_for]
         self._own = [
@@ -59,6 +62,14 @@ class TableFile(ABC):
         indexes = (each for each in self._hidden.values() if isinstance(each, str))
         needed = *self._used, *indexes, *watched_names(unused, lacks_time)
         self._needed = list(dict.fromkeys(needed))
+
+    @property
+    def use(self) -> ColumnUse:
+        own = zip(our_names(self._own), self._own, strict=True)
+        sources = {ours.strip().lower(): [theirs] for ours, theirs in own} | self._sources
+        sources = {field: sources[field] for field in self.choices.fields if field in sources}
+        used = set[str]().union(*sources.values())
+        return ColumnUse(sources, [name for name in self.their_names if name not in used])
 
     def read(self, groups: Sequence[int], first_row: int = 0) -> Iterator[pa.Table]:
         for table in self._read(groups):
@@ -106,33 +117,72 @@ class ParquetTable(TableFile):
 
 
 class TextTable(TableFile):
-    def __init__(self, path: Path, choices: ColumnChoices) -> None:
-        chosen = (name.lower() for names in choices.sources.values() for name in names)
-        expected = {"src", "id", *(name for name in chosen if not name.isdecimal())}
-        self._path, self._layout = path, text_tables.layout_of(path, expected)
+    """It reads only what the file had when it was opened, or its first `size_bytes`."""
+
+    def __init__(self, path: Path, choices: ColumnChoices, size_bytes: int | None = None) -> None:
+        self.path = path
+        self.size_bytes = path.stat().st_size if size_bytes is None else size_bytes
+        is_ended = text_tables.ended_bytes(path, self.size_bytes) == self.size_bytes
+        self.unended_bytes = 0 if is_ended else self.size_bytes
+        self._open = partial(text_tables.open_bytes, path, self.size_bytes)
+        self._layout = layout = text_tables.read_layout(self._open, choices)
+        self.group_rows = [layout.has_rows * (1 + self.size_bytes // _TEXT_ROW_BYTES)]
+        found = pa.schema((name, pa.string()) for name in layout.names)
+        has_choice = choices.sources.keys() - set(choices.given_elsewhere)
+        super().__init__(found, choices if has_choice else self._by_place(choices), None)
+        has_dst_first = choices.has_dst_first or our_names(layout.names) == ["dst", "src"]
+        self.choices = choices.settled_by(self._sources)._replace(has_dst_first=has_dst_first)
+
+    def _by_place(self, choices: ColumnChoices) -> ColumnChoices:
+        """Two columns that have only numbers are src and dst."""
         names = self._layout.names
-        if not self._layout.has_header and not choices.sources:
-            if len(names) != 2:
-                raise InvalidInput(
-                    f"it has {len(names)} columns and no header: say which mean what, by number"
-                )
-            choices = choices._replace(sources={"src": ["1"], "dst": ["2"]})
-        self._drops_empty_rows = not choices.counts_rows  # which spreadsheets write as ,,,
-        self.group_rows = [self._layout.has_rows * (1 + path.stat().st_size // _TEXT_ROW_BYTES)]
-        self._found = pa.schema((name, pa.string()) for name in names)
-        super().__init__(self._found, choices, None)
+        if self._layout.has_header and names != ["0", "1"]:
+            return choices
+        if len(names) != 2:
+            raise InvalidInput(
+                f"it has {len(names)} columns and no header: say which mean what, by number"
+            )
+        if choices.has_dst_first:
+            raise InvalidInput("it has no header, and another file has dst first: give it one")
+        return choices._replace(sources={**choices.sources, "src": names[:1], "dst": names[1:]})
 
     def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        columns = self._needed
-        for table in text_tables.read_text(self._path, self._layout, columns):
+        text_tables.refuse_stray_quotes(self._open, self._layout, self._used)
+        if self.choices.counts_rows:
+            text_tables.refuse_gaps(self._open, self._layout)
+        first = self._layout.names[0]
+        label = None if first in self._used else first
+        columns = self._needed + [first] * (first not in self._needed)
+        tables = without_totals(self._tables(columns), self._stored("src", "dst"), label)
+        return (each.select(self._needed) for each in tables)
+
+    def _stored(self, *fields: str) -> list[str]:
+        sources = self.use.sources
+        return [x for field in fields for x in sources.get(field, ()) if x in self._used]
+
+    def _tables(self, columns: list[str]) -> Iterator[pa.Table]:
+        numbers = self._stored("features", "attributes") if self._layout.separator == ";" else []
+        for table in text_tables.read_text(self._open, self._layout, columns):
             try:
                 used = [table[name].cast(pa.string()) for name in self._used]
             except pa.ArrowInvalid as error:
                 raise InvalidInput("it is not in UTF-8: save it so") from error
             rows = pa.Table.from_arrays(used + table.columns[len(used) :], columns)
-            if self._drops_empty_rows and all(each.null_count for each in rows.columns):
-                rows = rows.filter(reduce(pc.or_, map(pc.is_valid, rows.columns)))
+            for name in numbers:
+                _refuse_decimal_commas(name, rows[name])
+            # Spreadsheets write an empty row as ,,,
+            needed = rows.select(self._needed).columns
+            if not self.choices.counts_rows and all(each.null_count for each in needed):
+                rows = rows.filter(reduce(pc.or_, map(pc.is_valid, needed)))
             yield rows
+
+
+def _refuse_decimal_commas(name: str, cells: pa.ChunkedArray) -> None:
+    for cell in cells.filter(pc.match_substring_regex(cells, _DECIMAL_COMMAS))[:1].to_pylist():
+        raise InvalidInput(
+            f"{name} is {cell[:40]!r}, which may have a decimal comma: write a decimal point, or "
+            "put a list in brackets"
+        )
 
 
 def _side_by_side(names: list[str], columns: list[pa.ChunkedArray]) -> pa.Array:

@@ -8,16 +8,26 @@ import codecs
 import csv
 import io
 import re
-from collections.abc import Collection, Iterator
-from itertools import chain, islice
+from collections.abc import Callable, Collection, Iterator
+from itertools import chain, takewhile
 from pathlib import Path
-from typing import NamedTuple
+from typing import TextIO
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.column_choices import ColumnChoices
+from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.text_layout import (
+    FAILED_FORMULA,
+    HEAD_BYTES,
+    SPACES,
+    TextLayout,
+    is_comment,
+    is_empty,
+    layout_of,
+)
 
 NAME = re.compile(r".*\.([ctp]sv|tab|txt|edges|edgelist|el)(\.(gz|gzip|zstd?|bz2|lz4))?", re.I)
 _CODECS = {b"\x1f\x8b": "gzip", b"(\xb5/\xfd": "zstd", b"BZh": "bz2", b'\x04"M\x18': "lz4"}
@@ -28,33 +38,27 @@ _UNREADABLE = {
     (b"ARROW1", b"\xff\xff\xff\xff"): "it is in Arrow's own format: save it as Parquet",
     (b"%%MatrixMarket",): "it is a Matrix Market file: remove its comments and its line of sizes",
 }
-_HEAD_BYTES = 1 << 20  # in which the header must be
 _BLOCK_BYTES = 4 << 20  # which is also the longest row
-_MOST_TITLES = 20
-_SEPARATORS = "\t,;|"
-_SPACES = " "  # as a separator, any run of spaces and tabs
-_COMMENT = r"^\s*[#%]"
-_FAILED_FORMULA = r"^\s*#(N/A|[A-Z/0]+[!?])"  # a spreadsheet's cell, which is no comment
 _NULLS = ["", "NULL", "null", "\\N"]
-_NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
+
+Opener = Callable[[], pa.NativeFile]
 
 
-class TextLayout(NamedTuple):
-    """Without a header, columns are named by their numbers, from 1."""
-
-    names: list[str]
-    separator: str
-    skipped_lines: int
-    has_header: bool
-    has_rows: bool = True
-
-
-def open_bytes(path: Path) -> pa.NativeFile:
-    """From the start, and unpacked if its first bytes say that it is compressed."""
+def open_bytes(path: Path, size_bytes: int | None = None) -> pa.NativeFile:
+    """The file, or so much of its start. Unpacked if its first bytes say that it is compressed."""
     file = pa.OSFile(str(path))
-    head = file.read_at(4, 0)
-    codec = next((name for magic, name in _CODECS.items() if head.startswith(magic)), None)
-    return pa.input_stream(file.get_stream(0, file.size()), compression=codec)
+    stream = file.get_stream(0, file.size() if size_bytes is None else size_bytes)
+    return pa.input_stream(stream, compression=_codec(file))
+
+
+def ended_bytes(path: Path, size_bytes: int) -> int:
+    """How many of a file's first bytes are whole lines. A compressed one shows its own end."""
+    with pa.OSFile(str(path)) as file:
+        if _codec(file) or not size_bytes or file.read_at(1, size_bytes - 1) in b"\r\n":
+            return size_bytes
+        start = max(0, size_bytes - _BLOCK_BYTES)
+        tail: bytes = file.read_at(size_bytes - start, start)
+    return start + 1 + max(tail.rfind(b"\n"), tail.rfind(b"\r"))
 
 
 def refuse_unreadable(head: bytes) -> None:
@@ -66,54 +70,28 @@ def refuse_unreadable(head: bytes) -> None:
         raise InvalidInput("it is neither Parquet nor text in UTF-8. If it is UTF-16, convert it")
 
 
-def layout_of(path: Path, expected: Collection[str]) -> TextLayout:
-    """A header is the first line with one of the `expected` names, which are in lower case."""
-    with open_bytes(path) as file:
-        refuse_unreadable(head := file.read(_HEAD_BYTES))
-    lines = [
-        each.decode(errors="replace") for each in head.removeprefix(codecs.BOM_UTF8).splitlines()
-    ]
-    plain = [number for number in range(len(lines)) if not _is_blank(lines[number])]
-    if not plain:
-        raise InvalidInput("it has neither a header nor a row: export it again")
-    for number in plain[:_MOST_TITLES]:
-        cells, separator = _split(lines[number])
-        if _is_header(cells, expected) and (separator != _SPACES or _fits(cells, lines, number)):
-            has_rows = number < plain[-1] or len(head) == _HEAD_BYTES
-            return TextLayout(cells, separator, number + 1, has_header=True, has_rows=has_rows)
-        if (
-            len(cells) > 1
-            and _NUMBER.fullmatch(cells[0])
-            and any(map(_NUMBER.fullmatch, cells[1:]))
-        ):
-            if number != plain[0]:
-                break
-            # NumPy's `savetxt` writes the header as a comment.
-            names, _ = _split(lines[number - 1].lstrip("#% ") if number else "")
-            if len(names) == len(cells) and _is_header(names, expected):
-                return TextLayout(names, separator, number, has_header=True)
-            names = [str(each + 1) for each in range(len(cells))]
-            return TextLayout(names, separator, number, has_header=False)
-    cells, separator = _split(lines[plain[0]])
-    return TextLayout(cells, separator, plain[0] + 1, has_header=True)
+def read_layout(opener: Opener, choices: ColumnChoices) -> TextLayout:
+    """Raises `InvalidInput`."""
+    csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
+    with opener() as file:
+        refuse_unreadable(head := file.read(HEAD_BYTES))
+    return layout_of(head, choices)
 
 
-def read_text(path: Path, layout: TextLayout, columns: list[str]) -> Iterator[pa.Table]:
+def read_text(opener: Opener, layout: TextLayout, columns: list[str]) -> Iterator[pa.Table]:
     """Those columns, as bytes. Comments and blank lines are left out. Raises PyArrow's errors."""
-    is_spaced = layout.separator == _SPACES
+    is_spaced = layout.separator == SPACES
     names = ["line"] if is_spaced else [str(each) for each in range(len(layout.names))]
     wanted = list(map(layout.names.index, columns))
     if not layout.has_rows:
         return
-    if not is_spaced:
-        _refuse_stray_quotes(path, layout)
-    with open_bytes(path) as file:
+    with opener() as file:
+        file.read(layout.start_bytes)
         batches = pyarrow.csv.open_csv(
             file,
             pyarrow.csv.ReadOptions(
                 use_threads=False,
                 block_size=_BLOCK_BYTES,
-                skip_rows=layout.skipped_lines,
                 column_names=names,
             ),
             pyarrow.csv.ParseOptions(
@@ -137,51 +115,82 @@ def read_text(path: Path, layout: TextLayout, columns: list[str]) -> Iterator[pa
             yield pa.Table.from_arrays(cells, columns)
 
 
-def _refuse_stray_quotes(path: Path, layout: TextLayout) -> None:
+def refuse_stray_quotes(opener: Opener, layout: TextLayout, used: Collection[str]) -> None:
     """Arrow takes all that follows a quote for one cell, rows and all, even if it is not closed."""
-    csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
-    with io.TextIOWrapper(open_bytes(path), "latin-1", newline="") as file:
-        lines = islice(file, layout.skipped_lines, None)
+    if (separator := layout.separator) == SPACES:
+        return
+    cell = f'(?:"(?:[^"]++|"")*+"|(?!"))[^{separator}]*+'
+    is_closed = re.compile(f"{cell}(?:[{separator}]{cell})*+").fullmatch
+    with _lines(opener, layout) as lines:
         for line in lines:
-            if '"' in line and line.count('"') % 2:
-                rows = csv.reader(chain([line], lines), delimiter=layout.separator, strict=True)
-                try:
-                    next(rows)
-                except csv.Error:
-                    if rows.line_num > 1:
-                        raise InvalidInput(
-                            f"the line {line.strip()[:60]!r} opens a quote that no cell closes, "
-                            "which would hide the rows after it. Remove it, or quote the cell"
-                        ) from None
+            if '"' in line and not is_closed(line):
+                spanned = _spanned(line, lines, separator)
+                if _are_rows(spanned, layout, used):
+                    raise InvalidInput(
+                        f"the line {line.strip()[:60]!r} opens a quote that a later row closes, "
+                        "which would hide the rows between. Remove it, or quote the cell"
+                    )
 
 
-def _split(line: str) -> tuple[list[str], str]:
-    """By the separator that gives the most cells, or else by spaces."""
+def refuse_gaps(opener: Opener, layout: TextLayout) -> None:
+    """Raise `InvalidInput` if a row follows an empty line, which may or may not count as one."""
+    with _lines(opener, layout) as lines:
+        rows = sum(not is_comment(each) for each in takewhile(lambda x: not is_empty(x), lines))
+        if not all(map(_is_blank, lines)):
+            reason = "it is empty, which leaves the later rows' numbers in doubt: fill or remove it"
+            raise InvalidRow(rows, reason)
+
+
+def _codec(file: pa.NativeFile) -> str | None:
+    head = file.read_at(4, 0)
+    return next((name for magic, name in _CODECS.items() if head.startswith(magic)), None)
+
+
+def _lines(opener: Opener, layout: TextLayout) -> TextIO:
+    (file := opener()).read(layout.start_bytes)
+    return io.TextIOWrapper(file, "latin-1", newline="")
+
+
+def _spanned(first: str, lines: Iterator[str], separator: str) -> list[str]:
+    """The lines of a row whose first leaves a quote open."""
+    spanned = list[str]()
+
+    def noted() -> Iterator[str]:
+        for line in chain([first], lines):
+            spanned.append(line)
+            yield line
+
     try:
-        ways = [(next(csv.reader([line], delimiter=each), []), each) for each in _SEPARATORS]
-    except csv.Error as error:
-        raise InvalidInput(f"it is not a table of text: {error}") from error
-    cells, separator = max(ways, key=lambda way: len(way[0]))
-    is_list = separator == "\t" and all(map(_NUMBER.fullmatch, line.split()))
-    return (line.split(), _SPACES) if len(cells) < 2 or is_list else (cells, separator)
+        next(csv.reader(noted(), delimiter=separator, strict=True))
+    except csv.Error:
+        if len(spanned) > 1:
+            raise InvalidInput(
+                f"the line {first.strip()[:60]!r} opens a quote that no cell closes, "
+                "which would hide the rows after it. Remove it, or quote the cell"
+            ) from None
+    return spanned
 
 
-def _is_header(cells: list[str], expected: Collection[str]) -> bool:
-    return any(cell.strip().lower() in expected for cell in cells)
+def _are_rows(lines: list[str], layout: TextLayout, used: Collection[str]) -> bool:
+    """Whether the first and some other would each be a row, if their quotes were only text."""
 
+    def is_row(line: str) -> bool:
+        cells = line.split(layout.separator)
+        own = [
+            cell.strip() for name, cell in zip(layout.names, cells, strict=False) if name in used
+        ]
+        is_whole = len(cells) >= len(layout.names) and not any(x.count('"') % 2 for x in own)
+        return is_whole and any(each.strip('"').isdecimal() for each in own)
 
-def _fits(cells: list[str], lines: list[str], number: int) -> bool:
-    """A title may have the word "id" in it too."""
-    return all(len(line.split()) in (0, len(cells)) for line in lines[number + 1 : number + 2])
+    return is_row(lines[0]) and any(map(is_row, lines[1:]))
 
 
 def _is_blank(line: str) -> bool:
-    is_comment = re.match(_COMMENT, line) and not re.match(_FAILED_FORMULA, line)
-    return bool(is_comment) or not line.strip(_SEPARATORS + _SPACES + "\x1a")
+    return is_comment(line) or is_empty(line)
 
 
 def _spaced_cells(lines: pa.Array, count: int, wanted: list[int]) -> list[pa.Array]:
-    lines = lines.filter(pc.match_substring_regex(lines, rf"^\s*[^\s#%\x1a]|{_FAILED_FORMULA}"))
+    lines = lines.filter(pc.match_substring_regex(lines, rf"^\s*[^\s#%\x1a]|{FAILED_FORMULA}"))
     cells = pc.ascii_split_whitespace(pc.ascii_trim_whitespace(lines.view(pa.string())))
     if (row := pc.index(pc.not_equal(pc.list_value_length(cells), count), True).as_py()) >= 0:
         line = lines[row].as_py().decode(errors="replace")

@@ -63,6 +63,7 @@ from graphtide.kernels.threads import Pool
 from graphtide.log.connection import Log, NoAnswer, connect
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import bind
+from graphtide.metadata.loaded_files import Beginning, record_loaded
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
 from graphtide.node.tuning import return_freed_memory
@@ -190,6 +191,7 @@ class _Loader:
         self._bulletin = Bulletin(part=part.number, address=(part.host, listener.getsockname()[1]))
         self._sources: asyncio.Future[Sources] = asyncio.get_running_loop().create_future()
         self._writers: list[bytes] = []  # of a backup, if it is for this part to restore them
+        self._beginnings: dict[Path, Beginning] = {}  # of its files of edges
         self._is_over = threading.Event()
         self._serving = ExitStack()
 
@@ -267,6 +269,8 @@ class _Loader:
             workers = orders.layout.workers
             rows = CheckedRows(self._scratch, described.schema, workers, described.partitioner)
             bulletin.sample = (await asyncio.to_thread(self._route, orders, rows)).tobytes()
+            own = self._beginnings.values()
+            await record_loaded(Registry(self._log), orders.layout.number, bulletin.part, own)
             bulletin.awaits_sources = True
             sources = await self._sources
             if self._writers:
@@ -346,6 +350,8 @@ class _Loader:
             for batch in _capped(read_piece(piece, schema)):
                 if piece.table == "edges":
                     self._weigh_edges(piece, batch, schema)
+                    if piece.first_row == 0 and piece.path not in self._beginnings:
+                        self._beginnings[piece.path] = Beginning.of(batch, schema)
                 yield batch
 
         def as_input(piece: FilePiece) -> _Input:

@@ -1,5 +1,6 @@
 """What a cluster says of the graph that it began with."""
 
+import asyncio
 from pathlib import Path
 
 from graphtide.cluster.bootstrap import Patience, report_nothing
@@ -9,6 +10,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Loaded, wait_for_description
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError, InvalidInput
+from graphtide.protocol.schema import Schema
 
 _REMEDY = (
     "A graph is loaded only into a new cluster. Leave --graph out to start this one as it is, "
@@ -22,7 +24,8 @@ async def require_graph(access: Access, folder: Path) -> None:
     if description.founding is None or not folder.exists():  # noqa: ASYNC240
         return
     try:
-        found = fingerprint(find_pieces(folder, description.schema))
+        pieces = find_pieces(folder, description.schema)
+        found = await asyncio.to_thread(fingerprint, pieces, description.founding.graph)
     except InvalidInput as error:
         raise ClusterError(f"{error}. {_REMEDY}") from error
     if found != description.founding.graph:
@@ -32,6 +35,11 @@ async def require_graph(access: Access, folder: Path) -> None:
 def ask_loaded(access: Access, timeout_s: float) -> Loaded | None:
     patience = Patience(timeout_s, report_nothing)
     return patience.wait(loaded_by(access), lambda: "waiting for the log")
+
+
+def ask_schema(access: Access, timeout_s: float) -> Schema:
+    patience = Patience(timeout_s, report_nothing)
+    return patience.wait(_description(access), lambda: "waiting for the log").schema
 
 
 async def loaded_by(access: Access) -> Loaded | None:

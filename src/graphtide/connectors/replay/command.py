@@ -15,11 +15,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide.cluster.bootstrap import Report
-from graphtide.connectors.files import refuse_mirrored
+from graphtide.connectors.files import refuse_mirrored, settled_choices
 from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.graph import first_clock, starting_graph
 from graphtide.connectors.replay.history import History
-from graphtide.connectors.replay.queries import EMBEDDING, read_queries, widths_of, write_answers
+from graphtide.connectors.replay.queries import OUTPUT_KEY, read_queries, widths_of, write_answers
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s
@@ -57,12 +57,17 @@ def _check_names(inputs: Inputs, target: Path) -> None:
     if target.resolve() in (*events, inputs.queries.resolve()):
         raise InvalidInput(f"{target} is one of the inputs: give another name for the output")
     # After `--events *.parquet`, a command that lacks its output ends with a file of events.
+    if target.is_file() and target.stat().st_size and not _is_output(target):
+        raise InvalidInput(
+            f"{target} would be replaced, but it is not the output of an earlier replay. "
+            "End the command with the name of a new file"
+        )
+
+
+def _is_output(path: Path) -> bool:
     with suppress(OSError, pa.ArrowException):
-        if target.is_file() and pq.read_schema(target).names[-1:] != [EMBEDDING]:
-            raise InvalidInput(
-                f"{target} would be replaced, but it is not the output of an earlier replay. "
-                "End the command with the name of a new file"
-            )
+        return OUTPUT_KEY in (pq.read_metadata(path).metadata or {})
+    return False
 
 
 def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Report) -> int:
@@ -71,11 +76,9 @@ def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Repo
         start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))
     queries = read_queries(inputs.queries, schema, clock)
     widths_of(queries.ids, schema, model.output_width)
-    refuse_mirrored(inputs.events, schema, inputs.choices)
-    events, order = (
-        merged(inputs.events, schema, inputs.choices),
-        queries.times.argsort(kind="stable"),
-    )
+    choices = settled_choices(inputs.events, schema, inputs.choices)
+    refuse_mirrored(inputs.events, schema, choices)
+    events, order = merged(inputs.events, schema, choices), queries.times.argsort(kind="stable")
     embeddings = _on_disk(target.with_name(f"{target.name}.rows"), len(order), model.output_width)
     report("loading kernels", None)
     history, done = History(model, start, clock, events, pool), 0

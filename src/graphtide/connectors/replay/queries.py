@@ -6,6 +6,7 @@ It is read twice, a part at a time: first for its ids and times, and at the end 
 import io
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,6 +19,7 @@ import pyarrow.parquet as pq
 from graphtide.connectors.files import is_json
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.frames import index_ranges
@@ -28,6 +30,7 @@ from graphtide.protocol.type_names import embedding_width
 from graphtide.protocol.updates import Op, Updates, check
 
 EMBEDDING = "embedding"
+OUTPUT_KEY = b"graphtide.replay"  # in the footer, and not in the schema, which tools copy
 
 _ROWS_AT_ONCE = 1 << 16
 _NO_QUERIES = pa.schema({"id": pa.string(), "time": pa.string()})
@@ -79,6 +82,7 @@ def write_answers(
         writer = writer or pq.ParquetWriter(target, table.schema, use_dictionary=names)
         writer.write_table(table)
     assert writer is not None
+    writer.add_key_value_metadata({OUTPUT_KEY: b"output"})
     writer.close()
 
 
@@ -130,9 +134,12 @@ def _tables(path: Path) -> Iterator[pa.Table]:
         for rows in _json_rows(path) if parts else [[]]:
             yield pa.Table.from_pylist(rows, columns)
     else:
-        layout = text_tables.layout_of(path, {"id", "time"})
+        opener = partial(text_tables.open_bytes, path)
+        layout = text_tables.read_layout(opener, NO_CHOICES)
+        ids = [name for name in layout.names if name.strip().lower() == "id"]
+        text_tables.refuse_stray_quotes(opener, layout, ids)
         yield (empty := pa.schema((name, pa.string()) for name in layout.names).empty_table())
-        for table in text_tables.read_text(path, layout, layout.names):
+        for table in text_tables.read_text(opener, layout, layout.names):
             yield table.cast(empty.schema)
 
 

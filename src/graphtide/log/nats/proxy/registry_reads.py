@@ -1,7 +1,8 @@
 """The reads of the registry that a guest may make. No I/O.
 
-A guest sees only the keys that a client needs to find the workers. The others, such as the models'
-weights, are the admin's. So every read names its keys, and none asks for a record by its number.
+A guest sees only the keys that a client needs to find the workers, and `ingest` to know a loaded
+file. The others, such as the models' weights, are the admin's. So every read names its keys, and
+none asks for a record by its number.
 """
 
 import re
@@ -14,7 +15,7 @@ from graphtide.log.nats.streams import REGISTRY, SCAN_BYTES
 from graphtide.protocol.errors import InvalidInput
 
 # First words of keys. The last two are the registry's own, which every read or watch asks for.
-PUBLIC = ("description", "lineup", "members", "relays", "barrier", "deleted")
+PUBLIC = ("description", "lineup", "members", "relays", "loaded", "barrier", "deleted")
 
 _MAX_KEYS = 1000
 _KEY = rf"{REGISTRY.name}\.({'|'.join(PUBLIC)})(\.[A-Za-z0-9_-]+)*"

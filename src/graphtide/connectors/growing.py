@@ -1,0 +1,66 @@
+"""A text file whose last line has no end. It may be finished, or only half of that line is there.
+
+While a program has it open for writing, that line is left for later. Otherwise it is applied, and
+if it does grow, `ingest` puts the whole line in its place.
+"""
+
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from graphtide.connectors.files import InputBuffer
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import MAX_TYPED_ID, Schema
+from graphtide.protocol.text_tables import ended_bytes
+from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges
+
+_UNFINISHED = "a program is still writing it. Run the same command again later"
+
+
+@contextmanager
+def finished_bytes(
+    path: Path, source: InputBuffer, written: Callable[[], set[str]]
+) -> Iterator[int | None]:
+    """If a line is being written, the size before it, and `InvalidInput` is raised afterwards."""
+    size_bytes = source.unended_bytes
+    is_unended = size_bytes and path.is_file()
+    if not (is_unended and (str(path.resolve()) in written() or path.stat().st_size != size_bytes)):
+        yield None
+        return
+    try:
+        yield ended_bytes(path, size_bytes)
+    except InvalidInput as error:
+        raise InvalidInput(f"{error}. But {_UNFINISHED}") from error
+    raise InvalidInput(f"{path} was applied but for its last line, which has no end: {_UNFINISHED}")
+
+
+def undoing(half: Batch) -> list[Batch]:
+    """What takes back the one update that half a line gave, if anything can."""
+    is_addition = half.op.tolist() == [Op.ADD_EDGE]
+    return [half._replace(op=np.full_like(half.op, Op.REMOVE_EDGE))] * is_addition
+
+
+def leaves_a_trace(half: Batch, whole: Batch) -> bool:
+    """Whether the graph is still wrong after that, and then the whole line's update."""
+    is_set_again = half.op[0] == whole.op[0] == Op.SET_FEATURES and half.src[0] == whole.src[0]
+    return not (undoing(half) or is_set_again)
+
+
+def trace_of(half: Batch, schema: Schema) -> str:
+    """What the user must be told then."""
+    src, dst = (ids[0] & (MAX_TYPED_ID if schema.is_typed else MAX_ID) for ids in half[1:3])
+    ids = f"src {src}" + f" and dst {dst}" * bool(are_edges(half.op)[0])
+    return (
+        f"it was applied when only half of it had been written, as {Op(half.op[0]).name.lower()} "
+        f"with {ids}. That cannot be taken back: write again what it removed or replaced"
+    )
+
+
+def files_being_written() -> set[str]:
+    """Programs of other users and machines cannot be seen."""
+    lists = (each.info["open_files"] or () for each in psutil.process_iter(["open_files"]))
+    return {x.path for files in lists for x in files if getattr(x, "flags", 0) & os.O_ACCMODE}

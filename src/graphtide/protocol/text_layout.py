@@ -1,0 +1,231 @@
+"""Where a text file's table begins, what separates its cells, and whether it has a header. No I/O.
+
+A header is a line that names the columns that are looked for, or else one that has only words. A
+cell without a word is a value. A line that could be a header, a title or a row is refused.
+"""
+
+import codecs
+import csv
+import re
+from collections import Counter
+from collections.abc import Iterator
+from itertools import accumulate, islice, takewhile
+from typing import NamedTuple
+
+from graphtide.protocol.column_choices import ColumnChoices
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.time_texts import LIKE_A_DATE
+
+HEAD_BYTES = 1 << 20  # in which the header must be
+SPACES = " \t"  # as a separator, any run of those, with no quoting
+FAILED_FORMULA = r"^\s*#(N/A|[A-Z/0]+[!?])"  # a spreadsheet's cell, which is no comment
+
+_LINES_JUDGED = 40
+_SEPARATORS = "\t,;|"
+_COMMENT = r"^\s*[#%]"
+_NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
+_WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
+_SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
+_HOW_TO_SAY = (
+    "Say which with --header or --no-header, or for --graph with header = true or false in "
+    "columns.toml"
+)
+
+
+class TextLayout(NamedTuple):
+    """Without a header, columns are named by their numbers, from 1."""
+
+    names: list[str]
+    separator: str
+    start_bytes: int  # past the titles and the header
+    has_header: bool
+    has_rows: bool = True
+
+
+class _Line(NamedTuple):
+    """It spans several of the file's lines if a quoted cell does."""
+
+    cells: list[str]
+    separator: str
+    first: int
+    end: int
+
+    @property
+    def shape(self) -> tuple[str, int]:
+        return SPACES if self.separator.isspace() else self.separator, len(self.cells)
+
+    @property
+    def filled(self) -> list[str]:
+        return list(filter(str.strip, self.cells))
+
+    @property
+    def values(self) -> int:
+        return sum(map(_is_value, self.filled))
+
+    @property
+    def numbers(self) -> int:
+        return sum(bool(_NUMBER.fullmatch(each)) for each in self.cells)
+
+
+def layout_of(head: bytes, choices: ColumnChoices) -> TextLayout:
+    """Of a file that begins with these `HEAD_BYTES`. Raises `InvalidInput`."""
+    body = head.removeprefix(codecs.BOM_UTF8)
+    raw = body.splitlines(keepends=True)
+    starts = list(accumulate(map(len, raw), initial=len(head) - len(body)))
+    texts = [each.decode(errors="replace") for each in raw]
+    if not (lines := list(islice(_lines(texts), _LINES_JUDGED))):
+        raise InvalidInput("it has neither a header nor a row: export it again")
+    if any(texts[each.first].startswith('{"') for each in lines[:2]):
+        raise InvalidInput("it has JSON lines below a title or a comment: remove that")
+    header = _named_header(lines, choices)
+    at = lines.index(header) if header else _first_of_the_table(lines)
+    first, rows = lines[at], lines[at + 1 :]
+    for title in lines[:at]:
+        _require_title(title, first)
+    if header or _is_header(first, rows, texts, choices):
+        names = [""] * _has_row_names(first, rows, texts) + first.cells
+        is_quoted = first.separator == SPACES and any(each.separator == " " for each in rows)
+        has_rows = bool(rows) or len(head) == HEAD_BYTES
+        separator = " " if is_quoted else first.separator
+        return TextLayout(names, separator, starts[first.end], True, has_rows)
+    named = _commented_header(texts[: first.first], first, choices)
+    names = named or [str(each + 1) for each in range(len(first.cells))]
+    empty = sum(1 for _ in takewhile(is_empty, reversed(texts[: first.first])))
+    return TextLayout(names, first.separator, starts[first.first - empty], bool(named))
+
+
+def is_empty(line: str) -> bool:
+    return not line.strip(_SEPARATORS + " \r\n\x1a")
+
+
+def is_comment(line: str) -> bool:
+    return bool(re.match(_COMMENT, line)) and not re.match(FAILED_FORMULA, line)
+
+
+def _lines(texts: list[str]) -> Iterator[_Line]:
+    """Those that are neither empty nor comments."""
+    end = 0
+    for number, text in enumerate(texts):
+        if number >= end and not is_empty(text) and not is_comment(text):
+            yield (line := _split(texts, number))
+            end = line.end
+
+
+def _split(texts: list[str], number: int) -> _Line:
+    """By the separator that gives the most cells, or else by spaces."""
+
+    def by(separator: str) -> _Line:
+        rows = csv.reader(islice(texts, number, None), delimiter=separator, strict=True)
+        try:
+            return _Line(next(rows, []), separator, number, number + rows.line_num)
+        except csv.Error:  # a quote is stray, or this is not the separator
+            loosely = csv.reader([text.rstrip("\r\n")], delimiter=separator)
+            return _Line(next(loosely, []), separator, number, number + 1)
+
+    text = texts[number]
+    try:
+        line = max(map(by, _SEPARATORS), key=lambda each: len(each.cells))
+        if len(line.cells) < 2 and re.search(r'(^| )"[^"]*"(\s|$)', text):
+            return by(" ")
+    except csv.Error as error:
+        raise InvalidInput(f"it is not a table of text: {error}") from error
+    words = text.split()
+    is_list = line.separator == "\t" and words[1:] and all(map(_NUMBER.fullmatch, words))
+    return _Line(words, SPACES, number, number + 1) if len(line.cells) < 2 or is_list else line
+
+
+def _is_value(cell: str) -> bool:
+    patterns = _SPELLED_VALUE, FAILED_FORMULA, LIKE_A_DATE
+    return not _WORD.search(cell) or any(re.match(each, cell) for each in patterns)
+
+
+def _named_header(lines: list[_Line], choices: ColumnChoices) -> _Line | None:
+    """A title may have the word "id" in it too, so the line that is most like a header wins."""
+
+    def fits(at: int) -> bool:
+        return all(each.shape == lines[at].shape for each in lines[at + 1 : at + 2])
+
+    def is_prose(at: int) -> bool:
+        has_other_words = choices.count_known(lines[at].cells) < len(lines[at].cells)
+        return lines[at].separator == SPACES and has_other_words and not fits(at)
+
+    def likeness(at: int) -> tuple[int, bool, int, int]:
+        return choices.count_known(lines[at].cells), fits(at), -lines[at].values, at
+
+    above_rows = takewhile(lambda each: not 1 < each.values == len(each.filled), lines)
+    named = [at for at, line in enumerate(above_rows) if choices.names_a_key(line.cells)]
+    named = [at for at in named if not is_prose(at)]
+    return lines[max(named, key=likeness)] if named else None
+
+
+def _first_of_the_table(lines: list[_Line]) -> int:
+    """A title has another shape than most lines, or a spreadsheet has padded it."""
+    [(shape, _)] = Counter(each.shape for each in reversed(lines)).most_common(1)
+    for at, line in enumerate(lines):
+        is_padded = len(line.cells) > 1 and line.filled == line.cells[:1] and not line.values
+        if line.numbers == len(line.filled) or (line.shape == shape and not is_padded):
+            return at
+    return 0
+
+
+def _require_title(line: _Line, first: _Line) -> None:
+    is_prose = line.separator == SPACES and line.numbers < len(line.filled) - 1
+    if line.shape[0] == first.shape[0] and line.numbers > 1 and not is_prose:
+        raise InvalidInput(
+            f"its line {line.first + 1} could be a title or a row. If it is a title, remove it or "
+            "begin it with #"
+        )
+
+
+def _is_header(first: _Line, rows: list[_Line], texts: list[str], choices: ColumnChoices) -> bool:
+    """Of a table's first line, which has none of the names that are looked for."""
+    if choices.has_header is not None:
+        return choices.has_header
+    if first.filled and not first.values:
+        return True
+    # pandas numbers unnamed columns from 0, after any index. It writes no comments.
+    cells = [each.strip() for each in first.cells]
+    cells = cells if _NUMBER.fullmatch(cells[0]) else cells[1:]
+    counts_up = bool(cells) and cells == [str(each) for each in range(len(cells))]
+    is_named_above = any(each.shape == first.shape for each in _comments(texts[: first.first]))
+    columns = zip(
+        *(each.cells for each in (first, *rows) if each.shape == first.shape), strict=True
+    )
+    is_above_values = any(
+        not _is_value(top) and any(map(str.strip, below)) and all(map(_is_value, below))
+        for top, *below in columns
+    )
+    if (counts_up and not is_named_above) or is_above_values:
+        shown = texts[first.first].strip()[:60]
+        raise InvalidInput(f"its first row {shown!r} could be a header or data. {_HOW_TO_SAY}")
+    return False
+
+
+def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
+    """R begins each row with its name in quotes, and gives that column no header."""
+    is_short = bool(rows) and all(len(each.cells) == len(header.cells) + 1 for each in rows)
+    return is_short and all(
+        texts[each.first].startswith('"') and each.cells[-1].strip() for each in (header, *rows)
+    )
+
+
+def _comments(texts: list[str]) -> Iterator[_Line]:
+    """Without their marks, and any label such as "Columns:"."""
+    for text in filter(is_comment, texts):
+        yield _split([text.rpartition(": ")[2].lstrip("#% \t")], 0)
+
+
+def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) -> list[str]:
+    """NumPy's `savetxt` writes the header as a comment. Empty if there is none."""
+    comments = [each.cells for each in _comments(texts) if choices.names_a_key(each.cells)]
+    fitting = [each for each in comments if len(each) == len(first.cells)]
+    most = max(map(choices.count_known, fitting), default=0)
+    best = {tuple(map(str.strip, x)) for x in fitting if choices.count_known(x) == most}
+    if len(best) == 1 and (most > 1 or choices.sources or "src" in map(str.lower, min(best))):
+        return list(min(best))
+    is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
+    if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
+        raise InvalidInput(
+            "its comments leave in doubt which column is which: name them in one line, as a header"
+        )
+    return []

@@ -1,0 +1,45 @@
+"""A spreadsheet's last row of totals, which would become an edge or a vertex."""
+
+import re
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from graphtide.protocol.errors import InvalidInput
+
+_LABEL = re.compile(rb"\W*((grand|sub)\W?)?(totals?|sum)\W*", re.I)
+_LEAST_SUM = 40  # smaller ids are the sums of those above them by chance too often
+
+
+def without_totals(
+    tables: Iterable[pa.Table], ids: Sequence[str], label: str | None
+) -> Iterator[pa.Table]:
+    """The same tables of text. Raises `InvalidInput` in place of one that ends in such a row.
+
+    It says so in the unused column `label`, or both of an edge's `ids` are their columns' sums.
+    """
+    held, rows, sums = None, 0, np.zeros(len(ids))
+    for table in filter(len, tables):
+        if held is not None:
+            yield held
+        held, rows, sums = table, rows + len(table), sums + _sums(table, ids)
+    if held is None:
+        return
+    last = _sums(held[-1:], ids)
+    is_sum = len(ids) > 1 and rows > 2 and (sums == 2 * last).all() and last.min() >= _LEAST_SUM
+    is_labelled = label is not None and _LABEL.fullmatch(held[label][-1].as_py() or b"")
+    if is_sum or (is_labelled and rows > 1):
+        raise InvalidInput(
+            "its last row looks like the totals of the others: remove it. If it is a row like "
+            "them, let another come last"
+        )
+    yield held
+
+
+def _sums(table: pa.Table, names: Sequence[str]) -> np.ndarray:
+    try:
+        return np.array([pc.sum(table[each].cast(pa.float64())).as_py() or 0 for each in names])
+    except pa.ArrowInvalid:  # that cell is refused in its turn
+        return np.full(len(names), np.nan)

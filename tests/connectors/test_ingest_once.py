@@ -1,0 +1,176 @@
+"""Files that grow, or whose rows the cluster already has, on a real cluster."""
+
+import asyncio
+import gzip
+import itertools
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from graphtide import InvalidInput
+from graphtide.cli.options import access, connected
+from graphtide.connectors import copies
+from graphtide.connectors.files import open_input
+from graphtide.connectors.ingest import Ingester, writer_name
+from graphtide.log.writer import LogWriter
+from graphtide.protocol.schema import KINDS, Schema
+from graphtide.protocol.tokens import Role
+from tests.connectors.test_ingest import NOTHING, ingest, ingest_here, start
+from tests.e2e.rig import WIDTH, Rig, open_rig
+
+VERTICES = itertools.count(7000)
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with open_rig(tmp_path_factory.mktemp("once"), workers=1) as rig:
+        yield rig
+
+
+def targets(rig: Rig, vertex: int) -> list[int]:
+    return sorted(rig.client.edges(vertex, at_least=rig.client.write(NOTHING)).dst.tolist())
+
+
+def append(path: Path, text: str) -> Path:
+    with path.open("a") as file:
+        file.write(text)
+    return path
+
+
+def test_a_last_line_that_grows_replaces_its_half(rig: Rig, tmp_path: Path) -> None:
+    src, path = next(VERTICES), tmp_path / "0.csv"
+    for more, expected in [
+        (f"src,dst\n{src},5\n{src},1", [1, 5]),
+        ("2", [5, 12]),
+        ("", [5, 12]),
+        (f"3\n{src},6", [5, 6, 123]),
+        (f"\n{src},7\n", [5, 6, 7, 123]),
+    ]:
+        ingest_here(rig, append(path, more), 10)
+        assert targets(rig, src) == expected
+
+
+@pytest.mark.parametrize("is_sent", [False, True])
+@pytest.mark.parametrize("fatal", [0, 1])
+def test_it_does_so_once_whichever_run_is_killed(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fatal: int, is_sent: bool
+) -> None:
+    src, path, write = next(VERTICES), tmp_path / "0.csv", LogWriter.write
+
+    async def die(self, record, writer, sequence, timeout_s):
+        if sequence < fatal or is_sent:
+            position = await write(self, record, writer, sequence, timeout_s)
+        if sequence >= fatal:
+            raise EOFError
+        return position
+
+    for run, more in enumerate([f"src,dst\n{src},5\n{src},1", "2", "3\n"]):
+        append(path, more)
+        if run != fatal:
+            ingest_here(rig, path, 10)
+            continue
+        with monkeypatch.context() as patch, pytest.raises(EOFError):
+            patch.setattr(LogWriter, "write", die)
+            ingest_here(rig, path, 10)
+    assert targets(rig, src) == [5, 123]
+
+
+def test_a_last_line_that_was_rewritten_is_not_taken_for_one_that_grew(
+    rig: Rig, tmp_path: Path
+) -> None:
+    src, path = next(VERTICES), tmp_path / "0.csv"
+    ingest_here(rig, append(path, f"src,dst\n{src},1"), 10)
+    path.write_text(f"src,dst\n{src},23")
+    with pytest.raises(InvalidInput, match="differs"):
+        ingest_here(rig, path, 10)
+    assert targets(rig, src) == [1]
+
+
+def test_a_line_that_is_being_written_is_left_for_later(rig: Rig, tmp_path: Path) -> None:
+    src, path = next(VERTICES), tmp_path / "0.csv"
+    with path.open("w") as file:
+        print(f"src,dst,x\n{src},5,a\n{src},1", end="", file=file, flush=True)
+        said = ingest(rig, path)
+        assert "src from 'src', dst from 'dst'; ignoring 'x'" in said
+        assert "still writing" in said
+        assert targets(rig, src) == [5]
+        file.write("2,b")
+    assert "Ingested 1 rows, after 1" in ingest(rig, path)
+    assert targets(rig, src) == [5, 12]
+
+
+def test_half_a_removal_is_reported(rig: Rig, tmp_path: Path) -> None:
+    src, path = next(VERTICES), tmp_path / "0.csv"
+    ingest_here(rig, append(path, f"op,src,dst\n0,{src},12\n1,{src},1"), 10)
+    process = start(rig, append(path, "2\n"))
+    assert f"as remove_edge with src {src} and dst 1." in process.communicate()[1].decode()
+    assert (process.returncode, targets(rig, src)) == (1, [])
+
+
+@pytest.mark.xfail(strict=True, reason="a closed file that ends within a line looks finished")
+def test_half_a_removal_takes_no_other_edge(rig: Rig, tmp_path: Path) -> None:
+    src, path = next(VERTICES), tmp_path / "0.csv"
+    for more in f"op,src,dst\n0,{src},1\n1,{src},1", "2\n":
+        ingest_here(rig, append(path, more), 10)
+    assert targets(rig, src) == [1]
+
+
+@pytest.mark.parametrize("options", [(), ("--writer", "w")])
+def test_a_copy_is_known_in_any_form(rig: Rig, tmp_path: Path, options: tuple[str, ...]) -> None:
+    src = next(VERTICES)
+    ingest(rig, path := append(tmp_path / "0.csv", f"src,dst\n{src},1\n{src},2\n"), *options)
+    (packed := tmp_path / "0.csv.gz").write_bytes(gzip.compress(path.read_bytes()))
+    pq.write_table(pyarrow.csv.read_csv(path), converted := tmp_path / "0.parquet")
+    for copy in [path] if options else [packed, converted]:
+        assert "begins with the 2 rows" in ingest(rig, copy)
+    assert targets(rig, src) == [1, 2]
+
+
+def test_a_copy_is_known_by_an_earlier_releases_alias_though_its_last_line_has_grown(
+    rig: Rig, tmp_path: Path
+) -> None:
+    path = append(tmp_path / "0.csv", "src,dst" + f"\n{next(VERTICES)},1" * 1000)
+
+    async def take_alias(sample: bytes) -> None:
+        async with connected(access(rig.folder, None, None), Role.WRITE) as log:
+            await copies._take_alias(log, sample, writer_name(str(path)))
+
+    ingest_here(rig, path, 1000)
+    asyncio.run(take_alias(path.read_bytes()[:4096]))
+    (packed := tmp_path / "0.csv.gz").write_bytes(gzip.compress(path.read_bytes()))
+    for copy in packed, append(path, "2\n").rename(tmp_path / "1.csv"):
+        assert "begins with the 1,000 rows" in ingest(rig, copy)
+
+
+def test_a_file_of_the_loaded_graph_is_not_applied_again(rig: Rig, tmp_path: Path) -> None:
+    loaded = rig.folder.parent / "graph/edges/0.parquet"
+    pyarrow.csv.write_csv(pq.read_table(loaded), converted := tmp_path / "0.csv")
+    for path in loaded, converted:
+        assert "the same 300 edges as a file of the graph" in ingest(rig, path)
+
+
+@pytest.mark.xfail(strict=True, reason="a row that the graph has may be meant as a second copy")
+def test_rows_that_the_graph_got_in_another_way_are_not_doubled(rig: Rig, tmp_path: Path) -> None:
+    rig.client.add_edges([src := next(VERTICES)], [1])
+    ingest(rig, append(tmp_path / "0.csv", f"src,dst\n{src},1\n"))
+    assert targets(rig, src) == [1]
+
+
+def test_a_stream_stops_before_the_line_that_makes_it_a_list_both_ways(rig: Rig) -> None:
+    (reading, writing), src, dst = os.pipe(), next(VERTICES), next(VERTICES)
+    os.write(writing, b'{"src": %d, "dst": %d}\n' * 2 % (src, dst, dst, src))
+    os.close(writing)
+
+    async def run() -> None:
+        schema = Schema(WIDTH, undirected_kinds=tuple(range(KINDS)))
+        async with connected(access(rig.folder, None, None), Role.WRITE) as log:
+            with open_input(Path(f"/dev/fd/{reading}")) as source:
+                await Ingester(log, schema, 1, None).ingest(source, None, lambda: None)
+
+    with os.fdopen(reading), pytest.raises(InvalidInput, match=r"line 2: .*listed both ways"):
+        asyncio.run(run())
+    assert targets(rig, src) == [dst]
