@@ -9,6 +9,8 @@ from graphtide.log.writer import LogWriter
 from graphtide.metadata.description import (
     DESCRIPTION_KEY,
     Description,
+    Founding,
+    Loaded,
     read_description,
     upgrade_format,
 )
@@ -39,9 +41,9 @@ def test_undirected_edges_are_found_in_either_order_only_after_what_format_7_wro
         asyncio.run(scenario(cluster))
 
 
-def test_the_tables_are_those_of_the_model_that_format_7_last_rolled_out(tmp_path):
-    first, last = ((("tables", f"those with the digest {n:016}"),) for n in (1, 2))
-    model = save_program(msgspec.structs.replace(read_program(stand_in()), conventions=last))
+def upgraded_after_a_rollout(folder, old, of_model):
+    """The schema of a cluster in which a model with these conventions had taken over."""
+    model = save_program(msgspec.structs.replace(read_program(stand_in()), conventions=of_model))
 
     async def scenario(cluster):
         async with asyncio.timeout(60), cluster.connected() as log:
@@ -50,10 +52,22 @@ def test_the_tables_are_those_of_the_model_that_format_7_last_rolled_out(tmp_pat
             loaded = Topology().with_load_begun().with_first_replicas(Design(1, 1, "first", 16), 0)
             joined = loaded.with_successors(design)
             await change_topology(registry, lambda _: joined.handed_over(joined.newest))
-            old = Description(schema=Schema(16, conventions=first), storage=Stores(), format=7)
             await registry.put(DESCRIPTION_KEY, msgspec.json.encode(old))
             await upgrade_format(registry)
-            assert (await read_description(registry)).schema.conventions == last
+            return (await read_description(registry)).schema
 
-    with LogCluster(tmp_path, sequencers=False) as cluster:
-        asyncio.run(scenario(cluster))
+    with LogCluster(folder, sequencers=False) as cluster:
+        return asyncio.run(scenario(cluster))
+
+
+def test_the_tables_are_those_of_the_model_that_format_7_last_rolled_out(tmp_path):
+    first, last = ((("tables", f"those with the digest {n:016}"),) for n in (1, 2))
+    old = Description(schema=Schema(16, conventions=first), storage=Stores(), format=7)
+    assert upgraded_after_a_rollout(tmp_path, old, last).conventions == last
+
+
+def test_removals_are_those_of_the_undirected_model_that_format_10_rolled_out(tmp_path):
+    founding = Founding(1, 1, loaded=Loaded(6, 6))
+    old = Description(schema=Schema(16), storage=Stores(), format=10, founding=founding)
+    schema = upgraded_after_a_rollout(tmp_path, old, (("edges", "undirected"),))
+    assert schema.undirected_kinds == tuple(range(256))

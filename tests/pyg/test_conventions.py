@@ -13,7 +13,7 @@ from torch_geometric.data import Data
 
 import graphtide
 from graphtide.cluster import backup, bootstrap, replacement
-from graphtide.cluster.bootstrap import _agreed_schema, checked_model
+from graphtide.cluster.bootstrap import agreed_schema, checked_model
 from graphtide.cluster.loading.load import Load
 from graphtide.cluster.local.options import Options
 from graphtide.metadata.topology import Layout, Replica, Topology
@@ -61,7 +61,7 @@ def exported(model, data):
 def up(model=MODEL):
     """The schema that a new cluster would record."""
     content = checked_model(model, GRAPH, None)
-    return _agreed_schema(content, load_model(content).schema, GRAPH)
+    return agreed_schema(content, load_model(content).schema, GRAPH)
 
 
 @pytest.mark.parametrize(

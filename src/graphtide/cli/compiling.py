@@ -8,7 +8,6 @@ import typer
 
 from graphtide.cli import options as shared
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 
 
 def compile(
@@ -25,13 +24,15 @@ def compile(
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import checked_model
     from graphtide.cluster.cores import allowed_cores
+    from graphtide.model.files import limit_for, read_program
     from graphtide.node.compiler.child import Compiler, Request
 
     began_s, folder = time.monotonic(), _writable_cache()
+    content = checked_model(model, None, feature_limit)
     request = Request(
         cores or allowed_cores(),
-        checked_model(model, None, feature_limit),
-        feature_limit or DEFAULT_FEATURE_LIMIT,
+        content,
+        limit_for(read_program(content), feature_limit),
         is_for_all_models=model is None,
         is_background=True,
     )

@@ -11,7 +11,6 @@ from typer.core import TyperCommand
 from graphtide.cli import bulk
 from graphtide.cli import options as shared
 from graphtide.cli.column_uses import UsePrinter, print_graph_uses
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 
 _WORDS = "graphtide.words"
 
@@ -59,7 +58,7 @@ def replay(
     An event happens at its column `at`, or if it adds an edge, by default at its `time`.
     """
     from graphtide.cli.display import progress_bar
-    from graphtide.cluster.bootstrap import checked_model
+    from graphtide.cluster.bootstrap import agreed_schema, checked_model
     from graphtide.cluster.cores import allowed_cores
     from graphtide.connectors.files import open_input
     from graphtide.connectors.replay import command
@@ -73,7 +72,9 @@ def replay(
     inputs, began_s = command.Inputs(graph, events, queries, choices), time.monotonic()
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
         content = checked_model(model, graph, feature_limit, is_replayed=True)
-        loaded = load_model(content, feature_limit or DEFAULT_FEATURE_LIMIT)
+        loaded = load_model(content, feature_limit)
+        agreed = agreed_schema(content, loaded.schema, graph)
+        loaded = loaded._replace(schema=loaded.schema.with_removals_of(agreed))
         with compiling_on_demand(loaded, cores := cores or allowed_cores()):
             count = command.replay(loaded, inputs, target, cores, report)
     if graph:

@@ -47,7 +47,7 @@ from graphtide.metadata.topology import (
 )
 from graphtide.model.files import stand_in, stored_conventions
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.conventions import Conventions, with_tables_of
+from graphtide.protocol.conventions import Conventions, merged, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.in_order import map_in_order
@@ -190,7 +190,8 @@ async def _attempt_patiently(
             replica = (await read_topology(Registry(log))).serving[0]
             description = await read_description(Registry(log))
             (draft / MODEL).write_bytes(await read_model(Registry(log), replica.model))
-        schema = await asyncio.to_thread(_schema_of_files, description.schema, draft)
+        schema = replica.layout.schema_of(description.schema)
+        schema = await asyncio.to_thread(_schema_of_files, schema, draft)
         write = partial(write_batch, draft, schema=schema, list_id=list_id)
         with capturing(log, description, replica.layout, draft, patience_s) as capture:
             try:
@@ -241,7 +242,8 @@ async def _require_same_model(log: Log, replica: Replica, patience_s: float) -> 
 def _schema_of_files(schema: Schema, draft: Path) -> Schema:
     """They name their model's tables, so that `ingest` gives their rows to no other model."""
     of_model = stored_conventions((draft / MODEL).read_bytes())
-    return schema._replace(conventions=with_tables_of(schema.conventions, of_model))
+    recorded = merged(with_tables_of(schema.conventions, of_model), schema.removals)
+    return schema._replace(conventions=recorded)
 
 
 def _convert(

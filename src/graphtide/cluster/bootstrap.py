@@ -39,6 +39,7 @@ from graphtide.node.worker.status import (
     without_room,
 )
 from graphtide.protocol.access import Access
+from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
@@ -116,7 +117,7 @@ def checked_model(
 
     content = model_or_stand_in(model)
     try:
-        schema = load_model(content, _limit(feature_limit)).schema
+        schema = load_model(content, feature_limit).schema
     except InvalidInput as error:
         raise InvalidInput(f"{model or 'the stand-in model'}: {error}") from error
     if clock == "manual" and not schema.has_times:
@@ -126,11 +127,18 @@ def checked_model(
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         if schema.has_times:
             backup.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
-        _agreed_schema(content, schema, graph)
+        agreed_schema(content, schema, graph)
     return content
 
 
-def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
+def with_feature_limit(options: Options, model: bytes) -> Options:
+    """The options, with the limit that this model gives a new cluster if they name none."""
+    from graphtide.model.files import limit_for, read_program
+
+    return replace(options, feature_limit=limit_for(read_program(model), options.feature_limit))
+
+
+def agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
     """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
     from graphtide.cluster import backup, graph_files, table_files
     from graphtide.model.files import stand_in
@@ -143,7 +151,8 @@ def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
     require_agreement(needed, recorded, f"{graph} is a backup: give its --model too")
     if model != stand_in():
         table_files.require_own_rows(schema, pieces, backup.conventions_of(graph))
-    return schema._replace(conventions=merged(needed, recorded))
+    is_backup = backup.is_backup(graph)
+    return as_loaded(schema._replace(conventions=needed), recorded, is_backup=is_backup)
 
 
 @contextmanager
@@ -154,7 +163,8 @@ def compiling_kernels(
 
     Yields a function that tells whether that is done.
     """
-    with Compiler().running(Request(allowed_cores(), model, _limit(feature_limit))) as is_done:
+    request = Request(allowed_cores(), model, feature_limit or DEFAULT_FEATURE_LIMIT)
+    with Compiler().running(request) as is_done:
         yield is_done
         report("compiling kernels", None)
 
@@ -170,8 +180,8 @@ def initialise(
     from graphtide.cluster.loading.load import Load
     from graphtide.model.files import load_model, read_program
 
-    parsed, shape = load_model(model, _limit(options.feature_limit)), options.shape
-    schema = _agreed_schema(model, parsed.schema, options.graph)
+    parsed, shape = load_model(model, options.feature_limit), options.shape
+    schema = agreed_schema(model, parsed.schema, options.graph)
     wanted = Description(
         schema=schema,
         storage=options.bucket or Stores(),
@@ -301,10 +311,6 @@ def _require_serving(topology: Topology, model: bytes) -> None:
             f"this cluster serves another model ({serving}, not {model_name(model)}); "
             "leave the 'model' option out, or change it with `graphtide rollout`"
         )
-
-
-def _limit(feature_limit: float | None) -> float:
-    return DEFAULT_FEATURE_LIMIT if feature_limit is None else feature_limit
 
 
 def _founding(options: Options, schema: Schema, recorded: int | None = None) -> Founding:

@@ -138,7 +138,8 @@ class Capture(NamedTuple):
         image = codec.decode(InFile(self._copy_of(partition)), listed)
         self._copy_of(partition).unlink()
         shape = (self.layout.workers, partition, self.description.partitioner)
-        empty = partial(Partition, self.description.schema, *shape, pool=Pool(_threads()))
+        schema = self.layout.schema_of(self.description.schema)
+        empty = partial(Partition, schema, *shape, pool=Pool(_threads()))
         later = self.spill.read_in_order(partition, after=image.position)
         return Captured(image, later, empty, clock)
 

@@ -163,6 +163,7 @@ class _Replacement:
         self._tell = progress.tell
         self._registry = Registry(log)
         self._tables: NewTables | None = None
+        self._resizes_first = False  # so the replicas that join still have the old model
 
     async def run(self, wish: Wish) -> Replica:
         while (topology := await self._head_for(wish)) is None:
@@ -174,10 +175,10 @@ class _Replacement:
             await self._require_no_rows_written(
                 "The new model serves. Once nobody writes the old table's rows, run this again"
             )
-            return serving
         finally:
             if self._tables:
                 self._tables.close()
+        return await self.run(wish) if self._resizes_first else serving
 
     async def withdraw(self) -> None:
         ours, topology = self._progress.successors[0], await current_topology(self._registry)
@@ -204,6 +205,7 @@ class _Replacement:
         from graphtide.cluster.table_rollout import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
+        self._tables, self._resizes_first = None, False
         serving = Design.of(topology.serving)
         design = serving._replace(
             workers=wish.workers or serving.workers,
@@ -213,7 +215,7 @@ class _Replacement:
         if wish.model is None:
             return design
         description = await read_description(self._registry)
-        schema = description.schema
+        schema = topology.serving[0].layout.schema_of(description.schema)
         stored = as_accepted(
             await read_model(self._registry, serving.model), has_times=schema.has_times
         )
@@ -225,20 +227,25 @@ class _Replacement:
         # The description names the tables that were loaded, which a rollout may have replaced.
         loaded = schema.conventions if topology.serving[0].number == 0 else ()
         held = merged(loaded, old.schema.conventions)
+        rows, needed = None, model.schema.conventions
         if wish.graph is None:
-            require_same_tables(model.schema.conventions, held, _OTHER_TABLES)
+            require_same_tables(needed, held, _OTHER_TABLES)
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
         else:
             rows = await asyncio.to_thread(
                 TableRows, wish.graph, model.schema, held, is_checked=wish.is_checked
             )
+        if rows or (model.schema.removals and not schema.removals):
+            if design.workers != serving.workers:  # the graph is copied partition by partition
+                self._resizes_first = True
+                return design
             self._tables = NewTables(self._log, self._token, description, rows)
-            # Its number differs from that of any tables that are joining, so those are withdrawn.
-            needed = model.schema.conventions
-            renamed = (each for each in of_features(needed) if each not in schema.conventions)
-            digests = (*of_tables(needed), *renamed)
-            design = design._replace(tables=topology.next_layout, digests=digests)
+            design = design._replace(
+                tables=topology.next_layout,  # not that of any that are joining, so they withdraw
+                digests=of_tables(needed),
+                conventions=merged(serving.conventions, of_features(needed), model.schema.removals),
+            )
         name = await store_model(self._registry, wish.model)
         return design._replace(
             model=name,

@@ -8,6 +8,8 @@ and the usual handover changes the model and its tables at once.
 A row that is written to the log after that position reaches both models, and can be right for only
 one. So the log is followed, and the rollout fails if there is such a write.
 See journal/rolling-out-tables.md.
+
+Replicas whose removals find other edges than the old ones' begin from such a copy too.
 """
 
 import asyncio
@@ -186,7 +188,7 @@ class _Rewritten:
 
     def __init__(
         self,
-        rows: TableRows,
+        rows: TableRows | None,
         captured: Captured,
         given: Routed,
         summary: Summary,
@@ -194,16 +196,22 @@ class _Rewritten:
     ) -> None:
         self.began = self.position = summary.position
         self.expected_bytes = captured.image.content.size_bytes
-        self._pieces = pieces_of(rows.replacing(captured.contents(progress), given), summary)
+        contents = captured.contents(progress)
+        self._pieces = pieces_of(rows.replacing(contents, given) if rows else contents, summary)
 
     def __iter__(self) -> Iterator[memoryview]:
         return self._pieces
 
 
 class NewTables:
-    """Call `save`, then `first_write` whenever it matters, and at last `close`."""
+    """Call `save`, then `first_write` whenever it matters, and at last `close`.
 
-    def __init__(self, log: Log, token: str, description: Description, rows: TableRows) -> None:
+    Without `rows`, the graph is copied as it is.
+    """
+
+    def __init__(
+        self, log: Log, token: str, description: Description, rows: TableRows | None
+    ) -> None:
         self._log, self._token, self._description, self._rows = log, token, description, rows
         self._position = 0  # up to which the log has been looked through
         self._first_write: str | None = None
@@ -224,7 +232,7 @@ class NewTables:
                 tell("reading the new tables", 0)
                 widths = Widths.of(description.schema)
                 spill = Spill(file, new.workers, widths, description.partitioner)
-                await asyncio.to_thread(spill.write, self._rows.batches())
+                await asyncio.to_thread(spill.write, self._rows.batches() if self._rows else ())
                 await self._save(capture, spill, new, tell)
         except OVERTAKEN as error:
             raise ClusterError(f"{error}, so the old model goes on serving: try again") from error
@@ -235,6 +243,8 @@ class NewTables:
 
     async def first_write(self) -> str | None:
         """The first vertex whose row has been written, from the capture until this call."""
+        if self._rows is None:
+            return None
         assert self._following is not None
         newest = await newest_position(self._log)
         while self._position < newest:
@@ -256,7 +266,9 @@ class NewTables:
         position, clock, listed = await capture.copy(
             self._token, lambda done: tell("copying the graph", _COPYING_FRACTION * done)
         )
-        self._position, self._following = position, asyncio.create_task(self._follow(position))
+        self._position = position
+        if self._rows:
+            self._following = asyncio.create_task(self._follow(self._rows, position))
 
         def note(partition: int, done: float) -> None:
             step = f"giving partition {partition} of {new.workers} the new tables"
@@ -282,7 +294,7 @@ class NewTables:
             if (await snapshots.newest_position(partition) or position) < position:
                 raise ClusterError("another operator is rolling out the same model")
 
-    async def _follow(self, start: int) -> NoReturn:
+    async def _follow(self, rows: TableRows, start: int) -> NoReturn:
         feed = LogFeed(self._log, self._description.schema, index=0, log_readers=1)
         feed.seek(start)
         reader = f"rollout {secrets.token_hex(8)}"
@@ -293,5 +305,5 @@ class NewTables:
                     await asyncio.sleep(_POLL_S)
                     offered = feed.offer().position
                     for _, batch in chain.from_iterable(feed.take(offered)):
-                        self._first_write = self._first_write or self._rows.written_by(batch)
+                        self._first_write = self._first_write or rows.written_by(batch)
                     self._position = offered

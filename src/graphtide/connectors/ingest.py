@@ -35,7 +35,7 @@ from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
 from graphtide.metadata.topology import read_topology
-from graphtide.protocol.conventions import merged, of_tables
+from graphtide.protocol.conventions import of_tables
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NO_TIME, too_far_ahead
@@ -356,9 +356,8 @@ class Ingester:
 
 
 async def with_served_tables(log: Log, schema: Schema) -> Schema:
-    """The cluster's schema, naming the embedding tables of the model that serves now."""
-    digests = (await read_topology(Registry(log))).serving[0].layout.digests
-    return schema._replace(conventions=merged(schema.conventions, digests))
+    """The cluster's schema, with the tables and conventions of the replicas that serve now."""
+    return (await read_topology(Registry(log))).serving[0].layout.schema_of(schema)
 
 
 def _differs(source: InputBuffer) -> InvalidInput:

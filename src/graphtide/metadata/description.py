@@ -18,7 +18,6 @@ from graphtide.log.registry import Entry, Registry, binding_by, change_record
 from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
 from graphtide.protocol.conventions import (
-    Conventions,
     migrated_conventions,
     of_tables,
     with_tables_of,
@@ -37,8 +36,8 @@ from graphtide.protocol.schema import ClockMode, Schema, undirected_kinds
 DESCRIPTION_KEY = "description"
 
 _READS_OF_AN_OLDER_FORMAT = 12
-_WITH_UNDIRECTED_KINDS = 8  # the first format
-_WITH_TABLES_IN_LAYOUTS = 8  # likewise
+_WITH_TABLES_IN_LAYOUTS = 8  # the first format
+_WITH_REMOVALS_IN_LAYOUTS = 11  # likewise
 _POLL_S = 0.1
 
 logger = logging.getLogger(__name__)
@@ -181,12 +180,18 @@ async def upgrade_format(registry: Registry) -> None:
     if old is None or old.format == LOG_FORMAT:
         return
     schema = old.schema._replace(conventions=migrated_conventions(old.schema.conventions))
-    # An older plain graph's description does not say whether an example showed it to be undirected.
-    if old.format < _WITH_UNDIRECTED_KINDS and (kinds := undirected_kinds(schema.edge_types, ())):
+    model = await _rolled_out(registry) if old.format < _WITH_REMOVALS_IN_LAYOUTS else None
+    kinds = undirected_kinds(schema.edge_types, ())
+    # Earlier releases ignored that a model which was rolled out is undirected. Those that recorded
+    # nothing of what they `loaded` also called a model so if no example had shown it.
+    if model and old.founding and old.founding.loaded:
+        kinds = model.undirected_kinds
+    if kinds and not schema.undirected_kinds:
         position = await last_position(registry.log)
         schema = schema._replace(undirected_kinds=kinds, undirected_after=position)
-    if old.format < _WITH_TABLES_IN_LAYOUTS and of_tables(schema.conventions):
-        schema = schema._replace(conventions=await _as_served(registry, schema.conventions))
+    # They also rolled out other tables, and went on naming those that were loaded.
+    if model and old.format < _WITH_TABLES_IN_LAYOUTS and of_tables(schema.conventions):
+        schema = schema._replace(conventions=with_tables_of(schema.conventions, model.conventions))
 
     def upgraded(found: Description | None) -> Description | None:
         if found is None or found.format == LOG_FORMAT:  # another sequencer came first
@@ -196,15 +201,14 @@ async def upgrade_format(registry: Registry) -> None:
     await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
 
 
-async def _as_served(registry: Registry, loaded: Conventions) -> Conventions:
-    """Earlier releases rolled out other tables, and went on naming those that were loaded."""
-    from graphtide.model.files import stored_conventions  # which no later start needs
-
+async def _rolled_out(registry: Registry) -> Schema | None:
+    """That of the model which serves, unless its replicas are the cluster's first."""
     serving = (await current_topology(registry)).serving
     if not serving or serving[0].number == 0:
-        return loaded
-    model = await read_model(registry, serving[0].model)
-    return with_tables_of(loaded, await asyncio.to_thread(stored_conventions, model))
+        return None
+    from graphtide.model.files import stored_schema  # which no later start needs
+
+    return await asyncio.to_thread(stored_schema, await read_model(registry, serving[0].model))
 
 
 async def change_identity(registry: Registry, identity: str) -> Description:

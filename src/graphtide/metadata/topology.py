@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.protocol.conventions import Conventions
+from graphtide.protocol.schema import Schema
 
 _PREFIX = "lineup."
 TOPOLOGY_KEY = f"{_PREFIX}current"
@@ -48,15 +49,15 @@ class Design(NamedTuple):
     title: str = ""
     tables: int = 0  # as in `Layout`
     digests: Conventions = ()  # likewise
+    conventions: Conventions = ()  # likewise
 
     @classmethod
     def of(cls, replicas: "list[Replica]") -> Self:
         """What these replicas, which were added together, are."""
         first = replicas[0]
         described = first.model, first.output_width, first.cores, first.type_widths, first.title
-        return cls(
-            len(replicas), first.workers, *described, first.layout.tables, first.layout.digests
-        )
+        brought = first.layout.tables, first.layout.digests, first.layout.conventions
+        return cls(len(replicas), first.workers, *described, *brought)
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -64,9 +65,13 @@ class Layout(msgspec.Struct, frozen=True):
 
     number: int
     workers: int
-    tables: int = 0  # the layout with which a rollout brought its tables' rows, if one did
-    # Of those rows, and any new word on their columns. They replace those in the description.
-    digests: Conventions = ()
+    tables: int = 0  # the layout for which a rollout copied the graph, as it does for new tables
+    digests: Conventions = ()  # of their rows. They replace any in the cluster's description
+    conventions: Conventions = ()  # likewise, what else rollouts have decided about the graph
+
+    def schema_of(self, described: Schema) -> Schema:
+        """That of the graph in its snapshots, given the one that the cluster began with."""
+        return described.with_conventions(self.conventions, self.digests)
 
 
 class Replica(msgspec.Struct, frozen=True):
@@ -160,7 +165,9 @@ class Topology(msgspec.Struct, frozen=True):
         layout = self.serving[0].layout
         if (design.workers, design.tables) == (layout.workers, layout.tables):
             return self._with_replicas(design, layout, "joining")
-        layout = Layout(self.next_layout, design.workers, design.tables, design.digests)
+        layout = Layout(
+            self.next_layout, design.workers, design.tables, design.digests, design.conventions
+        )
         return replace(self, next_layout=layout.number + 1)._with_replicas(
             design, layout, "joining"
         )

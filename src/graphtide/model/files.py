@@ -51,11 +51,28 @@ class _Sage(msgspec.Struct, forbid_unknown_fields=True):
     keep: _SageKeep | None = None
 
 
-def load_model(data: bytes, feature_limit: float = DEFAULT_FEATURE_LIMIT) -> Model:
-    """Read the contents of a model file. Raises `InvalidInput` if it is broken or unsafe."""
-    if not 0 < feature_limit < math.inf:
-        raise InvalidInput(f"the feature limit must be positive and finite, not {feature_limit}")
-    return lower(_read(data), feature_limit)
+def load_model(data: bytes, feature_limit: float | None = None) -> Model:
+    """Read the contents of a model file. Raises `InvalidInput` if it is broken or unsafe.
+
+    Unless one is given, the limit is the usual one, or the file's own if that is lower.
+    """
+    program = _read(data)
+    return lower(program, limit_for(program, feature_limit))
+
+
+def limit_for(program: Program, given: float | None) -> float:
+    """The limit on features with which it is served. Raises `InvalidInput`."""
+    highest = math.inf if program.feature_limit is None else program.feature_limit
+    limit = min(DEFAULT_FEATURE_LIMIT, highest) if given is None else given
+    if not 0 < limit < math.inf:
+        raise InvalidInput(f"the feature limit must be positive and finite, not {limit}")
+    if limit > highest:
+        raise InvalidInput(
+            f"the model is known to be exact only for features of up to {highest:g}, and the "
+            f"feature limit is {limit:g}. Export it with feature_limit={limit:g}, or start a "
+            f"cluster with --feature-limit {highest:g}"
+        )
+    return limit
 
 
 def read_program(data: bytes) -> Program:
@@ -76,11 +93,13 @@ def as_accepted(data: bytes, *, has_times: bool = True) -> bytes:
     return safetensors.numpy.save(safetensors.numpy.load(data), {_ENTRY: json.dumps(description)})
 
 
+def stored_schema(data: bytes) -> Schema:
+    """That of a file that a cluster has stored, but for its limit and its `keep`."""
+    return schema_of(read_program(as_accepted(data, has_times=False)), DEFAULT_FEATURE_LIMIT)
+
+
 def stored_conventions(data: bytes) -> Conventions:
-    """Those of a file that a cluster has stored."""
-    return schema_of(
-        read_program(as_accepted(data, has_times=False)), DEFAULT_FEATURE_LIMIT
-    ).conventions
+    return stored_schema(data).conventions
 
 
 def save_program(program: Program) -> bytes:
@@ -119,8 +138,9 @@ def _save(described: Program | Chain) -> bytes:
         return key
 
     description = msgspec.to_builtins(described, enc_hook=name)
-    if not description.get("keep"):  # so the file, and its digest, are those of earlier releases
-        description.pop("keep", None)
+    for later in ("keep", "feature_limit"):
+        if not description.get(later):  # so the file, and its digest, are those of earlier releases
+            description.pop(later, None)
     return safetensors.numpy.save(tensors, {_ENTRY: msgspec.json.encode(description).decode()})
 
 

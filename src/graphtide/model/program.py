@@ -179,5 +179,6 @@ class Program(_Strict, frozen=True):
     name: str = ""  # of the model's class, for people
     conventions: Conventions = ()  # those that its operations do not show
     keep: tuple[KeepRule, ...] = ()  # as in `Schema`
+    feature_limit: float | None = None  # the highest for which export has shown it to be exact
     architecture: Literal["program"] = "program"
     version: Literal[1] = 1

@@ -6,7 +6,10 @@ It may differ in all else: in the embeddings' widths, and in which types and rev
 from collections.abc import Iterator
 
 from graphtide.protocol.conventions import (
+    EDGES,
     FEATURES,
+    IN_EITHER_ORDER,
+    UNDIRECTED,
     Conventions,
     lasting,
     may_hide_x,
@@ -59,6 +62,16 @@ def require_same_tables(model: Conventions, graph: Conventions, remedy: str) -> 
                 f"the model takes the {name} as {ours.get(name, 'none')}, but the graph has "
                 f"{theirs.get(name, 'none that are known')}. {remedy}"
             )
+
+
+def as_loaded(model: Schema, recorded: Conventions, *, is_backup: bool) -> Schema:
+    """That of a graph which begins with files that agree with the model, and have this record.
+
+    A saved graph has each undirected pair in one order, which its users do not know. A backup's
+    edges are also called undirected if they only carry messages both ways, so it says more itself.
+    """
+    has_pairs = not is_backup and (EDGES, UNDIRECTED) in recorded
+    return model.with_conventions(recorded, (IN_EITHER_ORDER,) * has_pairs)
 
 
 def as_read_by(model: Schema, graph: Schema) -> Schema:

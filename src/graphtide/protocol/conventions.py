@@ -20,6 +20,7 @@ Conventions = tuple[tuple[str, str], ...]
 
 EDGES, DIRECTED, UNDIRECTED = "edges", "directed", "undirected"
 SELF_LOOPS, ONCE, TWICE = "self loops", "counted once", "counted twice"
+IN_EITHER_ORDER = "removals", "in either order"  # of a plain graph, whichever model serves it
 KINDS, GIVEN, LEFT_OUT = "kinds of edge", "given", "left out"
 FEATURES, NONE = "features", "none"  # which parts they have
 X, MADE_OF_X, A_TABLE = "x", "what is made of x by the steps", "a table"  # those parts

@@ -9,7 +9,7 @@ from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
-from graphtide.protocol.conventions import EDGES, UNDIRECTED, Conventions
+from graphtide.protocol.conventions import EDGES, IN_EITHER_ORDER, UNDIRECTED, Conventions, merged
 
 DEFAULT_FEATURE_LIMIT = 1e4
 KINDS = 256
@@ -89,8 +89,20 @@ class Schema(NamedTuple):
         """Of each type's embeddings. A cluster's description keeps those of its first model."""
         return tuple(each.output_width for each in self.vertex_types)
 
+    def with_conventions(self, *records: Conventions) -> "Schema":
+        """A graph's, once these have been decided too."""
+        schema = self._replace(conventions=merged(self.conventions, *records))
+        if IN_EITHER_ORDER in schema.conventions and not self.undirected_kinds:
+            return schema._replace(undirected_kinds=tuple(range(KINDS)))
+        return schema
+
+    @property
+    def removals(self) -> Conventions:
+        """The record of its `undirected_kinds`, unless its types of edge tell them."""
+        return (IN_EITHER_ORDER,) if self.undirected_kinds and not self.is_typed else ()
+
     def with_removals_of(self, graph: "Schema") -> "Schema":
-        """Replicas may have different models, but what a removal finds is the same in all."""
+        """Replicas that share snapshots may have different models, but must remove alike."""
         return self._replace(
             undirected_kinds=graph.undirected_kinds, undirected_after=graph.undirected_after
         )

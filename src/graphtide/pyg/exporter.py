@@ -13,7 +13,9 @@ from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.in_process import embed
 from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.model.cost import cost_of
-from graphtide.model.files import load_model, save_program
+from graphtide.model.files import read_program, save_program
+from graphtide.model.lowering import lower
+from graphtide.model.program import Program
 from graphtide.model.weights import Model
 from graphtide.node.compiler.on_demand import compiling_on_demand
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -78,12 +80,13 @@ def checked(
             f"cannot export the model: its file would have {len(content):,} bytes, at 8 for each "
             f"weight, and a cluster takes at most {most_bytes:,}. Make its layers narrower"
         )
-    loaded = _loaded(model, content, limit := options.get("feature_limit", DEFAULT_FEATURE_LIMIT))
+    program, limit = read_program(content), options.get("feature_limit", DEFAULT_FEATURE_LIMIT)
+    loaded = _loaded(model, program, limit)
 
     def fit_for(graph: Graph) -> Model:
         """The example may be meant for a cluster with a higher limit. Trials have its integers."""
         largest = max(float(np.abs(x).max(initial=0)) for x in (*graph.features, graph.attributes))
-        return loaded if largest <= limit else _loaded(model, content, largest)
+        return loaded if largest <= limit else _loaded(model, program, largest)
 
     for graph, expected, keep, times in translation.expectations:
         served = _served(fit_for(graph), graph, keep, times)
@@ -94,9 +97,9 @@ def checked(
     return Exported(content, loaded, translation)
 
 
-def _loaded(model: torch.nn.Module, content: bytes, limit: float) -> Model:
+def _loaded(model: torch.nn.Module, program: Program, limit: float) -> Model:
     try:
-        return load_model(content, limit)
+        return lower(program, limit)
     except InvalidInput as error:
         raise InvalidInput(
             f"cannot export the model ({type(model).__name__}): {error}. A lower feature_limit=, "

@@ -10,6 +10,7 @@ from typing import NamedTuple, TypedDict
 
 import numpy as np
 import torch
+from msgspec import structs
 from torch_geometric.data import Data
 
 from graphtide.model.program import Program
@@ -132,6 +133,8 @@ def _translation(subject: Subject, limit: float) -> Translation:
     own = OwnOutput(subject.original, subject.invocation, subject.own_trial(run, limit), run.places)
     if subject.keeps_counts:
         subject.check_when_doubled(program, limit)
+    if reference.multiplies_rows(program):  # so its exactness rests on the trials near the limit
+        program = structs.replace(program, feature_limit=float(limit))
     return Translation(program, subject.layout, list(subject.decisions(run)), expectations, own)
 
 

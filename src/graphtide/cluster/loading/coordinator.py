@@ -30,6 +30,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Loaded
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, of_tables
 from graphtide.protocol.errors import ClusterError
 
@@ -96,14 +97,14 @@ class LoaderStates:
     def description(self) -> Description:
         """That of the orders, with what only the loaders have seen of the graph."""
         wanted, bulletins = self._orders.description, self._bulletins.values()
-        conventions = merged(wanted.schema.conventions, *(each.conventions for each in bulletins))
-        founding = wanted.founding
-        if founding and any(each.is_backup for each in bulletins):
+        recorded = merged(*(each.conventions for each in bulletins))
+        founding, is_backup = wanted.founding, any(each.is_backup for each in bulletins)
+        if founding and is_backup:
             used = sorted({token for each in bulletins for token in each.used_tokens})
             founding = replace(founding, used_tokens=tuple(used), is_restored=True)
         if founding:
             founding = replace(founding, loaded=self._loaded())
-        schema = wanted.schema._replace(conventions=conventions)
+        schema = as_loaded(wanted.schema, recorded, is_backup=is_backup)
         return replace(wanted, schema=schema, founding=founding, start_clock=self._clock())
 
     def giants(self) -> Int64s:

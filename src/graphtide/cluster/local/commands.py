@@ -390,6 +390,7 @@ def _create(folder: ClusterFolder, options: Options) -> Origin:
     model = bootstrap.checked_model(
         options.model, options.graph, options.feature_limit, options.clock
     )
+    options = bootstrap.with_feature_limit(options, model)
     if options.cpus and not set(options.cpus) <= set(range(os.cpu_count() or 1)):
         raise ClusterError(f"this machine has no CPU {max(options.cpus)}")
     if options.ray:

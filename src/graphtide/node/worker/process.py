@@ -294,7 +294,8 @@ class WorkerProcess:
             self._disk,
         )
         await asyncio.wrap_future(compiling)
-        model = model._replace(schema=model.schema.with_removals_of(self._description.schema))
+        graph = replica.layout.schema_of(self._description.schema)
+        model = model._replace(schema=model.schema.with_removals_of(graph))
         unmeasured = Tuning(budget=Budget(size_bytes=0))  # a batch at a time, until it is measured
         build = partial(Worker, tuning=unmeasured, partitioner=partitioner, pool=self._thread.pool)
         building = self._thread.submit(partial(build, model, partition, replica.workers, start))
