@@ -78,8 +78,8 @@ That question is now free inside `message` and `edge_update`, which without edge
 
 Torch and PyG are trusted, and it is no sandbox. These are still served, and each takes intent or a model that is broken already:
 
-- state that is changed by `setattr` on the model's own Python module, or that is only the number of keys in a dict; the clock by way of `object.__getattribute__` or a log record;
-- reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`.
+- the clock by way of `object.__getattribute__` or a log record;
+- an address or state that is read from an object's `repr`, or a layout from `y.contiguous() is y`. [Plainer routes](bugs/known_k05_path_is_frozen_at_export.md) have been closed.
 
 The rounding of rows is not served, and is compared only on the example. So a cap that is made by magnifying it, as `(h + 1e-10 - h) * 1e10` does, is served as `model.double()` computes it.
 That is what is promised, but at a hub of 200,000 such a model gave 10,000 in float32, and 20,000 both in float64 and as served.

@@ -17,6 +17,7 @@ from graphtide.model.files import load_model, read_program
 from graphtide.model.program import Aggregate
 from graphtide.pyg import layout
 from graphtide.pyg.translation import translate
+from tests.pyg import custom
 from tests.pyg.baselines import BASELINES, Featureless, Lazy, Variational, sage
 from tests.pyg.graphs import FOLLOWS, RATES, VERTICES, WIDTH, Form
 
@@ -301,3 +302,13 @@ def test_a_model_whose_values_have_no_bound_is_refused_with_advice():
 def test_an_attribute_that_the_model_needs_and_the_example_lacks_is_named():
     with pytest.raises(graphtide.InvalidInput, match="it takes edge_attr, which the example lacks"):
         translate(BASELINES["own gin"].build().first, changed())
+
+
+def test_an_x_with_no_columns_only_counts_the_vertices():
+    def forward(m, x, edge_index):
+        return m.conv(torch.cat([x, m.table.weight], dim=1), edge_index)
+
+    model = custom.model_with(forward, table=torch.nn.Embedding(custom.COUNT, custom.WIDTH))
+    data = custom.graph(x=torch.zeros(custom.COUNT, 0))
+    expected = custom.in_float64(model, data.x, data.edge_index)
+    np.testing.assert_allclose(custom.served(model, data), expected, rtol=0, atol=1e-5)

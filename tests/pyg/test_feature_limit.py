@@ -9,6 +9,7 @@ import graphtide
 from graphtide.cluster.bootstrap import checked_model, with_feature_limit
 from graphtide.cluster.local.options import Options
 from graphtide.model.files import load_model, stand_in
+from tests.pyg.custom import model_with
 from tests.pyg.test_conventions import MODEL, _in_a_folder, rolled_out  # noqa: F401
 
 TOO_HIGH = "exact only for features of up to 10, and the feature limit is 10000"
@@ -44,3 +45,19 @@ def test_the_limit_that_its_trials_had_is_the_default_and_the_highest():
 def test_a_model_whose_bounds_prove_it_exact_takes_any_limit_that_they_allow():
     graphtide.export(nn.SAGEConv(2, 2), MODEL, example(), feature_limit=10)
     assert load_model(MODEL.read_bytes(), 1e6).schema.feature_limit == 1e6
+
+
+@pytest.mark.parametrize(
+    ("rows", "dtype"),
+    [
+        (lambda m, x: x.float(), torch.int64),
+        (lambda m, x: m.table.weight, torch.float32),
+        (lambda m, x: (-x).relu(), torch.float32),
+    ],
+    ids=["integers", "a table", "negative"],
+)
+def test_terms_must_cancel_for_any_features_that_can_be_written(rows, dtype):
+    parts = {"conv": Outlying(), "table": torch.nn.Embedding(30, 2)}
+    model, data = model_with(lambda m, x, e: m.conv(rows(m, x), e), **parts), example()
+    with pytest.raises(graphtide.InvalidInput, match="too large to cancel"):
+        graphtide.export(model, MODEL, ((5 * data.x).to(dtype), data.edge_index))

@@ -1,7 +1,11 @@
 """`graphtide.serve` behaves as a client of a cluster does."""
 
 import itertools
+import os
+import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 
 import numpy as np
@@ -132,3 +136,51 @@ def test_a_model_that_tells_kinds_apart_takes_no_edge_without_one(tmp_path):
         ):
             with pytest.raises(graphtide.InvalidInput, match="an edge needs a kind"):
                 write()
+
+
+@contextmanager
+def in_the_middle_of_a_write(client, monkeypatch):
+    """Gives the event that lets it go on."""
+    has_begun, may_go_on, run = threading.Event(), threading.Event(), Layer.run
+
+    def pausing(*arguments):
+        has_begun.set()
+        assert may_go_on.wait(60)
+        return run(*arguments)
+
+    monkeypatch.setattr(Layer, "run", pausing)
+    with ThreadPoolExecutor() as threads:
+        writing = threads.submit(client.add_edges, [1], [2], timeout=120)
+        assert has_begun.wait(60)
+        yield may_go_on
+        may_go_on.set()
+        assert writing.result() == 1
+
+
+def test_calls_behind_a_slow_write_end_at_their_timeouts(monkeypatch):
+    with serve() as client:
+        with in_the_middle_of_a_write(client, monkeypatch):
+            with pytest.raises(graphtide.Unavailable, match="busy"):
+                client.read(IDS, timeout=0.01)
+            with pytest.raises(graphtide.Overloaded):
+                client.add_edges([1], [3], timeout=0.01)
+            with pytest.raises(graphtide.OutcomeUnknown):
+                client.add_edges([1], [3], writer="orders", sequence=1, timeout=0.01)
+        assert client.add_edges([1], [3]) == 2
+
+
+def test_a_fork_waits_for_the_write_that_is_being_applied(monkeypatch):
+    with serve() as client, serve() as other:
+        other.add_edges([1, 1], [2, 3])
+        expected = other.read(IDS).embeddings
+        with in_the_middle_of_a_write(client, monkeypatch) as may_go_on:
+            threading.Timer(0.5, may_go_on.set).start()
+            if not (child := os.fork()):
+                try:
+                    signal.alarm(60)
+                    assert may_go_on.is_set() and client.add_edges([1], [3]) == 2
+                    os._exit(int(not np.array_equal(client.read(IDS).embeddings, expected)))
+                finally:
+                    os._exit(2)
+        assert os.waitpid(child, 0)[1] == 0
+        assert client.read(IDS).positions[0] == 1

@@ -6,10 +6,13 @@ Python code takes and releases it. Whoever needs it next then waits for ever. No
 
 import _thread
 from collections.abc import Callable
-from queue import SimpleQueue
+from contextlib import suppress
+from queue import Empty, SimpleQueue
 from typing import Generic, TypeVar
 
 Result = TypeVar("Result")
+
+_POLL_S = 0.02
 
 
 class ThreadOutcome(Generic[Result]):
@@ -24,14 +27,28 @@ class ThreadOutcome(Generic[Result]):
         except BaseException as error:  # noqa: BLE001 - `wait` raises it
             self._settled.put(error)
 
-    def wait(self) -> Result:
-        if isinstance(settled := self._settled.get(), BaseException):
+    def wait(self, timeout_s: float | None = None) -> Result:
+        """Raises `queue.Empty` once the time is up."""
+        if isinstance(settled := self._settled.get(timeout=timeout_s), BaseException):
             raise settled
         return settled[0]
 
 
-def shielded(call: Callable[[], Result]) -> Result:
-    """Make the call on a new thread. It goes to its end even if the caller is interrupted."""
+def shielded(
+    call: Callable[[], Result],
+    timeout_s: float = _thread.TIMEOUT_MAX,
+    if_late: Callable[[], Result | None] = lambda: None,
+) -> Result:
+    """Make the call on a new thread. It goes to its end even if the caller is interrupted.
+
+    After the timeout, `if_late` is asked again and again. It may give the result, or raise.
+    """
     outcome = ThreadOutcome[Result]()
     _thread.start_new_thread(outcome.settle, (call,))  # `Thread.start` waits on an `Event`
-    return outcome.wait()
+    wait_s = min(max(timeout_s, _POLL_S), _thread.TIMEOUT_MAX)
+    while True:
+        with suppress(Empty):
+            return outcome.wait(wait_s)
+        if (result := if_late()) is not None:
+            return result
+        wait_s = _POLL_S

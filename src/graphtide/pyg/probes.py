@@ -1,6 +1,7 @@
 """Trials for what ordinary ones do not show: a GPU, the model's dtype, labels, extreme graphs."""
 
-from itertools import product, repeat
+from collections.abc import Iterator
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -8,27 +9,30 @@ import torch
 from msgspec import Struct, structs
 from torch import Tensor
 
-from graphtide.model.program import Aggregate, Apply, Constant, Program
+from graphtide.model.program import Aggregate, Constant, Features, Program
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg import calling, trials
+from graphtide.pyg import calling, reference, trials
 from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.builder import with_inputs
-from graphtide.pyg.tracing.gate import Line
+from graphtide.pyg.tracing.gate import Line, is_raised_by_the_model
 from graphtide.pyg.tracing.paths import Path
 from graphtide.pyg.tracing.picks import Pick
+from graphtide.pyg.tracing.poles import poles_of, reaches
 from graphtide.pyg.tracing.symbols import Refused, leaves
 from graphtide.pyg.tracing.tracer import InvalidCall, Setting
 from graphtide.pyg.trials import Trial
 
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
 _MARGIN, _MARGIN_OF_A_SUM = 1e-3, 2.0**-23
+_USUAL_ROUNDING, _NOISE = 2.0**-54, 2.0**-46  # of float64, and what stands in for it; relative
 _ROUNDING = 1e-6  # of a constant in float32, after a few operations
+_MOST_QUESTIONS = 8  # since each combination of their answers is traced
 _LAST_PLACES = 16  # by which a number that the model computes from its weights may be rounded
 _BY_ZERO = (
-    "it divides by a number that may be 0, such as a sum of weights, and makes something finite of "
-    "the infinity. Clamp the number before dividing, or set the infinity to 0, as GCN does"
+    "it divides by a number that may be 0, such as a degree, and computes on with the infinity. "
+    "Clamp the number before dividing, or set the infinity to 0, as GCN does"
 )
 _SQUEEZED = "it computes something else on a graph with one edge. Tell squeeze which axis to drop"
 _BY_SETTING = (
@@ -37,6 +41,10 @@ _BY_SETTING = (
 )
 _ON_A_GPU = _BY_SETTING.format("device", "on a GPU")
 _IN_ITS_DTYPE = _BY_SETTING.format("dtype", "in its own than in the float64 that is served")
+_BY_AN_ANSWER = (
+    "it asks a question such as is_contiguous(), and {}. The answer may differ on another graph "
+    "or machine, so compute the same whatever it is: contiguous() and cpu() need no question first"
+)
 _BY_PRECISION = (
     "its own code does something else in {} than in the float64 that is served. Do the same at any "
     "precision, or export model.double(), with any tensors that it makes in float64 too"
@@ -58,7 +66,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
     _check_its_precision(subject, program, trial, run, paths)
     _check_labels(subject, trial, run)
     _check_a_lone_edge(subject, program, trial, run)
-    _check_weights_of_zero(subject, program, run, limit)
+    _check_divisions(subject, program, run, limit)
     _check_terms_that_cancel(subject, program, run, limit)
     _check_order_of_loops(subject, program)
 
@@ -70,22 +78,40 @@ def _check_other_settings(
     settings, asked = [Setting()], [run.tracer.asked]
     paths = {Setting(): run.tracer.path}
     for setting, questions in zip(settings, asked, strict=True):  # which both grow
-        answers = (
-            {given, given or is_asked} for given, is_asked in zip(setting, questions, strict=True)
-        )
-        for other in sorted({Setting(*each) for each in product(*answers)} - {*settings}):
+        if len(questions.flipped) > _MOST_QUESTIONS:
+            reason = f"asks over {_MOST_QUESTIONS} such questions"
+            raise run.tracer.refusal(Refused(_BY_AN_ANSWER.format(reason)))
+        for other in sorted({*_other_answers(setting, questions)} - {*settings}):
             try:
                 traced = subject.trace(trial, setting=other)
-            except InvalidCall:
+            except InvalidCall as error:
                 if other.is_on_a_gpu and not torch.cuda.is_available():
                     continue  # It needs a real one to go on, as for `torch.cuda.FloatTensor`.
+                if other.flipped and is_raised_by_the_model(error.__cause__):
+                    continue  # It asserts the answer, so it has no result for the other.
                 raise
             if not _are_alike(subject.program(traced), program):
-                raise run.tracer.refusal(Refused(_ON_A_GPU if other.is_on_a_gpu else _IN_ITS_DTYPE))
+                raise run.tracer.refusal(Refused(_difference_in(other)))
             settings.append(other)
             asked.append(traced.tracer.asked)
             paths[other] = traced.tracer.path
     return paths
+
+
+def _other_answers(setting: Setting, questions: Setting) -> Iterator[Setting]:
+    """Those that differ in one answer. It may lead to other questions, which begin unflipped."""
+    if questions.is_on_a_gpu:
+        yield setting._replace(is_on_a_gpu=True)
+    if questions.has_own_dtype:
+        yield setting._replace(has_own_dtype=True)
+    for number in questions.flipped[max(setting.flipped, default=-1) + 1 :]:
+        yield setting._replace(flipped=(*setting.flipped, number))
+
+
+def _difference_in(setting: Setting) -> str:
+    if setting.flipped:
+        return _BY_AN_ANSWER.format("computes something else for the other answer")
+    return _ON_A_GPU if setting.is_on_a_gpu else _IN_ITS_DTYPE
 
 
 def _check_its_precision(
@@ -173,26 +199,49 @@ def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, resul
     return True
 
 
-def _check_weights_of_zero(subject: Subject, program: Program, run: Run, limit: float) -> None:
-    """The program takes 1 / 0 for 0. That is right where the model masks it, or has no answer."""
-    powers = (x for x in program.operations if isinstance(x, Apply) and x.function == "power")
-    if any(each.parameter < 0 for each in powers) and run.tracer.builder.used_attributes:
-        trial = subject.random_trial(SIZES[0], limit, "weightless")
-        for own, rows in subject.outputs(program, trial):
-            if not _is_within(np.where(np.isfinite(own), own - rows.rows, 0), rows.tolerances):
-                raise run.tracer.refusal(Refused(_BY_ZERO))
+def _check_divisions(subject: Subject, program: Program, run: Run, limit: float) -> None:
+    """The program takes 1 / 0 for 0. Where that is not refused, torch has the same rows or NaN."""
+    builder, outputs = run.tracer.builder, [pick.rows.value for pick in run.outputs.values()]
+    poles = poles_of(builder, outputs)
+    if any(reaches(builder, each, outputs) for each in poles):
+        raise run.tracer.refusal(Refused(_BY_ZERO))
+    if poles:
+        trial = subject.random_trial(SIZES[0], limit, "isolating")
+        subject.check(program, trial, subject.trace(trial))
 
 
 def _check_terms_that_cancel(subject: Subject, program: Program, run: Run, limit: float) -> None:
-    """The model never computes those terms, so the tolerance must not grow with them."""
-    if run.tracer.builder.cancelling:
-        is_summed = run.tracer.builder.sums_what_cancels
-        margin = _MARGIN_OF_A_SUM if is_summed else _MARGIN
-        trial = subject.random_trial(SIZES[0], limit, "crowded" if is_summed else "alike")
-        for own, rows in subject.outputs(program, trial):
-            tolerances = rows._replace(rows=own).without_products(limit).tolerances
-            if not _is_within(own - rows.rows, margin * tolerances):
+    """The model never computes those terms, so the tolerance must not grow with them.
+
+    Only the program is run, since the model cannot be given other rows of tables or any integers.
+    """
+    if not run.tracer.builder.cancelling:
+        return
+    is_summed, random = run.tracer.builder.sums_what_cancels, np.random.default_rng(0)
+    margin = _MARGIN_OF_A_SUM if is_summed else _MARGIN
+    graph = subject.graph_of(
+        subject.random_trial(SIZES[0], limit, "crowded" if is_summed else "alike")
+    )
+    for sign in (1, -1):
+        features = [sign * trials.alike(random, each.shape, limit) for each in graph.features]
+        for rows, errors in _rounding_errors(program, graph._replace(features=features), random):
+            if not _is_within(errors, margin * rows.without_products(limit).tolerances):
                 raise run.tracer.refusal(Refused(_CANCELS))
+
+
+def _rounding_errors(
+    program: Program, graph: reference.Graph, random: np.random.Generator
+) -> Iterator[tuple[reference.Rows, Float64s]]:
+    """The embeddings, and how far float64 moves them, as measured by rounding far more coarsely."""
+    evaluate, noisy = reference.evaluator(program), dict[int, reference.Rows]()
+    for number, operation in enumerate(program.operations):
+        value = evaluate(graph, number, noisy)
+        noise = random.uniform(-_NOISE, _NOISE, value.rows.shape)
+        is_exact = isinstance(operation, Features | Constant)
+        noisy[number] = value if is_exact else value._replace(rows=value.rows * (1 + noise))
+    for output, rows in zip(program.outputs, reference.forward(program, graph), strict=True):
+        if output is not None and rows is not None:
+            yield rows, (noisy[output].rows - rows.rows) * _USUAL_ROUNDING / _NOISE
 
 
 def _check_order_of_loops(subject: Subject, program: Program) -> None:

@@ -6,10 +6,13 @@ expire while nobody writes, with no thread to do it.
 
 Ctrl-C may strike a caller's thread at any line, so that thread takes no lock and changes nothing.
 It hands a write over in one step, and waits while another thread does the work.
+A fork waits until no such thread is at work, so that the child has a whole graph of its own.
 """
 
+import os
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -35,7 +38,7 @@ from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
-from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
 from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far_ahead, time_text
@@ -45,6 +48,8 @@ from graphtide.pyg.layout import batches_of
 from graphtide.pyg.translation import Options
 
 T = TypeVar("T")
+
+_BUSY = "other calls have kept the graph busy for {:g} s"
 
 
 def serve(
@@ -93,7 +98,7 @@ def _first_clock(graph: list[Batch], mode: ClockMode | None) -> int:
     return now
 
 
-@dataclass
+@dataclass(eq=False)
 class _Write:
     batch: Batch | None  # or else it only moves the clock
     identity: Identity | None
@@ -122,6 +127,8 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         self._needs_join, self._phase = True, ""
         self._ended = CLOSED  # why there is no worker, if there is none
         self._worker.on_phase = partial(setattr, self, "_phase")
+        self._is_writing = False
+        _clients.add(self)
         shielded(self._catch_up)
 
     def seen(self) -> str:
@@ -154,12 +161,12 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         encode(batch)
         if self._clock_mode == "real":
             refuse_far_ahead(batch.time, write.clock)
-        return self._hand_over(write)
+        return self._hand_over(write, timeout_s)
 
     def _advance_clock(self, time_ms: int, timeout_s: float) -> int:
         if self._clock_mode != "manual":
             return super()._advance_clock(time_ms, timeout_s)
-        return self._hand_over(_Write(None, None, time_ms))
+        return self._hand_over(_Write(None, None, time_ms), timeout_s)
 
     def _now(self) -> int:
         """The clock that the next position would have."""
@@ -174,10 +181,22 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             lines.append(f"{too_old:,} of the example's edges were already too old{advice}")
         return lines
 
-    def _hand_over(self, write: _Write) -> int:
+    def _hand_over(self, write: _Write, timeout_s: float) -> int:
+        def apply() -> int:
+            self._catch_up()
+            return write.position
+
+        def if_late() -> int | None:
+            try:
+                self._handed_over.remove(write)
+            except ValueError:  # It has been taken, so any later read comes after it.
+                return write.position or None
+            if write.identity:  # under which another attempt may have been applied
+                raise OutcomeUnknown(write.identity.writer, write.identity.sequence)
+            raise Overloaded(_BUSY.format(timeout_s))
+
         self._handed_over.append(write)
-        shielded(self._catch_up)
-        return write.position
+        return shielded(apply, timeout_s, if_late)
 
     def _read(self, query: Query) -> ReadResult:
         is_typed = self.schema.is_typed
@@ -225,7 +244,11 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
                     self._seen.lift(0, base.position - self._start)
                     return look(worker, base), base.position - self._start, base.clock
 
-        return shielded(once_there)
+        def if_late() -> None:
+            if self._is_writing:
+                raise Unavailable(_BUSY.format(query.timeout_s))
+
+        return shielded(once_there, query.timeout_s, if_late)
 
     def _catch_up(self) -> Worker:
         """Apply every write that has been handed over, in order."""
@@ -233,8 +256,9 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             if self._worker is None:
                 self._handed_over.clear()
                 raise Unavailable(self._ended)
-            while self._handed_over:
-                self._sequence(self._handed_over.popleft())
+            self._is_writing = bool(self._handed_over)
+            for write in iter(self._take, None):
+                self._sequence(write)
             if (now := self._now()) >= self._feed.clock + TICK_MS:
                 self._feed.append(None, now)
             try:
@@ -243,14 +267,23 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
                 if not self._phase.startswith("layer"):  # only rows can be computed again
                     self._end(f"a write failed half-way with {error!r}: call serve again")
                 raise
+            finally:
+                self._is_writing = False
             return self._worker
 
+    def _take(self) -> _Write | None:
+        try:
+            return self._handed_over.popleft()
+        except IndexError:  # a caller may take its own back at any moment
+            return None
+
     def _sequence(self, write: _Write) -> None:
-        write.position = following = self._feed.end + 1 - self._start
+        position = following = self._feed.end + 1 - self._start
         if write.identity:
             known = self._writers.setdefault(write.identity.writer, {})
-            write.position = known.setdefault(write.identity.sequence, following)
-        if write.position == following:
+            position = known.setdefault(write.identity.sequence, following)
+        write.position = position
+        if position == following:
             self._feed.append(write.batch, write.clock)
             self._lock.notify_all()
 
@@ -269,3 +302,30 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         with self._lock:
             self._worker, self._ended = None, reason
             self._lock.notify_all()
+
+
+_clients = weakref.WeakSet[LocalClient]()
+_forking = threading.local()
+
+
+def _before_fork() -> None:
+    _forking.held = []
+    for client in sorted(_clients, key=id):
+        client._lock.acquire()
+        _forking.held.append(client)
+
+
+def _after_fork(is_child: bool) -> None:
+    while _forking.held:
+        client = _forking.held.pop()
+        if is_child:  # which has none of the threads that were waiting
+            client._lock, client._handed_over = threading.Condition(), deque()
+        else:
+            client._lock.release()
+
+
+os.register_at_fork(
+    before=_before_fork,
+    after_in_parent=partial(_after_fork, False),
+    after_in_child=partial(_after_fork, True),
+)

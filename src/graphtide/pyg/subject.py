@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
+from functools import partial
 from itertools import islice, permutations
 from typing import Any, NamedTuple, cast
 
@@ -80,6 +81,8 @@ class Subject:
         self._plain_tables: set[str] = set()  # that have proved to be of no vertices
         self._order: Sequence[int] = ()  # in which types of equal size are offered a table
         self._state = State()
+        self._named_kinds: set[int] = set()  # by the model. The example may have no such edge yet
+        self._tried_kinds: set[int] = set()  # that the last trial was made for
         self._relation: Callable[..., Relation] = self.directions.relation
         self._size_by_tables()
         # Whether the model, as it is, may fit only as many vertices as the example has.
@@ -126,6 +129,10 @@ class Subject:
         self._plain_tables |= found
         return bool(found)
 
+    def has_named_new_kinds(self) -> bool:
+        """Since the last trial was made, which so had no edges of them."""
+        return not self._named_kinds <= self._tried_kinds
+
     def check_when_doubled(self, program: Program, limit: float) -> None:
         """No other trial has shown that the number of vertices does not matter.
 
@@ -155,7 +162,10 @@ class Subject:
         kinds, seen = 1, example.tensors.get(Slot(None, "edge_type"))
         if seen is not None:
             kinds = self.layout.choices.kinds or min(seen.numpy().max(initial=0) + 1, KINDS)
-        return trials.random_trial(example, self.directions, size, times, kinds, limit, style)
+        named = () if self.layout.choices.kinds else self._named_kinds  # R-GCN takes no others
+        self._tried_kinds = {*range(kinds), *self._named_kinds}
+        every = np.array(sorted({*range(kinds), *named}))
+        return trials.random_trial(example, self.directions, size, times, every, limit, style)
 
     def fits(self, run: Run, numbers: int) -> bool:
         """Whether the example can be a trial, within so many numbers.
@@ -190,6 +200,7 @@ class Subject:
         dtype = calling.dtype_of(self.original, self.example)
         tracer = Tracer(model, counts, self._order, dtype, self._state, setting)
         tracer.widens = model is self._model
+        tracer.knows_directions = self._relation == self.directions.relation
         return tracer
 
     def _run(self, tracer: Tracer, call: Callable[[], object], may_draw: bool = False) -> object:
@@ -342,7 +353,7 @@ class Subject:
                 tracer.sizes.note_edges(tensor)
                 return Index(arcs, (0, 1))
             if name == "edge_type" and owner is None:
-                return Kinds(arcs, lambda n: arcs._replace(relation=self._relation(None, n)))
+                return Kinds(arcs, partial(self._of_kind, arcs))
             if name == EDGE_TIME:
                 return Refused(COMPUTES_WITH_TIMES)
             if name in widths:
@@ -362,6 +373,11 @@ class Subject:
             f"it uses the example's {name}, which is not served. Make that part of x, edge_weight "
             "or edge_attr"
         )
+
+    def _of_kind(self, arcs: Arcs, number: int) -> Arcs:
+        relation = self._relation(None, number)
+        self._named_kinds.update(kind for kind in relation.kinds or () if 0 <= kind < KINDS)
+        return arcs._replace(relation=relation)
 
     def check_attributes_are_used(self, run: Run) -> None:
         builder, directions = run.tracer.builder, self.directions

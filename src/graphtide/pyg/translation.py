@@ -109,7 +109,7 @@ def _size_lazy_modules(
 def _translation(subject: Subject, limit: float) -> Translation:
     first, second = (subject.random_trial(size, limit) for size in SIZES)
     run = subject.trace_in_any_order(first)
-    if subject.finds_plain_tables(run, first):
+    if subject.finds_plain_tables(run, first) or subject.has_named_new_kinds():
         return _translation(subject, limit)
     subject.check_attributes_are_used(run)
     program = subject.program(run)

@@ -16,9 +16,8 @@ from graphtide.pyg.layout import Layout
 _SIZES = (0.01, 1.0, np.inf)  # of the features of a graph's three parts; the last is near the limit
 EDGES_A_VERTEX = 6
 _COPIES = 8  # of each edge, in a crowded graph
-_WEIGHTLESS = 4  # where weights are 0, they are so at one vertex in this many
 
-Style = Literal["mixed", "alike", "crowded", "weightless"]
+Style = Literal["mixed", "alike", "crowded", "isolating"]
 
 
 class Trial(NamedTuple):
@@ -63,7 +62,7 @@ def random_trial(
     directions: Directions,
     size: int,
     times: int,
-    kinds: int,
+    kinds: Int64s,
     limit: float,
     style: Style = "mixed",
 ) -> Trial:
@@ -72,7 +71,8 @@ def random_trial(
     A model with a table for its vertices needs so many `times` the example's number of them.
     Any other is given 0 times, and the size decides. Features that are "alike" are all near the
     limit, so that their differences are small. "crowded" also has each edge several times, so that
-    sums of squares no longer fit float64 exactly. "weightless" gives many edges a weight of 0.
+    sums of squares no longer fit float64 exactly. "isolating" leaves a vertex without edges even in
+    the smallest type, unless it is the only one.
     """
     random = np.random.default_rng(size)
     counts = {
@@ -88,7 +88,7 @@ def random_trial(
         if example.features(type) is not None:
             x = tensors[Slot(type, "x")]
             rows = _features(random, len(vertices), x[0].numel(), limit, style)
-            x[vertices] = torch.tensor(rows).view(-1, *x.shape[1:])
+            x[vertices] = torch.tensor(rows).view(len(rows), *x.shape[1:])
     written = {}
     for number, edge_type in enumerate(directions.written):
         senders, receivers = (used[type] for type in example.ends_of(edge_type))
@@ -101,9 +101,9 @@ def random_trial(
             for each, way in directions.of.items()
         ):
             edges = _without_repeats(edges, directions, edge_type)
-        written[edge_type] = edges, (attributes := _attributes(random, example, edge_type, edges))
-        if style == "weightless":
-            attributes[(edges[:, :2] % _WEIGHTLESS == 0).any(axis=1)] = 0
+        if style == "isolating":
+            edges = edges[(edges[:, :2] >= [len(senders) > 1, len(receivers) > 1]).all(axis=1)]
+        written[edge_type] = edges, _attributes(random, example, edge_type, edges)
     return Trial(counts, tensors | _listed(example, directions, written), used, written)
 
 
@@ -160,12 +160,16 @@ def _resized(
     return tensor % min(after.values()) if is_of_vertices else _copied(tensor)
 
 
+def alike(random: np.random.Generator, shape: tuple[int, ...], limit: float) -> Float64s:
+    """Features that are all near the limit."""
+    return (limit * random.uniform(0.9, 0.9001, shape)).astype(np.float32).astype(np.float64)
+
+
 def _features(
     random: np.random.Generator, count: int, width: int, limit: float, style: Style
 ) -> Float64s:
     if style in ("alike", "crowded"):
-        alike = limit * random.uniform(0.9, 0.9001, (count, width))
-        return alike.astype(np.float32).astype(np.float64)
+        return alike(random, (count, width), limit)
     sizes = np.minimum(np.resize(_SIZES, count), limit / 4)[:, None]
     features: Float64s = (random.standard_normal((count, width)) * sizes).clip(
         -0.9 * limit, 0.9 * limit
@@ -174,7 +178,9 @@ def _features(
     return features.astype(np.float32).astype(np.float64)
 
 
-def _edges(random: np.random.Generator, senders: Int64s, receivers: Int64s, kinds: int) -> Int64s:
+def _edges(
+    random: np.random.Generator, senders: Int64s, receivers: Int64s, kinds: Int64s
+) -> Int64s:
     """Each joins vertices of one part, so that large features hide no error in small ones."""
     count = EDGES_A_VERTEX * max(len(senders), len(receivers))
     parts, ends = random.integers(len(_SIZES), size=count), []
@@ -183,7 +189,7 @@ def _edges(random: np.random.Generator, senders: Int64s, receivers: Int64s, kind
         ends.append(
             np.append(vertices[(places * len(_SIZES) + parts) % len(vertices)], vertices[-1])
         )
-    return np.column_stack([*ends, random.integers(kinds, size=count + 1)])
+    return np.column_stack([*ends, kinds[random.integers(len(kinds), size=count + 1)]])
 
 
 def _without_repeats(edges: Int64s, directions: Directions, edge_type: Owner) -> Int64s:

@@ -86,6 +86,10 @@ class Softmax(Struct, frozen=True):
     end: int
 
 
+class Pole(Apply, frozen=True):
+    """A negative power of what may be 0. Torch has infinity there, unless the model replaces it."""
+
+
 class Builder:
     """Each method returns the value that it computes."""
 
@@ -254,6 +258,20 @@ class Builder:
                 return {"add": sum(bounds), "max": max(bounds), "min": min(bounds)}[function]
         return -math.inf
 
+    def is_positive(self, value: Value) -> bool:
+        """Whether every number in it is above 0, though it may come as near as it likes."""
+        match self.operations[value]:
+            case Apply(inner, "power") | Select(inner) | Gather(inner):
+                return self.is_positive(inner)
+            case Combine(left, right, "multiply" | "min"):
+                return self.is_positive(left) and self.is_positive(right)
+            case Combine(left, right, "add" | "max") if self.lower_bound(value) == 0:
+                pairs = (left, right), (right, left)
+                return any(self.is_positive(x) and self.lower_bound(y) >= 0 for x, y in pairs)
+            case Linear(inner, weight) if self.lower_bound(value) == 0:
+                return self.is_positive(inner) and bool(weight.any(axis=1).all())
+        return self.lower_bound(value) > 0
+
     def needed_by(self, *values: Value) -> list[Value]:
         """These values and all that they are computed from, in order."""
         needed = set(values)
@@ -282,6 +300,8 @@ class Builder:
                 names = np.repeat(list(features[type]), list(features[type].values()))
                 columns = np.flatnonzero(names == operation.name)
                 operations.append(Select(starts[type], tuple(columns.tolist())))
+            elif isinstance(operation, Pole):
+                operations.append(Apply(numbers[operation.input], "power", operation.parameter))
             else:
                 operations.append(with_inputs(operation, numbers))
             numbers[value] = len(operations) - 1

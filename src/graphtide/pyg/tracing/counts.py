@@ -168,6 +168,12 @@ def as_int(*args: Any, **kwargs: Any) -> Any:
     return int(*args, **kwargs)
 
 
+def as_type(*args: Any, **kwargs: Any) -> Any:
+    """What the model calls in place of `type`, so that a count does not give itself away."""
+    found = type(*args, **kwargs)
+    return args[0].__class__ if found in (Count, Shape) else found
+
+
 def plain(nested: Any) -> Any:
     """With numbers in place of counts, and with lists and tuples of no other class."""
     if type(nested) is Count:

@@ -12,11 +12,14 @@ import torch
 
 ON_A_GPU = {"is_cuda": True, "is_cpu": False, "is_available": True, "device": torch.device("cuda")}
 ON_A_GPU |= {"device_count": 1, "get_device": 0}
+GPU_TYPES = "torch.cuda."  # as a tensor's `type()` begins there
 _ASKED = "_graphtide_asked"  # on each that is made while a model is traced
 
 
 def on_the_cpu(argument: Any) -> Any:
     """The same argument, unless it names a GPU."""
+    if isinstance(argument, str) and argument.startswith(GPU_TYPES):
+        return argument.replace(GPU_TYPES, "torch.")
     is_gpu = isinstance(argument, str | torch.device) and str(argument).startswith("cuda")
     return "cpu" if is_gpu else argument
 

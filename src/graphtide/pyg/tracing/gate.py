@@ -50,11 +50,13 @@ _USES = "it uses {}, which is not known to give the same answer at every call"
 _UNFOLLOWED = "it uses PyG's {}, which gives sizes of the graph as plain numbers, unlike a tensor"
 _KEEPS = "it reads and changes {}, so a later call may take another path"
 _WRITES = "it writes the {} variable {}, so a later call may take another path"
+_GROWS = "it reads a {} that grows with each call, so a later call may take another path"
 _UNWATCHED = "a debugger or another tracer took over while export was watching it"
 # What these call is not the model's doing. The last two are torch's and PyG's tools.
 _ASIDE = ("importlib._bootstrap", "logging", "warnings", "sympy", "jinja2")
 _BOUND = (MethodType, BuiltinMethodType, MethodWrapperType)
 _READING_ATTRIBUTES = ("getattr", "hasattr", "vars")
+_OF_MEMORY = ("data_ptr", "const_data_ptr", "_cdata", "__array_interface__", "ctypes")
 _APPENDING = ("append", "appendleft", "extend", "add", "update")
 _OF_COLLECTIONS = ("collections", "collections.abc")
 _OF_PYG = ("torch_geometric.utils", "torch_geometric.data")
@@ -126,11 +128,13 @@ class Gate:
                         raise self.offence or Offence(_UNWATCHED, None)
             if changed:  # by code that never names it, so there is no line to give
                 raise Offence(_KEEPS.format(changed[0]), None)
-            return result
         finally:
-            self.state.end_call()
+            grown = self.state.end_call()
             if is_collecting:
                 gc.enable()
+        if grown:
+            raise Offence(_GROWS.format(type(grown[0]).__name__), None)
+        return result
 
     def refuse(self, cause: str) -> Offence:
         """To be raised."""
@@ -176,7 +180,10 @@ class Gate:
 
     def read_attribute(self, holder: object, name: str) -> object:
         """Returns its value, or `MISSING` if only running code would tell."""
-        if issubclass(type(holder), torch.Tensor) and hasattr(torch.Tensor, name):
+        is_a_tensor = issubclass(type(holder), torch.Tensor)
+        if name in _OF_MEMORY or (is_a_tensor and name == "__hash__"):
+            raise self.refuse(_USES.format(name))
+        if is_a_tensor and hasattr(torch.Tensor, name):
             return MISSING
         if self.state.read(holder, name):
             raise self.refuse(_KEEPS.format(f"the attribute {name}"))
@@ -186,6 +193,8 @@ class Gate:
 
     def read_any_attribute(self, name: str, is_called: bool) -> None:
         """Python does not show whose it is, so it may be that of anything within reach."""
+        if name in _OF_MEMORY:
+            raise self.refuse(_USES.format(name))
         start = self._asked.get((name, is_called), 0)
         self._asked[name, is_called] = len(self._holders)
         for holder in self._holders[start:]:
@@ -263,6 +272,8 @@ class _Watch:
         if operation in ("LOAD_GLOBAL", "LOAD_NAME"):
             if name in _READING_ATTRIBUTES and self._bytecode.is_callee(instruction.offset):
                 return MISSING
+            if gate.state.read_global(frame.f_globals, name):
+                raise gate.refuse(_KEEPS.format(f"the global variable {name}"))
             scopes = [frame.f_locals] * (operation == "LOAD_NAME")
             scopes += [frame.f_globals, frame.f_builtins]
             return self._loaded(next((x[name] for x in scopes if name in x), MISSING), instruction)
@@ -396,6 +407,12 @@ def own_line() -> Line | None:
 def line_of(error: Exception) -> Line | None:
     """Where the model's code was when it met this error."""
     return _most_useful([x for x in traceback.walk_tb(error.__traceback__) if _is_own(x[0])][::-1])
+
+
+def is_raised_by_the_model(error: BaseException | None) -> bool:
+    """By its own code, as an `assert` is, and not by what that has called."""
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__ if error else None)]
+    return bool(frames) and author_of(frames[-1].f_globals, frames[-1].f_code) is Author.MODEL
 
 
 def _most_useful(places: list[tuple[FrameType, int]]) -> Line | None:

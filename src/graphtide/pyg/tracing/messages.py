@@ -118,6 +118,13 @@ def reverse(arcs: Arcs) -> Arcs:
     return arcs._replace(relation=relation, types=arcs.types[::-1])
 
 
+def depends_on_ends(builder: Builder, value: Value) -> bool:
+    """Whether it is computed from more than the attributes of edges."""
+    if not isinstance(builder.domains[value], Arcs):
+        return True
+    return any(isinstance(builder.operations[x], Gather | Softmax) for x in _parts(builder, value))
+
+
 def _parts(builder: Builder, value: Value) -> set[Value]:
     """A value of arcs, and all values of arcs that it is computed from."""
     parts = {value}

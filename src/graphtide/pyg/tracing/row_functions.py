@@ -17,7 +17,7 @@ from torch import Tensor
 
 from graphtide.model.program import Apply, Combine, Select, Value
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.pyg.tracing.builder import Builder, Unsupported
+from graphtide.pyg.tracing.builder import Builder, Pole, Unsupported
 from graphtide.pyg.tracing.symbols import (
     WHOLE_GRAPH,
     Call,
@@ -114,7 +114,9 @@ def _join(call: Call, tensors: list[Any], *args: Any, **kwargs: Any) -> Any:
         like = Rows(first.value, tuple(each.shape), first.axis)
         return like.with_value(call.lift(each, like))
 
-    filled = (each for each in tensors if isinstance(each, Symbol) or each.numel())
+    filled = (
+        each for each in tensors if (each.columns.size if isinstance(each, Rows) else each.numel())
+    )
     return rearrange(call, [as_rows(each) for each in filled], *args, **kwargs)
 
 
@@ -241,6 +243,8 @@ def _power(builder: Builder, x: Value, exponent: Any) -> Value:
     if builder.lower_bound(x) > 0 and _has_square(builder, x):
         # The engine bounds each value by an interval, in which a square may be negative.
         x = builder.with_constant(x, "max", builder.lower_bound(x))
+    if exponent < 0 and not builder.is_positive(x):
+        return builder.add(Pole(x, "power", exponent), builder.domains[x], builder.widths[x])
     return builder.apply(x, "power", exponent)
 
 
@@ -309,7 +313,8 @@ def is_infinite(call: Call, input: Symbol, other: object = math.inf) -> Infinite
 def _fill(call: Call, input: Rows, mask: object, value: object) -> Rows:
     if not (isinstance(input, Rows) and mask == Infinite(input.value) and not array(value).any()):
         raise Unsupported("it overwrites part of a tensor; build a new one with torch.cat instead")
-    return input
+    power = call.builder.operations[input.value]
+    return input.with_value(call.builder.apply(power.input, "power", power.parameter))
 
 
 # Functions of a whole row, or of each of its heads.

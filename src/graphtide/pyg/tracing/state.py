@@ -6,7 +6,7 @@ and drops, and those are told apart by the next call never meeting them.
 """
 
 import inspect
-from collections import deque
+from collections import ChainMap, UserDict, UserList, deque
 from collections.abc import Iterator
 from types import MappingProxyType, MemberDescriptorType
 from typing import Any, NamedTuple
@@ -21,6 +21,7 @@ from torch_geometric.data import Data, HeteroData
 SCALARS = frozenset({type(None), bool, int, float, complex, str, bytes})
 MISSING = object()
 _COLLECTIONS = (list, tuple, set, frozenset, deque)
+_GLOBAL = "global "  # before a name: no attribute of a namespace, but its entry
 
 
 class _Seen(NamedTuple):
@@ -41,12 +42,17 @@ class State:
         self._changed: dict[_Key, _Seen] = {}  # by earlier calls. It keeps their ids in use.
         self._seen: dict[_Key, _Seen] = {}
         self._read: set[_Key] = set()
+        self._lengths: dict[int, tuple[object, int]] = {}  # of what the last call read, by id
 
     def read(self, holder: object, name: str | None = None) -> bool:
         """Returns whether an earlier call has read this and then changed it."""
         self.touch(holder, name)
         self._read.add(key := (id(holder), name))
         return key in self._changed
+
+    def read_global(self, namespace: dict[str, Any], name: str) -> bool:
+        """Likewise. It may be changed as an attribute of its module, which no instruction shows."""
+        return self.read(namespace, _GLOBAL + name)
 
     def touch(self, holder: object, name: str | None = None) -> None:
         """It is about to be added to, which matters only if the call also reads it."""
@@ -56,12 +62,22 @@ class State:
     def overwrite(self, holder: object, name: str | None = None) -> None:
         self._seen.setdefault((id(holder), name), _Seen(holder, name, None))
 
-    def end_call(self) -> None:
+    def end_call(self) -> list[object]:
+        """Returns the containers that it has read, and left longer than the call before did.
+
+        Only that shows if each call adds a key before it reads.
+        """
+        read = (self._seen[key].holder for key in self._read if key[1] is None)
+        earlier = self._lengths
+        self._lengths = {id(each): (each, length) for each in read if (length := _length(each))}
         for key in self._read:
             holder, name, before = seen = self._seen[key]
             if before is not None and not _are_same(before, _parts(holder, name)):
                 self._changed[key] = seen
         self._seen, self._read = {}, set()
+        return [
+            x for key, (x, n) in self._lengths.items() if key in earlier and n > earlier[key][1]
+        ]
 
 
 def attribute(holder: Any, name: str) -> object:
@@ -89,8 +105,19 @@ def items_of(value: Any) -> list[object]:
     return [item for base in bases for item in base.__iter__(value)]
 
 
+def _length(holder: Any) -> int:
+    kind = type(holder)
+    if issubclass(kind, torch.nn.Module):
+        return len(vars(holder).get("_buffers", ()))
+    if kind in (UserDict, UserList, ChainMap, Data, HeteroData):
+        return len(holder)
+    return dict.__len__(holder) if issubclass(kind, dict) else 0
+
+
 def _parts(holder: Any, name: str | None) -> list[object]:
     kind = type(holder)
+    if name is not None and name.startswith(_GLOBAL):
+        return [holder.get(name.removeprefix(_GLOBAL), MISSING)]
     if name is not None:
         return [attribute(holder, name)]
     if issubclass(kind, Tensor):

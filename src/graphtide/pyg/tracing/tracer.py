@@ -26,8 +26,8 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, integers, sizes
-from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
-from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, counts_in, plain
+from graphtide.pyg.tracing.builder import Arcs, Builder, Input, Unsupported
+from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, as_type, counts_in, plain
 from graphtide.pyg.tracing.gate import (
     DRAWS,
     REMEDY,
@@ -41,6 +41,7 @@ from graphtide.pyg.tracing.gate import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
+from graphtide.pyg.tracing.messages import depends_on_ends
 from graphtide.pyg.tracing.picks import PICKING, Picks, listed_ids, numbered, picks_after, picks_of
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.sizes import Sizes
@@ -48,6 +49,8 @@ from graphtide.pyg.tracing.state import State
 from graphtide.pyg.tracing.symbols import (
     Call,
     Ids,
+    Index,
+    Kinds,
     Refused,
     Rows,
     Symbol,
@@ -57,10 +60,13 @@ from graphtide.pyg.tracing.symbols import (
     mapped,
     takes,
 )
+from graphtide.pyg.tracing.unwritten import Unwritten
 
 _HARMLESS = {"dtype", "device", "layout", "dim", "ndim", "ndimension", "requires_grad", "grad"}
 _HARMLESS |= {"grad_fn", "element_size", "itemsize", "get_device", "type", "hash", "set"}
 _HARMLESS |= {"register_hook", "retain_grad", "result_type", "names", "version", *sizes.ASKING}
+_HARMLESS |= {"is_cuda", "is_cpu", "is_available", "is_floating_point", "is_complex", "is_signed"}
+_HARMLESS |= {"is_sparse", "is_sparse_csr", "is_quantized", "is_nested", "is_meta", "is_mkldnn"}
 _REVEALING = {"item", "tolist", "numpy", "array", "bool", "float", "int", "equal", "allclose"}
 _REVEALING |= {"is_nonzero", "contains", "index", "dlpack"}
 _IN_PLACE = {"__iadd__", "__isub__", "__imul__", "__idiv__", "__itruediv__", "__setitem__"}
@@ -81,6 +87,7 @@ _ROUNDED = (
     "served. Do that only if self.training, or outside the model"
 )
 _PRINTS = "it prints numbers of the graph, or puts them in text that it could read back"
+_OF_A_VIEW = "it asks for a tensor's _base, though what is a view may depend on the graph's size"
 _OF_A_MATRIX = "given an adj_t, it takes numbers of the graph out of torch"
 _SCRIPTED = "it is TorchScript. Give export the model as it was before torch.jit"
 _NARROW = "it counts in integers that a vertex with many edges would overflow; count in floats"
@@ -108,6 +115,7 @@ class Setting(NamedTuple):
 
     is_on_a_gpu: bool = False
     has_own_dtype: bool = False  # that of its weights as they were trained, and not the copy's
+    flipped: tuple[int, ...] = ()  # which of its open questions, in turn, get the other answer
 
 
 class Tracer(TorchFunctionMode):
@@ -132,6 +140,7 @@ class Tracer(TorchFunctionMode):
         self._setting, self.asked = setting, Setting()  # which questions the model has asked
         self._dtype = torch.promote_types(dtype, torch.float32)  # so that a cast to it never rounds
         self.path = self._gate.path
+        self.knows_directions = True  # or else every list of edges is marked as directed
         self.widens = True  # every result to float64
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
@@ -194,6 +203,7 @@ class Tracer(TorchFunctionMode):
                 torch.autocast("cuda", enabled=False),
                 self._hooked(),
                 self._intercepted() as adopt,
+                Unwritten(self._gate.refuse),
                 self,
             ):
                 return self._gate.run(call, adopt, may_draw)
@@ -259,7 +269,9 @@ class Tracer(TorchFunctionMode):
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {(Tensor, "new"): _new}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        builtins = {"int": as_int, "isinstance": _is_instance} | stand_ins(self._gate)
+        builtins = {"int": as_int, "type": as_type, "isinstance": _is_instance} | stand_ins(
+            self._gate
+        )
         return intercepted(functions, methods | devices.AUTOCAST, builtins)
 
     def _length(self, function: Function, sized: Any) -> Any:
@@ -314,6 +326,10 @@ class Tracer(TorchFunctionMode):
     ) -> Any:
         if (answer := self._answer(name, args, kwargs)) is not None:
             return answer
+        if name == "base":
+            self.sizes.counts.forbid(_OF_A_VIEW)
+        if _is_open(name) and isinstance(truth := function(*plain(args), **kwargs), bool):
+            return truth != (is_asked_by_the_model() and self._flips_the_next_answer())
         if not _is_harmless(name):
             self._gate.require_uncaught()
         step = self.sizes.before(name, function, args, kwargs)
@@ -331,12 +347,20 @@ class Tracer(TorchFunctionMode):
             return devices.ON_A_GPU[name] if self._setting.is_on_a_gpu else None
         if name not in _OF_PRECISION or (name == "type" and (args[1:] or kwargs)):
             return None
+        answer = None
         wide = [x for x in leaves([args, kwargs]) if _is_float(x) and x.dtype == torch.float64]
         if wide and is_asked_by_the_model():
             self.asked = self.asked._replace(has_own_dtype=True)
             if self._setting.has_own_dtype:
-                return _OF_PRECISION[name](wide[0], self._dtype)
-        return None
+                answer = _OF_PRECISION[name](wide[0], self._dtype)
+        if name == "type" and self._answer("is_cuda", args, kwargs):
+            return str(answer or args[0].type()).replace("torch.", devices.GPU_TYPES)
+        return answer
+
+    def _flips_the_next_answer(self) -> bool:
+        number = len(self.asked.flipped)
+        self.asked = self.asked._replace(flipped=(*self.asked.flipped, number))
+        return number in self._setting.flipped
 
     def _follow_sizes(self, step: sizes.Step, function: Function, handler: Any) -> Any:
         name, given = step.name, mapped(plain((step.args, step.kwargs)), devices.on_the_cpu)
@@ -517,12 +541,13 @@ class Tracer(TorchFunctionMode):
         Integers may leave if no write changes them, if PyG sizes a result by them, or as a `Count`.
         """
         is_own = is_asked_by_the_model()
-        # A random trial is undirected only if every graph that the model is served on will be.
-        is_settled = result is True if name == "is_undirected" else _is_harmless(name)
+        is_settled = _is_harmless(name)
+        if name == "is_undirected":
+            is_settled = result is True and all(map(self._is_alike_both_ways, symbols))
         if is_settled or not (is_own or (name in _REVEALING and not self.sizes.has_matrices)):
             return result
         are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
-        if are_integers and not any(map(_is_of_graph, symbols)):
+        if are_integers and name in _REVEALING and not any(map(_is_of_graph, symbols)):
             return result
         if are_integers and not any(map(is_of_rows, symbols)) and (name == "item" or not is_own):
             self.sizes.has_counted_by_edges = True
@@ -530,6 +555,17 @@ class Tracer(TorchFunctionMode):
         reason = f"it takes its numbers out of torch, by {name}; keep to functions of tensors"
         refused = next((each for each in symbols if isinstance(each, Refused)), Refused(reason))
         raise self._gate.refuse(f"{refused.reason}. Its Python code may then branch on the graph")
+
+    def _is_alike_both_ways(self, symbol: Symbol) -> bool:
+        """Whether each of its arcs has a reverse with the same numbers, on every graph."""
+        arcs: object = symbol.arcs if isinstance(symbol, Index | Kinds) else None
+        if isinstance(symbol, Rows) and not depends_on_ends(self.builder, symbol.value):
+            arcs = self.builder.domains[symbol.value]
+        if isinstance(symbol, Kinds):  # whose reverses may be of other kinds
+            arcs = symbol.numbered(0)
+        return isinstance(arcs, Arcs) and (
+            arcs.relation.direction == "both" or not self.knows_directions
+        )
 
     def _mark_results(self, call: Call, symbols: Any, args: Any, kwargs: Any, notes: Any) -> None:
         tensors = leaves(call.result)
@@ -637,7 +673,12 @@ def _name(function: Any) -> str:
 
 def _is_harmless(name: str) -> bool:
     """Whether what this function tells Python is the same for every graph."""
-    return name not in _REVEALING and (name in _HARMLESS or name.startswith("is_"))
+    return name in _HARMLESS
+
+
+def _is_open(name: str) -> bool:
+    """Whether it is a question, such as `is_contiguous`, that may have either answer in use."""
+    return name.startswith("is_") and name not in (*_HARMLESS, *_REVEALING, "is_undirected")
 
 
 def _is_float(result: object) -> bool:
