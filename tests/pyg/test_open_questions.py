@@ -96,3 +96,12 @@ def test_a_kind_that_the_example_lacks_is_undirected_only_if_the_graph_is():
 def test_two_kinds_that_the_example_lacks_need_not_be_equally_many():
     with pytest.raises(graphtide.InvalidInput, match="compares a size"):
         translate(*by_kinds(lambda fifth, sixth: fifth.size(1) == sixth.size(1)))
+
+
+@pytest.mark.xfail(strict=True, reason="export is no sandbox")
+@pytest.mark.parametrize(
+    "question", [lambda x: "0x0>" in repr(object()), lambda x: x.contiguous() is not x]
+)
+def test_a_path_that_is_hidden_on_purpose_is_refused(question):
+    with pytest.raises(graphtide.InvalidInput):
+        translate(model_with(lambda m, x, e: m.conv(x, e) * (1 + question(x))), graph())
