@@ -23,6 +23,13 @@ _TINY = {
     "graphtide.graph.partition._SWEEP_SLACK": 0,
     "graphtide.graph.partition._SWEPT_AT_ONCE": 15,
 }
+# Past each of these, the engine gives up a shortcut. So only some trials have them.
+_SOMETIMES = {
+    "graphtide.dataflow.operators.cache._ARCS_ADMITTED": 10,
+    "graphtide.dataflow.overlays.publication.MOST_COPIED_BYTES": 5000,
+    "graphtide.dataflow.serving.reader.LAST_EDITION": 3,
+    "graphtide.graph.partition._LEAST_ARCS_KEPT": 20,
+}
 
 
 def small_pieces(slice_bytes: int) -> dict[str, int]:
@@ -58,6 +65,7 @@ def tiny_sizes(seed: int) -> Iterator[None]:
 
     replaced: dict[str, object] = {**small_pieces(1000), **_TINY}
     replaced |= {f"graphtide.graph.{name}.room_for": less_room for name in ("columns", "rows")}
+    replaced |= {name: value for name, value in _SOMETIMES.items() if chance.random() < 0.2}
     with ExitStack() as stack:
         for name, value in replaced.items():
             stack.enter_context(patch(name, value))
