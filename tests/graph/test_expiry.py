@@ -99,6 +99,19 @@ def test_among_peers_no_slice_parts_the_two_records_of_one_removal(monkeypatch, 
     assert {copy.time for copy, _ in arcs_in(graphs[0])} == set(range(1, 10))
 
 
+@pytest.mark.parametrize("size", range(1, 5))
+def test_nor_does_one_that_begins_with_the_removal_of_a_vertex_on_a_whole_copy(monkeypatch, size):
+    """The clearing would not see the edge that was added."""
+    monkeypatch.setattr("graphtide.graph.partition.RECORDS_IN_A_SLICE", size)
+    graph = Partition(SCHEMA)
+    added = Updates(Op.ADD_EDGE, [1, 3], [2, 4])
+    removed = Updates([Op.REMOVE_VERTEX, Op.CLEAR_EDGES], [9, 3], [0, 4])
+    batches = (check(each, SCHEMA) for each in (added, removed))
+    parts = [route(each, 1, 1, widths=graph.widths, clocks=0)[0] for each in batches]
+    graph.apply(*map(np.concatenate, zip(*parts, strict=True)))
+    assert {copy[:2] for copy, _ in arcs_in(graph)} == {(1, 2)}
+
+
 def test_the_oldest_of_very_many_copies_between_two_hubs_go_in_order():
     graph, ones = Partition(SCHEMA), np.ones(100_000, np.int64)
     times = np.random.default_rng(0).permutation(len(ones))
