@@ -1,10 +1,12 @@
 """A whole copy's snapshots that are too large to hold in memory, with faults as they move."""
 
 import asyncio
+import errno
 import itertools
 import shutil
 import threading
 from contextlib import asynccontextmanager
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -12,8 +14,10 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.stores import Store, choose, copies_wanted
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.schema import Schema
+from graphtide.snapshots import own_disk, saving
 from graphtide.snapshots.content import InParts
 from graphtide.snapshots.copies import survey_snapshots
+from graphtide.snapshots.manifest import Snapshot
 from graphtide.snapshots.own_disk import NO_DISK, OwnDisk
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import Blob, StorageError
@@ -189,6 +193,34 @@ def test_a_cache_that_is_old_torn_or_foreign_is_mended_and_never_believed(rig, t
         assert (cached.read_bytes() == sound) is True
 
 
+@pytest.mark.parametrize(
+    "fault",
+    [("_LEFT_FREE_BYTES", 2**60), ("write_at", Mock(side_effect=OSError(errno.EIO, "it failed")))],
+    ids=["no room", "a write fails"],
+)
+def test_a_snapshot_is_cached_once_the_disk_can_take_it(rig, tmp_path, monkeypatch, fault):
+    async def scenario(snapshots):
+        with monkeypatch.context() as for_a_while:
+            for_a_while.setattr(own_disk, *fault)
+            await fetched(snapshots, 0)
+            await snapshots.keep_on_own_disk(0)
+        await snapshots.keep_on_own_disk(0)
+
+    monkeypatch.setattr(saving, "_CACHING_PAUSE_S", 0, raising=False)
+    saved, own = rig.save(next_source(9)), OwnDisk(cache=tmp_path)
+    rig.run(scenario, own)
+    rig.stores.kill(*STORES)
+    assert same(rig.fetch(own), saved)
+
+
+@pytest.mark.parametrize("stores", [(), ("store-0", "store-1")], ids=["in a bucket", "on stores"])
+def test_a_snapshot_without_checks_in_its_parts_is_replaced_if_no_store_scrubs_it(stores):
+    snapshots = Snapshots(Mock(), LAYOUT, Mock(is_safe=AsyncMock(return_value=True)), PARTITIONER)
+    snapshots._catalogue.is_current = AsyncMock(return_value=True)
+    old = Snapshot(1, Blob(0, 0, 0, 20, checksum=7), stores)
+    assert asyncio.run(snapshots.is_endangered(old)) == (not stores)
+
+
 def test_nothing_is_cached_where_a_store_on_the_same_machine_has_it(rig, tmp_path):
     assert same(rig.save(next_source(9)), rig.fetch(OwnDisk(host="127.0.0.1", cache=tmp_path)))
     assert not list(tmp_path.iterdir())
@@ -207,8 +239,8 @@ def test_of_five_copies_whose_turns_come_together_only_one_uploads(rig):
 
     async def scenario():
         outcomes = []
-        for saving in asyncio.as_completed([save() for _ in range(5)]):
-            outcomes.append(await saving)
+        for outcome in asyncio.as_completed([save() for _ in range(5)]):
+            outcomes.append(await outcome)
             if len(outcomes) == 4:
                 may_end.set()
         return outcomes

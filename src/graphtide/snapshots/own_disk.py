@@ -28,8 +28,8 @@ logger = logging.getLogger(__name__)
 class LocalCopy:
     """A file that may have some of a blob's parts, or no file. A disk's failure never raises."""
 
-    def __init__(self, blob: Blob, file: BinaryIO | None = None) -> None:
-        self.is_cache = file is not None and file.writable()
+    def __init__(self, blob: Blob, file: BinaryIO | None = None, cache: Path | None = None) -> None:
+        self._cache = cache  # the file's path, for as long as parts are kept there
         self._blob = blob
         self._file = file
 
@@ -37,6 +37,10 @@ class LocalCopy:
         """Only now can no thread be using its descriptor."""
         if self._file:
             self._file.close()
+
+    @property
+    def is_cache(self) -> bool:
+        return self._cache is not None
 
     def read(self, fetch: Callable[[int], memoryview], index: int) -> memoryview:
         """A sound part, from the file or else from `fetch`."""
@@ -54,15 +58,15 @@ class LocalCopy:
         return (self._keep(index, part) for index, part in enumerate(parts))
 
     def _keep(self, index: int, part: memoryview) -> memoryview:
-        if self._file and self.is_cache:
+        if self._file and (path := self._cache):
             offset = index * PART_BYTES
             try:
                 write_at(self._file, offset, part)
                 os.fdatasync(self._file.fileno())  # or dirty pages would pile up in its cgroup
                 drop_from_cache(self._file, range(offset, offset + len(part)))
             except OSError as error:
-                self.is_cache = False
-                logger.warning("cannot keep %s on this disk: %s", self._blob.name, error)
+                self._cache = None
+                _give_up(path, error)
         return part
 
 
@@ -91,13 +95,19 @@ class OwnDisk(NamedTuple):
             free_bytes = shutil.disk_usage(self.cache).free
             if path.exists() or free_bytes >= 2 * size_bytes + _LEFT_FREE_BYTES:
                 descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-                local = LocalCopy(blob, os.fdopen(descriptor, "r+b", buffering=0))
+                local = LocalCopy(blob, os.fdopen(descriptor, "r+b", buffering=0), path)
                 # So that other workers on this disk see how much room is left.
                 os.posix_fallocate(descriptor, 0, max(1, size_bytes))
                 return local
         except OSError as error:
-            logger.warning("cannot keep %s on this disk: %s", blob.name, error)
+            _give_up(path, error)
         return LocalCopy(blob)
+
+    def has_cache_of(self, blob: Blob) -> bool:
+        """Whether one was begun, and has been neither given up nor deleted."""
+        with suppress(OSError):
+            return self.cache is not None and (self.cache / blob.begun.name).exists()
+        return False
 
     def keep_only(self, is_wanted: Callable[[Blob], bool]) -> None:
         """Delete the rest of the cache. It may hold what has since been removed from the graph."""
@@ -110,3 +120,10 @@ class OwnDisk(NamedTuple):
 
 
 NO_DISK = OwnDisk()
+
+
+def _give_up(cache: Path, error: OSError) -> None:
+    """Without its file, it is begun again later."""
+    logger.warning("cannot keep %s on this disk: %s", cache.name, error)
+    with suppress(OSError):
+        cache.unlink()

@@ -46,6 +46,7 @@ _SIGHTINGS_KEPT = 8
 _STALLED_AFTER_S = 30.0  # in which an upload has taken no piece
 _LONGEST_TURN_S = 900.0  # after which other replicas no longer leave the saving to a slow one
 _CACHED_WITHIN_S = 60.0
+_CACHING_PAUSE_S = 20.0  # before it fetches again what the disk has failed to keep
 _LEAST_CACHING_BYTES_PER_S, _MOST_CACHING_BYTES_PER_S = 50e6, 400e6
 
 logger = logging.getLogger(__name__)
@@ -100,7 +101,8 @@ class Snapshots:
         self._storage = storage
         self._own = own
         self._is_worth_caching = False  # whether the last snapshot that it looked for was
-        self._cached: Blob | None = None  # the last that it has no need to cache any more of
+        self._cached: Blob | None = None  # the last that has been offered to the cache
+        self._next_caching_s = -math.inf
         self._progress: _Progress | None = None
         self._last_save = self._last_sweep = _Outcome()
         self._log = registry.log
@@ -125,7 +127,8 @@ class Snapshots:
 
         Raises `StorageError` if the bucket cannot be asked.
         """
-        if await self._storage.is_safe(snapshot.blob, snapshot.stores):
+        can_be_scrubbed = snapshot.stores or snapshot.blob.seed  # in a bucket, a part at a time
+        if can_be_scrubbed and await self._storage.is_safe(snapshot.blob, snapshot.stores):
             self._sightings.append((snapshot.blob, time.monotonic()))
             return False
         if not await self._catalogue.is_current(snapshot):
@@ -172,7 +175,7 @@ class Snapshots:
     async def keep_on_own_disk(self, partition: int) -> None:
         """Bring the cache up to date, if this worker keeps one. Raises `StorageError`."""
         snapshot = (await self._sweep_cache(partition)).saved
-        if snapshot is None or snapshot.blob == self._cached:
+        if snapshot is None or not await self._wants_caching(snapshot.blob):
             return
         if snapshot.blob.seed and self.layout.workers == 1:
             content, local = await self._in_parts(snapshot, ExitStack())
@@ -182,6 +185,7 @@ class Snapshots:
                     break
                 await run_in_thread(partial(content.read, offset, 1))
                 await asyncio.sleep(CONTENT_BYTES / min(rate, _MOST_CACHING_BYTES_PER_S))
+                self._next_caching_s = time.monotonic() + _CACHING_PAUSE_S
         self._cached = snapshot.blob
 
     async def fetch(
@@ -298,6 +302,14 @@ class Snapshots:
         self._sightings.append((blob, time.monotonic()))
         making = self.partitioner.fingerprint, source.began, time.time(), expected_bytes
         return Snapshot(source.position, blob, stores, *making)
+
+    async def _wants_caching(self, blob: Blob) -> bool:
+        """One that was offered is missing if there was no room, or if it has been deleted."""
+        if blob != self._cached:
+            return True
+        if not self._is_worth_caching or time.monotonic() < self._next_caching_s:
+            return False
+        return not await asyncio.to_thread(self._own.has_cache_of, blob)
 
     async def _has_saver(self, partition: int, manifest: Manifest) -> bool:
         under = self.layout.number, partition

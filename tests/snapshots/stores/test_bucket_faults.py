@@ -1,6 +1,7 @@
 """A bucket that throttles, is slow, archives objects, or holds other tools' objects."""
 
 import asyncio
+import math
 import threading
 import time
 from types import SimpleNamespace
@@ -8,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from graphtide.metadata.storage import Bucket
-from graphtide.snapshots.stores import bucket, patience
+from graphtide.snapshots.stores import bucket, bucket_scrub, patience
 from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, checksum
 from graphtide.snapshots.stores.bucket import BucketClient, read_sample
 from graphtide.snapshots.stores.parts import PART_BYTES, as_parts, stored_bytes
@@ -85,6 +86,45 @@ def test_a_snapshot_in_an_archive_is_not_safe(s3, parts):
     assert asyncio.run(client.is_safe(BLOB, ()))
     s3.refusal = lambda kind: (403, "InvalidObjectState") if kind == "GET" else None
     assert not asyncio.run(client.is_safe(BLOB, ()))
+
+
+@pytest.mark.parametrize("index", [1, 3])
+@pytest.mark.parametrize("fault", ["rotten", "InvalidObjectState", "AccessDenied"])
+def test_a_snapshot_is_not_safe_while_any_part_cannot_be_read(s3, parts, monkeypatch, fault, index):
+    async def verdicts_of_a_pass():
+        verdicts = []
+        for _ in range(len(parts) + 3):
+            verdicts.append(await client.is_safe(BLOB, ()))
+            await asyncio.wrap_future(client._scrub._is_sound)
+        return verdicts
+
+    monkeypatch.setattr(bucket_scrub, "_BYTES_PER_S", math.inf)
+    client, key = BucketClient(s3.bucket, ""), f"0/0/{BLOB.begun.name}/{index * PART_BYTES}"
+    asyncio.run(client.put(BLOB.begun, parts, DELIVERY))
+    assert all(asyncio.run(verdicts_of_a_pass()))
+    sound = s3.objects[key]
+    if fault == "rotten":
+        s3.objects[key] = bytes([sound[0] ^ 1]) + sound[1:]
+    else:
+        s3.unreadable[key] = 403, fault
+    assert not any(asyncio.run(verdicts_of_a_pass())[-1:] + asyncio.run(verdicts_of_a_pass()))
+    s3.objects[key], s3.unreadable = sound, {}
+    assert asyncio.run(verdicts_of_a_pass())[-1]
+
+
+def test_a_scrub_keeps_its_pace_and_takes_one_failure_for_no_loss():
+    def read(index):
+        asked.append(index)
+        if len(asked) == 1:
+            raise StorageError("an outage begins")
+
+    asked, scrub = [], bucket_scrub.Scrub(BLOB, read, 0)
+    for now_s in range(27):  # 24 MiB, a last part, and one more try
+        scrub.advance(now_s)
+        assert not scrub.has_lost_a_part
+        if scrub._is_sound:
+            scrub._is_sound.result()
+    assert asked[0] == asked[1] and sorted(asked[1:]) == [0, 1, 2, 3]
 
 
 def test_thousands_of_parts_take_a_few_requests_to_sample_or_delete(s3):

@@ -22,6 +22,7 @@ class UnreliableS3(ThreadingHTTPServer):
         self.served = Counter[str]()  # by kind: PUT, GET, LIST or DELETE
         # Gives a status and an error's code, or None to serve the request. It may block.
         self.refusal: Callable[[str], tuple[int, str] | None] = lambda _: None
+        self.unreadable: dict[str, tuple[int, str]] = {}  # likewise, for reads of these objects
         endpoint = f"http://127.0.0.1:{self.server_port}"
         keys = {"aws_access_key_id": "tester", "aws_secret_access_key": "a-secret"}
         self.bucket = Bucket("s3://b", {"endpoint": endpoint, **keys})
@@ -49,7 +50,7 @@ class _Handler(BaseHTTPRequestHandler):
         key = unquote(url.path).removeprefix("/b/")
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         kind = "LIST" if "list-type" in query else "DELETE" if "delete" in query else self.command
-        if refusal := self.server.refusal(kind):
+        if refusal := self.server.refusal(kind) or self.server.unreadable.get(key):
             return self._answer(refusal[0], f"<Error><Code>{refusal[1]}</Code></Error>".encode())
         self.server.served[kind] += 1
         if kind == "PUT":

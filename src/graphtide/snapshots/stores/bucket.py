@@ -39,6 +39,7 @@ from graphtide.snapshots.stores.blobs import (
     checksum,
     slices,
 )
+from graphtide.snapshots.stores.bucket_scrub import Scrub
 from graphtide.snapshots.stores.parts import PART_BYTES, count_parts, is_sound, new_buffer, span_of
 from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread, run_in_thread
 
@@ -76,6 +77,7 @@ class BucketClient:
         self._objects = open_objects(bucket)
         self._cluster = cluster
         self._listing: _Listing | None = None
+        self._scrub: Scrub | None = None
         self._last_put: Blob | None = None
 
     def marked(self, blob: Blob) -> Blob:
@@ -122,7 +124,7 @@ class BucketClient:
                 await self._objects.get_range_async(f"{_prefix(blob)}/0", start=0, length=1)
         except _Missing:
             return False
-        return await self._is_listed_whole(blob)
+        return not self._has_lost_a_part(blob) and await self._is_listed_whole(blob)
 
     async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         def is_of_garbage(path: str) -> bool:
@@ -138,6 +140,20 @@ class BucketClient:
                 yield partial(self._objects.delete, batch)
 
         await _in_parallel(requests())
+
+    def _has_lost_a_part(self, blob: Blob) -> bool:
+        """As far as its scrub has found, which this keeps going."""
+
+        def read(index: int) -> memoryview:
+            # A new reader each time, since one grows more patient with each part.
+            return _Reader(blob, partial(self._get_part, blob)).read(index)
+
+        if not blob.seed:
+            return False
+        if self._scrub is None or self._scrub.blob != blob:
+            self._scrub = Scrub(blob, read, time.monotonic())
+        self._scrub.advance(time.monotonic())
+        return self._scrub.has_lost_a_part
 
     async def _is_listed_whole(self, blob: Blob) -> bool:
         """A larger blob is listed less often. While a listing is slow, the one before it stands."""
