@@ -12,6 +12,7 @@ from graphtide.protocol import reads
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.questions import ASKS, HEADER, MAX_QUESTION_BYTES, Outcome, Question, Reply
 from graphtide.protocol.reads import STALE, Answer
+from graphtide.protocol.schema import Schema
 from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, on_loop, until
 from tests.keys import PARTITIONER
 
@@ -33,6 +34,14 @@ def assume(cluster, timeout_s=20.0):
     return cluster.readers[0].read_assuming(
         b"a batch", np.array([1]), 0, time.monotonic() + timeout_s
     )
+
+
+async def look(cluster, topic, timeout_s=20.0):
+    """The position of `edges` or `features`. Sixteen zero bytes are a reply to either."""
+    questions, deadline = cluster.readers[-1].questions, time.monotonic() + timeout_s
+    if topic == "edges":
+        return (await questions.edges(np.array([1]), 10, Schema(WIDTH), 0, deadline)).position
+    return (await questions.features(np.array([1]), WIDTH, 0, deadline)).positions[0]
 
 
 async def greeted(worker):
@@ -58,6 +67,63 @@ async def test_a_fresh_copy_is_preferred_and_no_read_goes_behind_it(relays, fres
             await assume(cluster, 0.2)
         answer_with(cluster[1 - fresh, 0], 9, STALE)
         assert (await assume(cluster)).stale[0]
+
+
+@pytest.mark.parametrize("relays", [0, 1])
+@pytest.mark.parametrize("mark", [STALE, 0], ids=["cut off", "frozen"])
+@pytest.mark.parametrize("topic", ["edges", "features"])
+@on_loop
+async def test_edges_and_features_are_fresh_or_fail(topic, mark, relays):
+    async with fake_cluster(1, relays=relays) as cluster:
+        cluster.recent_positions = [9] * 20
+        await cluster.add_reader()
+        answer_with(cluster[0, 0], 5, mark)
+        with pytest.raises(Unavailable, match="timed out"):
+            await look(cluster, topic, 0.2)
+        asyncio.get_running_loop().call_later(0.1, answer_with, cluster[0, 0], 9)
+        assert await look(cluster, topic) == 9
+
+
+@on_loop
+async def test_features_need_no_log_once_the_workers_clock_has_been_seen_to_run():
+    async with fake_cluster(1) as cluster:
+        cluster.log_is_up.clear()
+        await cluster.add_reader()
+        answer_with(cluster[0, 0], 5)
+        with pytest.raises(Unavailable, match="timed out"):
+            await look(cluster, "features", 0.1)
+        assert await look(cluster, "features") == 5
+
+
+@pytest.mark.parametrize("relays", [0, 1])
+@pytest.mark.parametrize("fresh", [0, 1])
+@pytest.mark.parametrize("puts_off", [False, True])
+@on_loop
+async def test_a_fresh_copy_that_takes_its_time_is_waited_for(puts_off, fresh, relays):
+    async with fake_cluster(1, replicas=2, relays=relays) as cluster:
+        held, later = [], Reply.failure(Outcome.LATER, "no time")
+        worker = cluster[fresh, 0]
+        worker.server.on_question = lambda _, reply: (
+            reply(later) if puts_off else held.append(reply)
+        )
+        stale_was_asked = answer_with(cluster[1 - fresh, 0], 5, STALE)
+        reading = asyncio.create_task(assume(cluster))
+        await until(lambda: stale_was_asked)
+        await asyncio.sleep(0.4)
+        answer_with(worker, 9)
+        for reply in held:
+            reply(Reply(Outcome.DONE, 0, 9, 7, bytes(4 * WIDTH)))
+        result = await reading
+        assert (result.positions[0], result.stale[0]) == (9, False)
+
+
+@on_loop
+async def test_a_stale_reply_is_given_if_the_other_copy_never_replies():
+    async with fake_cluster(1, replicas=2) as cluster:
+        answer_with(cluster[0, 0], 5, STALE)
+        cluster[1, 0].server.on_question = lambda *_: None
+        async with asyncio.timeout(20):
+            assert (await assume(cluster, 600)).stale[0]
 
 
 @on_loop

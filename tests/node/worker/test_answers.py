@@ -1,4 +1,4 @@
-"""Questions that have waited for a position are held to the same limits as any others."""
+"""Which questions a worker answers, and in what order."""
 
 import asyncio
 from types import SimpleNamespace
@@ -8,12 +8,20 @@ import numpy as np
 
 from graphtide.node.reads import desk
 from graphtide.node.worker.answers import Answerer
-from graphtide.protocol.questions import Question, Topic, encode_body
+from graphtide.protocol.questions import Outcome, Question, Reply, Topic, admin_proof, encode_body
+from graphtide.protocol.reads import STALE
 from graphtide.protocol.updates import Op, Updates, check, encode
 from tests.client.fakes import TOKEN, on_loop, until
 from tests.dataflow.overlays.scenes import Lone, model_named
 
 CALLERS, QUESTIONS, IDS = 8, 12, 1024
+
+
+def answerer_at(table):
+    lone = Lone(model := model_named("depth 2"))
+    lone.write(batch := check(Updates(Op.ADD_EDGE, [1], [2]), model.schema))
+    view = SimpleNamespace(published=1, is_withheld=False, lag_s=float, spare_bytes=0)
+    return Answerer(lone.worker, model, view, TOKEN, table), view, batch
 
 
 def deaf_wire():
@@ -25,10 +33,7 @@ def deaf_wire():
 async def test_waiting_questions_take_turns_and_their_unread_replies_are_bounded(monkeypatch):
     monkeypatch.setattr(desk, "MAX_HELD_BYTES", 2 << 20)
     monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 600)
-    lone, table = Lone(model := model_named("depth 2")), desk.QuestionDesk()
-    lone.write(batch := check(Updates(Op.ADD_EDGE, [1], [2]), model.schema))
-    view = SimpleNamespace(published=1, is_withheld=False, lag_s=float, spare_bytes=0)
-    answerer = Answerer(lone.worker, model, view, TOKEN, table)
+    answerer, view, batch = answerer_at(table := desk.QuestionDesk())
     question = Question(Topic.ASSUMING, 0, 2, encode_body(np.arange(IDS), encode(batch)))
     callers = [desk.QuestionConnection(table, answerer.handle, bool) for _ in range(CALLERS)]
     for caller in callers:
@@ -42,3 +47,16 @@ async def test_waiting_questions_take_turns_and_their_unread_replies_are_bounded
     assert table.open_bytes > 0
     await until(lambda: table.open_bytes == 0)
     assert 0 < sum(caller.buffered_bytes for caller in callers) < 1.25 * desk.MAX_HELD_BYTES
+
+
+def features_question():
+    return Question(Topic.FEATURES, 0, 0, encode_body(np.array([1]), admin_proof(TOKEN)))
+
+
+@on_loop
+async def test_a_stale_worker_puts_off_what_cannot_be_marked():
+    answerer, view, _ = answerer_at(desk.QuestionDesk())
+    view.lag_s, replies = lambda: 3.0, []
+    answerer.handle(features_question(), replies.append)
+    await until(lambda: replies)
+    assert replies == [Reply(Outcome.LATER, STALE, body=b"it is stale")]

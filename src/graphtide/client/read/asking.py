@@ -1,10 +1,12 @@
 """Getting a question answered: by a relay, or by any of a partition's workers.
 
 It goes to one server at a time. The next is asked too if that one is late, stale or cannot answer.
+A stale reply is held back while another server may yet give a fresh one.
 """
 
 import asyncio
 import itertools
+import math
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -15,9 +17,10 @@ from graphtide.client.read.direct import Addresses
 from graphtide.client.read.link import RECONNECT_DELAY_S
 from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.recent_positions import SHARE_OF_TIMEOUT
 from graphtide.protocol.access import Address
 from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
-from graphtide.protocol.reads import ANY_PARTITION, STALE, Answer
+from graphtide.protocol.reads import ANY_PARTITION, PROMISE_S, STALE, Answer
 
 LATE_AFTER_S = 0.05
 UNFIT_FOR_S = 1.0
@@ -172,14 +175,15 @@ class _Inquiry:
         self.reply: asyncio.Future[Reply] = self._loop.create_future()
         self._asked: set[QuestionLink] = set()  # in this round
         self._awaited: set[QuestionLink] = set()
-        self._reasons: dict[QuestionLink, bytes] = {}
+        self._put_off: dict[QuestionLink, Reply] = {}  # those whose last reply was `LATER`
         self._stale: Reply | None = None
+        self._stale_due_s = math.inf  # when that is given, though a fresh one may still come
         self._timer: asyncio.TimerHandle | None = None
 
     def advance(self) -> None:
         """Ask the next server, if there is one."""
         if self._timer is None:
-            wait_s = min(LATE_AFTER_S, self._deadline - time.monotonic())
+            wait_s = min(LATE_AFTER_S, self._left_s())
             self._timer = self._loop.call_later(wait_s, self._tick)
         for link in self._links():
             if link not in self._asked and link.can_be_asked:
@@ -187,41 +191,51 @@ class _Inquiry:
                 self._awaited.add(link)
                 link.ask(self._question, partial(self._hear, link))
                 return
-        if self._stale and not self._awaited:
+        if self._stale and not self._may_get_fresh():
             self.reply.set_result(self._stale)
 
     def end(self) -> None:
         if self._timer:
             self._timer.cancel()
 
+    def _left_s(self) -> float:
+        return min(self._deadline, self._stale_due_s) - time.monotonic()
+
+    def _may_get_fresh(self) -> bool:
+        """Whether a server has yet to reply, or is fresh and only had no time."""
+        busy = (link for link, reply in self._put_off.items() if not reply.mark & STALE)
+        return bool(self._awaited) or any(link.is_up for link in busy)
+
     def _hear(self, link: QuestionLink, reply: Reply) -> None:
         self._awaited.remove(link)
+        self._put_off.pop(link, None)
         if self.reply.done():
             return
         if reply.outcome == Outcome.LATER:
-            self._reasons[link] = reply.body
+            self._put_off[link] = reply
         elif not reply.mark & STALE:
             self.reply.set_result(reply)
             return
         elif self._stale is None or reply.position > self._stale.position:
-            self._stale = reply
+            patience_s = min(PROMISE_S, SHARE_OF_TIMEOUT * self._left_s())
+            self._stale, self._stale_due_s = reply, time.monotonic() + patience_s
         self.advance()
 
     def _tick(self) -> None:
-        self._timer, is_over = None, time.monotonic() >= self._deadline
+        self._timer = None
         if self.reply.done():
             return
-        has_asked_all = all(link in self._asked for link in self._links() if link.can_be_asked)
-        if is_over or (self._stale and has_asked_all):
+        if self._left_s() <= 0:
             self.reply.set_result(self._stale or Reply.failure(Outcome.LATER, self._explain()))
             return
-        if has_asked_all:
+        if all(link in self._asked for link in self._links() if link.can_be_asked):
             self._asked = self._awaited.copy()
         self.advance()
 
     def _explain(self) -> str:
         def state(link: QuestionLink) -> str:
-            reason = self._reasons.get(link, b"it has not answered yet").decode(errors="replace")
+            reply = self._put_off.get(link)
+            reason = reply.body.decode(errors="replace") if reply else "it has not answered yet"
             return "{}:{}: {}".format(*link.address, link.trouble or reason)
 
         return "; ".join(map(state, dict.fromkeys(self._links()))) or "it has no worker"

@@ -1,9 +1,11 @@
 """A client's questions to one replica set: `assuming`, `edges` and `features`.
 
 They share the minimum positions of ordinary reads, so neither kind goes behind the other.
+The last two have no mark, so they wait for a reply that is proven to be fresh.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -34,6 +36,7 @@ from graphtide.protocol.questions import (
 from graphtide.protocol.reads import STALE, UNPROVEN
 from graphtide.protocol.schema import Schema
 
+_ASK_AGAIN_S = 0.2  # while the log is silent. After 2 s of replies, a server's own word counts
 _ERRORS: dict[int, type[Error]] = {
     Outcome.INVALID: InvalidInput,
     Outcome.UNAUTHORIZED: Unauthorized,
@@ -72,12 +75,12 @@ class Questions:
         self, ids: Int64s, width: int, at_least: int, deadline: float
     ) -> FeaturesResult:
         """Of ids whose type has this width."""
-        proof = admin_proof(self._token)
+        proof, began_s = admin_proof(self._token), time.monotonic()
         found = FeaturesResult(np.empty((len(ids), width), np.float32), np.empty_like(ids))
         for partition, rows in self._pieces(ids, MAX_REPLY_BYTES // (4 * width + 1)):
             body = encode_body(ids[rows], proof)
             question = Question(Topic.FEATURES, partition, at_least, body)
-            reply = await self._ask(question, ids[rows], deadline)
+            reply = await self._ask_fresh(question, ids[rows], began_s, deadline)
             found.features[rows] = np.frombuffer(reply.body, np.float32).reshape(len(rows), width)
             found.positions[rows] = reply.position
         return found
@@ -87,7 +90,8 @@ class Questions:
     ) -> EdgesResult:
         """Of one id. A split vertex's are on all workers, who are asked until they agree."""
         body = encode_body(ids, limit.to_bytes(8, "little") + admin_proof(self._token))
-        workers, ask = self._replica_set.workers, partial(self._ask, ids=ids, deadline=deadline)
+        ask = partial(self._ask_fresh, ids=ids, began_s=time.monotonic(), deadline=deadline)
+        workers = self._replica_set.workers
         partitions = self._owners(ids, workers).tolist()
         while True:
             asked = (Question(Topic.EDGES, each, at_least, body) for each in partitions)
@@ -107,6 +111,26 @@ class Questions:
         rows = np.frombuffer(reply.body, np.float32).reshape(len(ids), -1)
         about = reply.position, reply.clock, self._replica_set.model
         return result_at(rows, *about, is_stale=bool(reply.mark & STALE)), reply.mark
+
+    async def _ask_fresh(
+        self, question: Question, ids: Int64s, began_s: float, deadline: float
+    ) -> Reply:
+        """A reply that has no mark, or whose position the log shows to be fresh."""
+        while (reply := await self._ask(question, ids, deadline)).mark:
+            self._recent.expect_reads()
+            _, fresh_from = await self._recent.learn(began_s, deadline)
+            if reply.position >= fresh_from:
+                break
+            if math.isfinite(fresh_from):
+                question = question._replace(at_least=int(fresh_from))
+            else:
+                await asyncio.sleep(min(_ASK_AGAIN_S, deadline - time.monotonic()))
+            if time.monotonic() >= deadline:
+                raise Unavailable(
+                    f"the read timed out waiting for partition {question.partition} (it is at "
+                    f"position {reply.position}, which the log has not shown to be fresh)"
+                )
+        return reply
 
     async def _ask(self, question: Question, ids: Int64s, deadline: float) -> Reply:
         ranges = [*dict.fromkeys(self._owners(ids, self._replica_set.slices.ranges).tolist())]

@@ -39,7 +39,7 @@ TURNS_IN_A_PAUSE = 2.5
 PAUSES_BETWEEN_STATUSES = 4
 
 _UNREAD_BYTES = 1 << 18
-_LOADING = Reply.failure(Outcome.LATER, "it is still loading")
+_LOADING = Reply.failure(Outcome.LATER, "it is still loading")._replace(mark=reads.STALE)
 _REASONS = {
     Ending.TOO_MANY_IDS: f"a read has more ids than the limit of {MAX_IDS}",
     Ending.FOREIGN_ID: "an id is negative, or belongs to another partition",

@@ -97,6 +97,9 @@ class Answerer:
         except Error as error:
             job.reply(_refusal(error))
             return
+        if mark and job.question.topic != Topic.ASSUMING:  # whose results alone can be marked
+            job.reply(_later("it is stale"))
+            return
         with self._publication.visit() as base:
             reply = _attempt(quickly, base, mark) if base and quickly else None
         if reply:
@@ -143,7 +146,7 @@ class Answerer:
             while True:
                 is_due = base and time.monotonic() <= job.until_s
                 reply = _attempt(compute, base, mark) if base and is_due else None
-                reply = reply or _later("it has had no time between two windows")
+                reply = reply or _later("it has had no time between two windows", mark)
                 self._loop.call_soon_threadsafe(job.reply, reply)
                 held_s = time.monotonic() - began_s
                 if not base or self._slow.empty() or held_s > LONGEST_VISIT_S:
@@ -172,5 +175,6 @@ def _refusal(error: Error) -> Reply:
     return Reply.failure(Outcome.UNAUTHORIZED if is_unauthorized else Outcome.TOO_COSTLY, error)
 
 
-def _later(reason: str) -> Reply:
-    return Reply.failure(Outcome.LATER, reason)
+def _later(reason: str, mark: int = STALE) -> Reply:
+    """With no mark, it is worth asking again even for a client that has another's stale reply."""
+    return Reply.failure(Outcome.LATER, reason)._replace(mark=mark)
