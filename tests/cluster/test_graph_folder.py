@@ -12,7 +12,7 @@ from graphtide import InvalidInput
 from graphtide.cluster.graph_files import find_pieces, fingerprint, read_piece
 from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.connectors.files import open_input
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import Schema, VertexType
 from tests.protocol.schemas import TYPED
 
 SCHEMA = Schema(width=2)
@@ -113,6 +113,12 @@ def test_an_edit_in_the_middle_of_a_large_file_changes_the_fingerprint(tmp_path:
     first, of_an_earlier_release = with_middle("3,4\n"), 2652713810500901503
     assert with_middle("3,4\n", first) == first != with_middle("3,5\n", first)
     assert with_middle("3,4\n", of_an_earlier_release) == of_an_earlier_release
+
+
+@pytest.mark.parametrize("name", ["metadata", "a.inprogress", "~$a"])
+def test_a_types_folder_is_read_whatever_its_name(tmp_path: Path, name: str) -> None:
+    schema, path = Schema(2, vertex_types=(VertexType(name, 2, 2),)), f"vertices/{name}/a.parquet"
+    assert loaded(lay_out(tmp_path, path), schema) == [path]
 
 
 def test_parts_with_only_a_header_are_not_copies_of_each_other(tmp_path: Path) -> None:

@@ -155,12 +155,13 @@ def refuse_managed(file: Path) -> None:
 def _folders_of(graph: str, table: str, children: Children, schema: Schema) -> list[str]:
     if not schema.is_typed:
         return [f"{table}/"]
-    names = _with_rows(f"{graph}/{table}/", children(f"{table}/"))
-    for name in names:
-        if not name.endswith("/") or name[:-1] not in type_folders(table, schema):
-            reason = no_such_folder(table, name.rstrip("/"), schema)
-            raise InvalidInput(f"{graph}/{table}/{name.rstrip('/')}: {reason}")
-    return [f"{table}/{name}/" for name in sorted(each[:-1] for each in names)]
+    names = set(children(f"{table}/"))
+    known = sorted(each for each in type_folders(table, schema) if f"{each}/" in names)
+    # A type may have a name that would otherwise mean something, such as Iceberg's `metadata`.
+    for name in _with_rows(f"{graph}/{table}/", names - {f"{each}/" for each in known}):
+        reason = no_such_folder(table, name.rstrip("/"), schema)
+        raise InvalidInput(f"{graph}/{table}/{name.rstrip('/')}: {reason}")
+    return [f"{table}/{name}/" for name in known]
 
 
 def _data_files(folder: str, names: list[str]) -> list[str]:

@@ -47,7 +47,8 @@ logger = logging.getLogger(__name__)
 class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last batch that may have been sent."""
 
-    format: Literal[1, 2]  # 2 once a batch is abandoned, which older processes would overlook
+    # 2 once a batch is abandoned, and 3 if this one mends a row. Older releases would miss that.
+    format: Literal[1, 2, 3]
     first_row: int
     rows: int  # 0 if no batch has been sent
     checksum: int  # of all updates up to the batch's end
@@ -136,8 +137,8 @@ class _Part(NamedTuple):
         return _Part(Bookmark(2 if abandoned else 1, *named, *others), batch)
 
     def mending(self, size_bytes: int, undone: Sequence[Batch]) -> "_Part":
-        bookmark = msgspec.structs.replace(self.bookmark, mends_bytes=size_bytes)
-        return _Part(bookmark, self.batch, undone)
+        bookmark = msgspec.structs.replace(self.bookmark, format=3, mends_bytes=size_bytes)
+        return _Part(bookmark, self.batch, undone) if size_bytes else self
 
     def record(self) -> bytes:
         return encode(concatenated([*self.undoing, self.batch]) if self.undoing else self.batch)
