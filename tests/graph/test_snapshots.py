@@ -16,7 +16,7 @@ from graphtide.graph.pieces import Kind
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshots import Save, snapshot_bytes, take_image
 from graphtide.kernels.threads import Pool
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import TYPE_SHIFT, Schema
 from graphtide.protocol.updates import Op, Updates, check
 from tests.graph.images import flat, restored
 from tests.graph.test_attributes import TYPED, batches_for, contents, each_schema, partition, write
@@ -136,3 +136,17 @@ def test_changes_to_many_vertices_without_features_can_be_read(op):
     assert graph.arc_count == 2 * (100 if op is Op.REMOVE_VERTEX else 500)
     for each in (image, copied):
         assert contents([flat(restored(each, graph))], TYPED) == contents([flat(graph)], TYPED)
+
+
+def test_a_snapshot_that_0_4_0_wrote_and_could_not_read_opens():
+    """Of the 20 tags of film 0, which have no features, 19 were removed during the save."""
+    sample = (
+        "eNpzDynOSyxgZ/jacj378eUyKQYgkAFiSQYIYGRAZ6DwmKAMJiYozQylWaA0K5Rmg9LsUJoDSnNCaS4ozQ2leaA0"
+        "L5Tmg9L8UFoASgtCaSEoLYzqLkY5VPcxQt3H6A71t1T+NNnt8zvSQfJqQCwMxaxQDQodjl2WGiuPzqo28ELxOTwE"
+        "sIbPiAGwcLzgqZVXFmJ/CRTvKkAsBMWszBjhyERUODKOjHAzuDc50omv8ScomFigaQ8EmLHnO7i+hZ4JC+c+eQ0O"
+        "TH6oehBmEoeoU0HTzygGodlgwkyofHLDG+YeXtt8paPX93SC8jsnknFSaOoZ0fzHjBb9GmjqAT55Mlc="
+    )
+    graph = restored(Image.of([zlib.decompress(base64.b64decode(sample))]), partition(TYPED))
+    film, tag = 1 << TYPE_SHIFT, 2 << TYPE_SHIFT
+    edges = {(film + src, tag + 30 * (src > 0), 1, ()): 1 for src in range(4)}
+    assert contents([flat(graph)], TYPED) == ({}, edges, edges)

@@ -6,7 +6,7 @@ Work that can be sliced is, and is not counted here. What is left grows with the
   and each short list that it changes, and one update to a hub may change them all.
 - A snapshot has a queue. A dump keeps old rows, within what was spare when it began.
 - A full list moves and the index doubles, so one more edge may cost far more than its share.
-- Each layer's cache of aggregates may fill up.
+- Each layer's cache of aggregates may fill up, as far as the worker's budget lets it.
 - A column that was refused its address space is copied when it grows.
 
 For a large whole copy, the dearest window would double its memory. So it reserves only a share of
@@ -49,6 +49,8 @@ class Reserve(NamedTuple):
     doublings: Doublings
     of_hubs_per_end: float = 0  # the bytes that each further end of an edge may take in hubs
     optional_bytes: int = 0  # of `state_bytes`: for old values, if that is only a share
+    cache_bytes: int = 0  # that the caches hold, or that `state_bytes` has for them
+    full_cache_bytes: int = 0  # the same, if memory were ample
 
 
 def reserve_for(worker: Worker) -> Reserve:
@@ -58,8 +60,9 @@ def reserve_for(worker: Worker) -> Reserve:
     stored = Footprint(graph, prices)
     old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
-    of_caches = sum(layer.cache.room * layer.cache.slot_bytes for layer in worker.layers)
-    of_links = sum(layer.cache.members.links.size_bytes for layer in worker.layers)
+    caches = [layer.cache for layer in worker.layers]
+    of_caches = sum(each.room * each.slot_bytes for each in caches)
+    of_links = sum(each.members.links.size_bytes for each in caches)
     mirrors = _mirrors_reserved_for(worker)
     of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
     of_old = int(share * old_bytes)
@@ -76,6 +79,8 @@ def reserve_for(worker: Worker) -> Reserve:
         stored.doublings(of_links, keeps_old=share == 1),
         stored.hub_bytes_per_end(),
         optional_bytes,
+        of_caches + sum(len(each.members) * each.slot_bytes for each in caches),
+        sum(each.full_size * each.slot_bytes for each in caches),
     )
 
 
@@ -99,7 +104,7 @@ def _undo_bytes(worker: Worker, mirrors: int = 0) -> int:
 
 def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: int) -> int:
     graph = worker.graph
-    deltas = graph.arc_count if graph.cached else int(hub_lengths.sum())
+    deltas = graph.cell_count if graph.cached else int(hub_lengths.sum())
     row_bytes = max(layer.rows.array.strides[0] for layer in worker.layers)
     queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(deltas, row_bytes)
     attribute_bytes = 4 * graph.widths.payload

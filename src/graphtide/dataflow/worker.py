@@ -72,6 +72,7 @@ class Budget(NamedTuple):
     numbers: int = ANY_AMOUNT  # of vertices, with those that it has
     least_additions: int = 0
     old_bytes: int = ANY_AMOUNT  # for readers' old rows and, on a lone worker, lists
+    cache_fraction: float = 1.0  # of their full size, that the layers' caches may take
 
     def intake(self, graph: Partition) -> Intake:
         """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
@@ -175,6 +176,7 @@ class Worker:
         self._failed_checks = 0  # that `_trust` takes account of
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
+        self.before_withdrawing: Callable[[], object] = bool  # a lone worker's view. It may block
         self.dump_id = 0  # set it on any worker, and after the next window all have it
         self.is_compared = True  # whether another replica has digests; any thread may set it
         self.budget = tuning.budget  # likewise
@@ -296,6 +298,7 @@ class Worker:
     def window(self, feed: Feed) -> Iterator[Round]:
         """Take in as much of the log as every worker has ready. It may raise `Outdated`."""
         plan = yield from self._agree(feed)
+        self._fit_caches()
         self._most_bytes = self._list_bytes + self.budget.old_bytes
         if self._trust is not Trust.MIRRORS:  # all have what they were sent, or will get every row
             self._changes = Changes()
@@ -368,6 +371,25 @@ class Worker:
         self.is_cut_short = plan.is_cut_short
         return plan
 
+    def _fit_caches(self) -> None:
+        """To the budget. Evicting frees no memory, so a cache that is too large begins anew."""
+        fraction = self.budget.cache_fraction
+        for layer in self.layers:
+            cache = layer.cache
+            if fraction >= cache.fraction or len(cache.members) <= fraction * cache.full_size:
+                cache.fraction = fraction
+            elif self._view and not self.recovering:
+                layer.drop_cache(fraction)
+                if layer is self.layers[-1]:
+                    self._show_new_cache(self._view)
+
+    def _show_new_cache(self, view: View) -> None:
+        assert self.published is not None
+        with self.reader.exclusive():
+            self._view = view._replace(cached=(cached := self.layers[-1].cache.publish()))
+            self.reader.publish(self.published, self._view, self.reader.clock)
+        self._audit_reader.publish(self.published, view._replace(cached=cached.unnoticed()))
+
     def _follow_split_list(self, feed: Feed, plan: Plan) -> Generator[Round, None, Plan]:
         is_symmetric = not self._patchwork
         yield from self.vertex_cuts.adopt(
@@ -436,6 +458,7 @@ class Worker:
         """
         if self._view is None or self.graph.workers > 1 or self._has_room(rows, changing):
             return True
+        self.before_withdrawing()
         self._trust = min(self._trust, Trust.NOTHING)
         self._withdraw_view()
         self.graph.withdraw(self._changes)

@@ -239,6 +239,11 @@ class Partition:
         return self.lists.copies
 
     @property
+    def cell_count(self) -> int:
+        """At most, in all lists. One may count many copies. Any thread may ask."""
+        return min(self.arc_count, self.lists.size_bytes // self.lists.cell_bytes)
+
+    @property
     def too_old_edges(self) -> int:
         """The additions that were dropped. Each counts at one worker."""
         return self._placer.too_old
@@ -252,7 +257,7 @@ class Partition:
     def owned_bytes(self) -> int:
         """About what its arcs and the rows of all layers take, less the mirrors' share."""
         row_bytes = sum(rows.array.shape[1] * rows.array.itemsize for rows in self._all_rows)
-        arc_bytes = self.arc_count * self.lists.cell_bytes / max(1, self.vertex_count)
+        arc_bytes = self.cell_count * self.lists.cell_bytes / max(1, self.vertex_count)
         return int(self.owned_count * (arc_bytes + row_bytes))
 
     @property
@@ -279,7 +284,7 @@ class Partition:
     @property
     def most_arcs_kept(self) -> int:
         """Of those that come to hubs or go in one window. Beyond that, every hub is scanned."""
-        return _LEAST_ARCS_KEPT // self.lists.arc_size + self.lists.copies // 32
+        return _LEAST_ARCS_KEPT // self.lists.arc_size + self.cell_count // 32
 
     def new_rows(self, blanks: Floats) -> Rows:
         """For a later layer, while the graph is empty. Each vertex starts as its type's blank."""

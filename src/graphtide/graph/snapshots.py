@@ -292,8 +292,7 @@ def take_image(graph: Partition, position: int) -> Image:
 
 def snapshot_bytes(graph: Partition) -> int:
     """About how large one would be. Any thread may ask."""
-    # One cell may count many copies.
-    edges = min(graph.arc_count, graph.lists.size_bytes // graph.lists.cell_bytes) // 2
+    edges = graph.cell_count // 2
     edge_bits = len(graph.ids).bit_length() + _BITS_FOR_A_TAG + 32 * graph.widths.payload
     of_vertices = 10 * graph.vertex_count + 4 * graph.widths.unit * graph.feature_rows
     return of_vertices + edges * edge_bits // 8
@@ -301,7 +300,12 @@ def snapshot_bytes(graph: Partition) -> int:
 
 def queue_bytes(graph: Partition) -> int:
     """How much of a snapshot may wait to be stored."""
-    return max(_LEAST_QUEUED_BYTES, min(snapshot_bytes(graph), _QUEUED_BYTES * graph.pool.cores))
+    return max(_LEAST_QUEUED_BYTES, min(snapshot_bytes(graph), most_queued_bytes(graph)))
+
+
+def most_queued_bytes(graph: Partition) -> int:
+    """Of changes, even for a moment. One update may remove any number of edges."""
+    return _QUEUED_BYTES * graph.pool.cores
 
 
 def saving_bytes(graph: Partition) -> int:

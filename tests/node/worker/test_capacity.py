@@ -206,3 +206,13 @@ def test_removing_many_vertices_takes_little_more_memory_than_a_list_of_their_ar
     tracemalloc.stop()
     assert graph.lists.copies == 0
     assert peak_bytes / edges.size < 60
+
+
+def test_caches_shrink_before_the_worker_is_full_and_grow_again_with_room_to_spare(capacity):
+    fraction, fractions = 1.0, []
+    for others_mib in (800, 855, 845, 885, 945, 915, 865, 800):
+        cached_mib = int(80 * fraction)
+        reserve = reserve_of()._replace(cache_bytes=cached_mib * MIB, full_cache_bytes=80 * MIB)
+        noted(capacity, others_mib + cached_mib - ROUTING_MIB, reserve=reserve)
+        fractions.append(fraction := capacity.budget(0).cache_fraction)
+    assert fractions == [1, 7 / 8, 7 / 8, 1 / 2, 0, 0, 1 / 2, 1]

@@ -1,5 +1,8 @@
 """The queue between a save and its upload."""
 
+import threading
+from itertools import islice
+
 import numpy as np
 import pytest
 
@@ -48,3 +51,16 @@ def test_a_piece_that_changes_before_storage_has_its_own_checksum_is_found():
     next(pieces := iter(outflow))[500] = 1
     with pytest.raises(Spoiled):
         next(pieces)
+
+
+@pytest.mark.parametrize("is_stored", [True, False])
+def test_changes_never_take_more_memory_than_is_reserved_for_them(monkeypatch, is_stored):
+    monkeypatch.setattr(outflow_module, "PATIENCE_S", 600 if is_stored else 0.01)
+    outflow, taken = Outflow(0, 0, queue_bytes=10**6, most_changed_bytes=3000), []
+    storing = threading.Thread(target=taken.extend, args=[islice(outflow, 500 * is_stored)])
+    storing.start()
+    for _ in range(500):
+        outflow.put(piece(Kind.CHANGED_EDGES))
+        assert outflow.queued_bytes <= 3072
+    storing.join()
+    assert (len(taken), outflow.is_closed) == ((500, False) if is_stored else (0, True))

@@ -18,6 +18,7 @@ _TINY = {
     "graphtide.dataflow.worker._RELEASED_AT_ONCE": 30,
     "graphtide.graph.expiry.ARCS_IN_A_SLICE": 30,
     "graphtide.graph.latest._VERTICES_IN_A_SLICE": 30,
+    "graphtide.graph.matching.CELLS_IN_A_SLICE": 9,
     "graphtide.graph.partition.ARCS_IN_A_SLICE": 7,
     "graphtide.graph.partition.RECORDS_IN_A_SLICE": 50,
     "graphtide.graph.partition._SWEEP_SLACK": 0,

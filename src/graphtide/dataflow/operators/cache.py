@@ -112,6 +112,7 @@ class Cache:
         self.nominees = nominees if tuning.share else NOBODY
         self._leaving = [_NONE]  # slots, which are evicted once the window is published
         self._hand = self._waited = 0
+        self.fraction = 1.0  # of its `full_size`, that the worker has memory for
 
     @property
     def debts(self) -> Int32s:
@@ -125,13 +126,18 @@ class Cache:
         return int(self.aggregates.hub_bytes - 8 * carries.shape[1] + of_outputs + _SLOT_BYTES)
 
     @property
-    def room(self) -> int:
-        """How many more vertices it may hold, for the graph's present size. Any thread may ask."""
+    def full_size(self) -> int:
+        """In vertices, for the graph's present size. Any thread may ask."""
         graph, tuning = self._graph, self.tuning
         slots = max(_LEAST_SLOTS, int(tuning.share * graph.owned_bytes) // self.slot_bytes)
         slots = max(slots, graph.count_long_lists(tuning.long_length))
         eligible = min(graph.owned_count, graph.arc_count // self.nominees.least_length)
-        return max(0, min(slots, eligible) - len(self.members))
+        return min(slots, eligible)
+
+    @property
+    def room(self) -> int:
+        """How many more vertices it may hold. Any thread may ask."""
+        return max(0, int(self.fraction * self.full_size) - len(self.members))
 
     def admit(self, inputs: Inputs) -> Int64s:
         """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""

@@ -85,10 +85,7 @@ class Layer:
         )
         aggregation = weights.aggregation
         self.hubs = HubAggregates(aggregation, graph, self._scratch, counters)
-        cached = CachedVertices(graph)
-        of_cached = HubAggregates(aggregation, graph, self._scratch, counters, cached)
-        embeddings = None if outputs else HubOutputs(weights.output_width)
-        self.cache = Cache(graph, cached, of_cached, embeddings, caching)
+        self.cache = self._empty_cache(caching)
         self.density = Density(aggregation, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)
         step = upstream._weights.update.output_step if upstream else 0.0
@@ -122,6 +119,16 @@ class Layer:
             self.outputs.extend_to(len(self._graph.ids))
         else:
             self.hub_outputs.extend_to(len(self._graph.hub_slots.vertices))
+
+    def drop_cache(self, fraction: float) -> None:
+        """Between windows: begin a new one. The old one's memory is free once no view has it."""
+        self._graph.cached.discard(self.cache.members.numbers)
+        cache, unknown = self._empty_cache(self.cache.tuning), Changes()
+        cache.fraction = fraction
+        unknown.forget_arcs()
+        cache.members.extend()
+        cache.members.follow(unknown)
+        self.cache = cache
 
     def claim_memory(self) -> None:
         """Touch what a busy window will need."""
@@ -189,6 +196,12 @@ class Layer:
         """As `compute`, from inside a task of the pool."""
         work = Work(np.zeros(1, np.int64), len(vertices), len(vertices), thread)
         self._count(scan.recompute(work, *self._recomputing(vertices, self._scratch[thread])))
+
+    def _empty_cache(self, tuning: CacheTuning) -> Cache:
+        graph, weights, cached = self._graph, self._weights, CachedVertices(self._graph)
+        kept = HubAggregates(weights.aggregation, graph, self._scratch, self._counters, cached)
+        embeddings = None if self.outputs else HubOutputs(weights.output_width)
+        return Cache(graph, cached, kept, embeddings, tuning)
 
     def _rows_to_stream(self, *, may_stream: bool) -> Int64s:
         """The vertices whose input rows are computed during the exchange. Others are computed now.

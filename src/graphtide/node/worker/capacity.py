@@ -7,6 +7,8 @@ snapshot, a dump and a restart.
 An *addition* is an update that may make the graph larger: it adds an edge, or sets features. Each
 is priced at its worst. The price only limits how many may be acknowledged and not yet applied.
 Once they are applied, what they really took is measured.
+
+No answer depends on the caches of aggregates, so they shrink, to nothing, before a worker is full.
 """
 
 import asyncio
@@ -54,6 +56,9 @@ _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there i
 _FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
 _SPARED_FOR_A_DUMP = 0.8  # of what is spare. Without the rest, writes would be refused meanwhile
 _FOR_OLD_ROWS = 0.99  # of the limit: a window that would go beyond it gives up the readers' view
+_CLEAR_OF_CACHES = 0.02  # of the limit: caches give way before the graph's room is less
+_FOR_REGROWING = 0.02  # of the limit: spare besides that, so that no cache goes back and forth
+_CACHE_STEPS = 8  # from nothing to their full size. Each step down empties them for a moment
 _WORTH_TRIMMING = 0.01  # of the limit
 
 
@@ -123,6 +128,7 @@ class Capacity:
         self.fullness: dict[str, float] = {}
         self.limit_bytes = 0
         self._old_bytes = ANY_AMOUNT
+        self._cache_steps = _CACHE_STEPS
         self.dump_bytes = 0  # what one that begins now may take
         self.question_bytes = 0  # likewise
         self.window = WindowSize(0, 0, 0)
@@ -164,6 +170,7 @@ class Capacity:
         at = (peak_bytes + prices.bytes_for(self._ends_per_addition)) / limit_bytes
         self.fullness = {MEMORY: at, **hard}
         self._note_replay(position, at)
+        self._size_caches(reserve, at)
         has_surplus = scratch_bytes > heap_bytes + _WORTH_TRIMMING * limit_bytes
         self.should_trim = has_surplus and is_near(MEMORY, at)
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
@@ -196,10 +203,20 @@ class Capacity:
         most = max(self._caught_up_at or math.inf, refusing_at(MEMORY)) + _FOR_PASSING_VERTICES
         self.has_outgrown_its_view = at > most
 
+    def _size_caches(self, reserve: Reserve, at: float) -> None:
+        def steps_leaving(spare: float) -> int:
+            free_bytes = (refusing_at(MEMORY) - spare - at) * self.limit_bytes
+            fraction = (reserve.cache_bytes + free_bytes) / max(1, reserve.full_cache_bytes)
+            return int(_CACHE_STEPS * min(1, max(0, fraction)))
+
+        least = steps_leaving(_CLEAR_OF_CACHES + _FOR_REGROWING)
+        self._cache_steps = min(max(least, self._cache_steps), steps_leaving(_CLEAR_OF_CACHES))
+
     def budget(self, numbers: int) -> Budget:
         """For the next windows, given how many numbers the graph had before it was measured."""
         least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
-        return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, self._old_bytes)
+        of_state = self._old_bytes, self._cache_steps / _CACHE_STEPS
+        return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, *of_state)
 
     def recent_bytes(self, kept_bytes: int) -> int:
         """How much a feed may keep of the batches that it has given out, if it has kept so much."""

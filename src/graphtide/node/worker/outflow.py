@@ -1,7 +1,8 @@
 """A snapshot on its way from the dataflow's thread, which makes it, to the one that stores it.
 
-The dataflow never waits here. If storage is slow, the save takes no further step. But changes to
-what has been saved cannot be put off, so if those pile up, the save is given up.
+If storage is slow, the save takes no further step. But changes to what has been saved cannot be put
+off, so if those pile up, the save is given up. The dataflow waits here only if they would otherwise
+take more memory than is reserved for them, and then for no longer than `PATIENCE_S`.
 """
 
 import math
@@ -30,12 +31,18 @@ class Outflow:
     """A `Source` of a graph that is at `began` or later. It is paced, but for its changes."""
 
     def __init__(
-        self, began: int, expected_bytes: int, queue_bytes: int, bytes_per_s: float = math.inf
+        self,
+        began: int,
+        expected_bytes: int,
+        queue_bytes: int,
+        bytes_per_s: float = math.inf,
+        most_changed_bytes: float = math.inf,
     ) -> None:
         self.began, self.expected_bytes = began, expected_bytes
         self.summary: Summary | None = None  # once all pieces have been put
         self.queued_bytes = self._changed_bytes = 0
         self._queue_bytes, self._bytes_per_s = queue_bytes, bytes_per_s
+        self._most_changed_bytes = most_changed_bytes
         self._queue: deque[_Queued] = deque()
         self._has_news = threading.Condition()
         self._ended_because = ""
@@ -61,7 +68,10 @@ class Outflow:
         paced_s = (len(piece) - changed_bytes) / self._bytes_per_s
         self._due_s = max(self._due_s, now_s - _LONGEST_BURST_S) + paced_s
         with self._has_news:
-            if (
+            has_room = self._has_news.wait_for(
+                lambda: self._changed_bytes <= self._most_changed_bytes, PATIENCE_S
+            )
+            if not has_room or (
                 self._changed_bytes > self._queue_bytes
                 and self._queue[0].since_s < now_s - PATIENCE_S
             ):
@@ -81,7 +91,7 @@ class Outflow:
             self._ended_because = self._ended_because or reason
             self._queue.clear()
             self.queued_bytes = self._changed_bytes = 0
-            self._has_news.notify()
+            self._has_news.notify_all()
 
     def __iter__(self) -> Iterator[memoryview]:
         """Raises `Spoiled` if a piece had changed by the time that the next is asked for."""
@@ -100,4 +110,5 @@ class Outflow:
             piece, changed_bytes, _ = self._queue.popleft()
             self.queued_bytes -= len(piece)
             self._changed_bytes -= changed_bytes
+            self._has_news.notify()
             return piece

@@ -64,6 +64,7 @@ from graphtide.node.worker.outline import keep_reporting_outline
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import Duties, ReadIndexNode, parent_of
 from graphtide.node.worker.read_share import keep_sharing_cores
+from graphtide.node.worker.rebuild_turns import RebuildTurns
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
@@ -190,6 +191,9 @@ class WorkerProcess:
             feed.count_replaying = lambda: worker.replaying_readers
         dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
+        if workers == 1:
+            turns = RebuildTurns(self._log, assignment.replica, worker, driver.traffic)
+            tasks.create_task(turns.run())
         epochs = Epochs(ownership, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())
         copies = CopyWatch(self._log, snapshots, assignment.partition)

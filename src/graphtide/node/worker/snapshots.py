@@ -23,7 +23,7 @@ from functools import partial
 from typing import NamedTuple, Self
 
 from graphtide.graph.image import has_all_for
-from graphtide.graph.snapshots import queue_bytes, snapshot_bytes
+from graphtide.graph.snapshots import most_queued_bytes, queue_bytes, snapshot_bytes
 from graphtide.log.registry import Registry
 from graphtide.metadata.split_list import read_split_list
 from graphtide.node.worker.audits import AuditWatch
@@ -235,7 +235,8 @@ class Snapshotter:
     def _flowing(self, bytes_per_s: float) -> closing[Outflow]:
         worker = self._driver.worker
         sizes = snapshot_bytes(worker.graph), queue_bytes(worker.graph)
-        self._driver.outflow = Outflow(worker.position, *sizes, bytes_per_s)
+        most_bytes = most_queued_bytes(worker.graph)
+        self._driver.outflow = Outflow(worker.position, *sizes, bytes_per_s, most_bytes)
         return closing(self._driver.outflow)
 
     async def _may_commit(self, outflow: Outflow) -> bool:

@@ -1,0 +1,15 @@
+# On several workers, a removal could take two copies, or leave half an edge
+
+**How it showed.** One arc of a cleared self loop stayed. On 0.4.0's own partitions, with two workers, one batch that removed the oldest copy of 150,000 edges took a copy too many in 2 of 12 tries.
+
+**Found by.** The comparison with the oracle in `tests/graph/test_expiry.py`, once removals were sliced in another way.
+
+**Cause.** A worker that owns both ends of an edge gets two records, which [no slice may part](slice_parted_an_edges_records.md). A slice that would begin at a target's record began one earlier. Among peers that record may have no twin, and the step back then parted the pair before it. Each half was resolved by itself.
+
+**Fix.** `slice_bounds` steps back only onto a source's record.
+
+**Test.** `test_among_peers_no_slice_parts_the_two_records_of_one_removal` in `tests/graph/test_expiry.py`.
+
+**Cost.** None.
+
+**Options and wrong guesses.** The new slicing was suspected first. The old test had parted twins too, but with so few vertices, another removal in the slice usually chose the same copy and hid it.
