@@ -135,6 +135,11 @@ class BookmarkedWriter:
         self._overtaken = f"another process is ingesting {source} too"
         self._bookmark = b""
 
+    @property
+    def bookmark(self) -> bytes:
+        """As it was last read or moved."""
+        return self._bookmark
+
     async def read_bookmark(self) -> bytes:
         """Empty if nothing has been sent under this name."""
         self._bookmark = await read_bookmark(self._sender.log, self._name)

@@ -6,6 +6,9 @@ batch was applied, and only if it was not does it read the range again, which ma
 
 A batch that has lost its room, or has grown too large, is abandoned, and the bookmark goes back to
 its start.
+
+A record is applied or is a dead letter, and never both. Only the verdict on its time depends on
+when it is read, so the limit that refuses a time is bookmarked before the letter is written.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, Literal, NoReturn, TypeVar
+from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
 
 import msgspec
 import xxhash
@@ -61,6 +64,13 @@ class BadRecord(InvalidInput):
     """A record was refused, and there is no dead-letter file."""
 
 
+class TimeLimit(NamedTuple):
+    """Whoever reads the records up to an offset's first `number` refuses any time after this."""
+
+    number: int
+    time: int
+
+
 class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     """The last batch that may have been sent: the records from `first` and before `end`.
 
@@ -74,6 +84,7 @@ class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     end: Offset
     memo: Any = None  # the stream's, at `end`
     first_memo: Any = None  # and at `first`
+    time_limit: TimeLimit | None = None  # which may reach beyond `end`
 
     @property
     def has_begun(self) -> bool:
@@ -129,7 +140,7 @@ class Stream:
     ) -> None:
         """`origin` must never change, and `terms` not once the source's own number is past 0."""
         self.source = source
-        self.out = BatchBuilder(destination.schema, destination.accepts_time)
+        self.out = BatchBuilder(destination.schema, self._accepts_time)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
         self.bookmarked = BEGINNING  # where the bookmark was found to end
         self.memo: object = None
@@ -148,6 +159,7 @@ class Stream:
         self._writer = BookmarkedWriter(destination.sender, self.writer, source)
         self._origins = checksum(origin), checksum(origin + terms)
         self._sequence = 0
+        self._time_limit: TimeLimit | None = None
         self._end_to_repeat: Offset | None = None
         self._sending: Future[None] | None = None
         self._sent_s = 0.0
@@ -237,12 +249,42 @@ class Stream:
         if not self.shares_origin(bookmark):
             raise another_source(self.source)
         self.bookmarked, self.memo = bookmark.end, bookmark.memo
+        self._time_limit = bookmark.time_limit
         if bookmark.first == bookmark.end or await self._writer.is_applied(bookmark.sequence):
             self.applied, self._sequence = bookmark.end, bookmark.sequence + 1
             self.saved, self.first_memo = bookmark, bookmark.memo
         else:
             self.applied, self._sequence = bookmark.first, bookmark.sequence
             self._end_to_repeat, self.first_memo = bookmark.end, bookmark.first_memo
+
+    def _accepts_time(self, time: int) -> bool:
+        """For the record that was last reached."""
+        destination, number, limit = self._destination, self._latest[0][0], self._pending_limit()
+        if limit and (number <= limit.number or time <= limit.time):
+            return time <= limit.time
+        if destination.accepts_time(time):
+            if limit:  # a bookmark has room for one, so its records must be applied first
+                self.flush(even_if_empty=True)
+                self.wait()
+            return True
+        if destination.dead_letters:
+            latest = limit.time if limit else destination.sender.latest_time
+            self._bookmark_limit(TimeLimit(number, latest))
+        return False
+
+    def _pending_limit(self) -> TimeLimit | None:
+        """None once the records that it judges have been applied."""
+        limit = self._time_limit
+        return limit if limit and limit.number >= self.applied[0] else None
+
+    def _bookmark_limit(self, limit: TimeLimit) -> None:
+        self.wait()
+        bookmark = self._at(self._first, self._sequence, self.first_memo)
+        if self._writer.bookmark:
+            bookmark = msgspec.msgpack.decode(self._writer.bookmark, type=OffsetBookmark)
+        bookmark = msgspec.structs.replace(bookmark, time_limit=limit)
+        self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
+        self._time_limit = limit
 
     def _mark(self, offset: Offset, length: Length, is_boundary: bool) -> None:
         self._latest = offset, length, self.memo
@@ -259,7 +301,8 @@ class Stream:
 
     def _at(self, offset: Offset, sequence: int, memo: object) -> OffsetBookmark:
         """A bookmark without records."""
-        return OffsetBookmark(1, self._origin_at(offset), sequence, offset, offset, memo)
+        origin, limit = self._origin_at(offset), self._pending_limit()
+        return OffsetBookmark(1, origin, sequence, offset, offset, memo, time_limit=limit)
 
     def _is_oversize(self, length: Length) -> bool:
         size_bytes = encoded_size(*length, has_times=self._has_times)
@@ -293,9 +336,9 @@ class Stream:
         self._destination.sync_dead_letters()
         self.check_source()
         self.wait()
-        memo = self.finish_memo(memo)
+        memo, limit = self.finish_memo(memo), self._pending_limit()
         bookmark = OffsetBookmark(
-            1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo
+            1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo, limit
         )
         is_repeat = self._end_to_repeat is not None
         start = self._at(self._first, self._sequence, self.first_memo)

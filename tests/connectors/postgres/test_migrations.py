@@ -195,6 +195,33 @@ def test_it_goes_on_once_what_stopped_it_is_undone(
     shop.assert_in_step(shop.start())
 
 
+def test_a_row_that_stood_in_for_a_detached_one_does_not_take_its_vertex_along(shop: Shop) -> None:
+    bounds = f"FOR VALUES IN ({shop.ids[5]})"
+    shop.run(f"""DROP TABLE users;
+        CREATE TABLE users (id bigint PRIMARY KEY, x real[]) PARTITION BY LIST (id);
+        {partition("users", "old", shop.ids[5])} CREATE TABLE rest PARTITION OF users DEFAULT;
+        ALTER TABLE users REPLICA IDENTITY FULL; ALTER TABLE rest REPLICA IDENTITY FULL;
+        INSERT INTO users VALUES (v(5), x(1))""")
+    shop.kill(shop.follow())
+    shop.run("ALTER TABLE users DETACH PARTITION old; INSERT INTO users VALUES (v(5), x(3))")
+    shop.run("INSERT INTO views VALUES (99, 1, -1, -1)")  # so that another process must go on
+    shop.run(f"DELETE FROM users; ALTER TABLE users ATTACH PARTITION old {bounds}")
+    assert "--dead-letter" in shop.refusal()
+    shop.follow("--dead-letter", "/dev/null")
+    assert shop.graph().features == {shop.ids[5]: [1] * WIDTH}
+
+
+def test_a_row_that_came_and_went_with_a_partition_and_changed_between_stops_it(shop: Shop) -> None:
+    shop.kill(shop.follow())
+    expected, insert = shop.tables(), "INSERT INTO loose VALUES (1, 3, v(3), v(3))"
+    for statement in LOOSE + insert, ATTACH, "DELETE FROM loose", insert:
+        shop.run(statement)
+    shop.run("ALTER TABLE views DETACH PARTITION loose")
+    assert "were changed before it was undone" in (words := shop.refusal())
+    assert shop.graph() == expected
+    assert shop.catches_up(shop.accept(words))
+
+
 def test_a_table_that_is_dropped_stops_it(shop: Shop) -> None:
     connector = shop.follow(entries=EDGES)
     shop.run("DROP TABLE views")
@@ -249,7 +276,6 @@ def test_a_key_is_not_taken_for_a_row_of_nulls_once_its_partition_has_other_boun
     assert "REPLICA IDENTITY FULL" in shop.refusal(connector)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/postgres_row_of_nulls_is_taken_for_a_key.md")
 def test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys(
     shop: Shop,
 ) -> None:
@@ -258,7 +284,19 @@ def test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_se
     shop.run("CREATE TABLE others PARTITION OF views DEFAULT")
     assert shop.catches_up(connector)
     shop.run(f"{views(1)} {views(3)} UPDATE views SET a = v(1), b = v(2) WHERE n = 99")
-    assert shop.catches_up(connector), connector.output()
+    shop.assert_in_step(connector)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/postgres_row_of_nulls_is_taken_for_a_key.md")
+def test_a_row_of_nulls_is_told_from_a_key_that_a_default_partition_sends_beside_it(
+    shop: Shop, tmp_path: Path
+) -> None:
+    shop.run("INSERT INTO views VALUES (99, 1)")
+    connector = shop.follow("--dead-letter", letters := tmp_path / "dead.jsonl")
+    shop.run("CREATE TABLE others PARTITION OF views DEFAULT")
+    shop.run(f"{views(1)} {views(3)} DELETE FROM others; UPDATE views SET a = 1 WHERE n = 99")
+    assert shop.catches_up(connector)
+    assert len({each["offset"] for each in dead_letters(letters)}) == 5
 
 
 def test_bounds_on_an_array_of_a_domain_do_not_have_its_check_run(shop: Shop) -> None:

@@ -6,6 +6,9 @@ saves it as encoded batches in a table of the same database. Any process can the
 
 That table is made before the slot, and its comment holds a *claim*: a random number that is in the
 bookmark too. So it also shows whose the slot is, until the bookmark holds the digest of the copy.
+
+Until the bookmark names the copy, it may be made again, and a row that was too far ahead may be
+valid by then. So dead letters are staged too, in rows without an LSN, and written only after that.
 """
 
 import logging
@@ -14,6 +17,7 @@ from collections.abc import Collection, Iterator
 from hashlib import sha256
 from typing import Any
 
+import msgspec
 from psycopg import sql
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
@@ -42,9 +46,12 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import decode, most_updates
 
+_Letter = tuple[str, str, bytes]  # a table's name, the reason and the record
+
 # Staged batches can be joined but never split, and the room shrinks as the copy is applied.
 _STAGED_IN_THE_ROOM = 32
 _LEAST_STAGED_ROWS = 100  # in a batch, since the room may be small for just a moment
+_WHERE = "the first copy"
 _CLAIMED = "The first copy of a Graphtide connector, claim "
 _TABLES = """
     SELECT relnamespace::regnamespace::text, coalesce(obj_description(oid, 'pg_class'), ''),
@@ -159,19 +166,24 @@ class FirstCopy:
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
             for table in self._catalogue.tables:
-                for batch, checksums in self._batches(table, most):
-                    self._execute("INSERT INTO {} VALUES (%s, %s, %b)", len(digests), lsn, batch)
-                    digests.append((len(digests), lsn, sha256(batch).digest()))
+                for batch, checksums, letters in self._batches(table, most):
+                    self._insert(digests, lsn, batch)
+                    if letters:
+                        self._insert(digests, None, msgspec.msgpack.encode(letters))
                     rows = added(rows, table.lane, checksums)
-            self._destination.sync_dead_letters()
         remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
 
-    def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int]]:
+    def _insert(self, index: list[tuple[Any, ...]], lsn: int | None, content: bytes) -> None:
+        self._execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), lsn, content)
+        index.append((len(index), lsn, sha256(content).digest()))
+
+    def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int, list[_Letter]]]:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
         out = BatchBuilder(self._destination.schema, self._destination.accepts_time)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
         count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
         for rows in read_rows(self._database, table, max(1, count), markers):
+            letters: list[_Letter] = []
             for row in rows:
                 if markers:
                     refuse_soft_delete(row, table)
@@ -180,20 +192,32 @@ class FirstCopy:
                 except InvalidInput as error:
                     record = table.as_record(None, row)
                     reason = f"{error}, in {record.decode():.200}"
-                    self._destination.reject(table.name, "the first copy", reason, record)
-            yield out.take(out.length()), sum(map(table.checksum, rows))
+                    if self._destination.dead_letters is None:
+                        self._destination.reject(table.name, _WHERE, reason, record)
+                    letters.append((table.name, reason, record))
+            yield out.take(out.length()), sum(map(table.checksum, rows)), letters
 
     def _apply(self, index: list[tuple[Any, ...]]) -> None:
         """Those batches that are not yet applied, and then drop them all."""
         stream = self._stream
         self._require_intact(memo_of(stream).copy in (0, _digest(index)))
-        for number, lsn, digest in index:
+        lsn = index[0][1]
+        for number, is_batch, digest in index:
             if stream.reach((lsn - 1, number)):  # just before the first change that is streamed
                 found = self._execute("SELECT batch FROM {} WHERE number = %s", number)
                 self._require_intact([sha256(batch).digest() for (batch,) in found] == [digest])
-                stream.out.extend(decode(found[0][0], stream.out.schema))
-        self._send_up_to(index[0][1], 0)
+                if is_batch:
+                    stream.out.extend(decode(found[0][0], stream.out.schema))
+                else:
+                    self._reject(msgspec.msgpack.decode(found[0][0], type=list[_Letter]))
+        self._send_up_to(lsn, 0)
         self._drop()
+
+    def _reject(self, letters: list[_Letter]) -> None:
+        self._stream.flush(even_if_empty=True)  # a batch precedes them, so this names the copy
+        self._stream.wait()
+        for table, reason, record in letters:
+            self._stream.reject(_WHERE, reason, record, table)
 
     def _require_intact(self, is_intact: bool) -> None:
         if not is_intact:

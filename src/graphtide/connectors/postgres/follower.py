@@ -3,7 +3,7 @@
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from itertools import chain
 
@@ -17,7 +17,7 @@ from graphtide.connectors.postgres.catalogue import (
     TableCatalogue,
     TableShape,
 )
-from graphtide.connectors.postgres.memo import SlotMemo, memo_of
+from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.pgoutput import (
     Change,
@@ -42,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 
 class PartitionUnknown(Error):
-    """A connection that begins with that transaction will be told which partitions it changed."""
+    """The tables' sums may tell, or else a connection that begins with that transaction."""
 
     def __init__(self, commit_lsn: int) -> None:
         super().__init__("an old row may be a whole one, or else another partition's key")
@@ -64,6 +64,8 @@ class SlotFollower:
         self.vertex_tables = vertex_tables(catalogue.tables, stream.out.schema)
         self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
         self.asked_lsn = 0  # of the last `PartitionUnknown`. Up to there, none is raised again.
+        self.summed_lsn = compared_lsn  # until which the changes are known to add up to the tables
+        self.unequal_lanes: Collection[int] = ()  # but for these, whose sums were found to differ
         self._catalogue = catalogue
         self._stream = stream
         self._shape = shape
@@ -126,8 +128,9 @@ class SlotFollower:
 
     def _take_change(self, change: Change) -> None:
         self._check_partition(change)
-        if change.lacks_old_row and change.key_of:
-            self._check_bounds(change)
+        if change.lacks_old_row and change.key_of and self._is_whole(change):
+            change.old = dict.fromkeys(change.table.mapper.columns) | (change.old or {})
+            change.lacks_old_row = False
         if change.lacks_old_row:
             self._check_lack(change)
         mapper = self._set_vertices_aside(change)
@@ -202,6 +205,7 @@ class SlotFollower:
         if 0 < self._compared_lsn <= lsn:  # or migrations in a row could undo all progress
             self._keep_progress()
             self._compared_lsn = 0
+            self._stream.memo = self._memo = replace(self._memo, compared=Compared.PASSED)
         if 0 < self._renewal_lsn <= lsn:  # only now is a new partition known to have had no row
             self._stream.memo = self._memo = replace(self._memo, shape=self._shape.checksums())
             self._renewal_lsn = 0
@@ -229,19 +233,26 @@ class SlotFollower:
             name = change.table.name
             raise ShapeChanged(f"a new partition of {name} was truncated, detached or dropped")
 
-    def _check_bounds(self, change: Change) -> None:
-        """A row that none of those partitions could hold is whole, and its nulls are its own."""
-        old = change.old or {}
-        if all(is_outside(self._catalogue.database, each, old) for each in change.key_of):
-            change.old = dict.fromkeys(change.table.mapper.columns) | old
-            change.lacks_old_row = False
+    def _is_whole(self, change: Change) -> bool:
+        """Whether the nulls of an old row are its own, though it looks like a partition's key.
+
+        The sums take it for whole, so they would differ if it had had other values.
+        """
+        if change.offset[0] < self.summed_lsn and self._has_true_sum(change.table):
+            return True
+        database, old = self._catalogue.database, change.old or {}
+        return all(is_outside(database, each, old) for each in change.key_of)
+
+    def _has_true_sum(self, table: MappedTable) -> bool:
+        return table.lane not in self.unequal_lanes and self._memo.compared is not Compared.ACCEPTED
 
     def _check_lack(self, change: Change) -> None:
         commit_lsn = change.transaction.commit_lsn
         if commit_lsn == self.asked_lsn:  # so it was a key, and a backlog may have many more
             self.asked_lsn = current_snapshot(self._catalogue.database).lsn
         is_unsent = change.offset >= self._stream.bookmarked
-        if change.is_doubtful and is_unsent and commit_lsn > self.asked_lsn:
+        can_be_summed = change.key_of and self._has_true_sum(change.table)
+        if (can_be_summed or (change.is_doubtful and is_unsent)) and commit_lsn > self.asked_lsn:
             self._stream.flush(even_if_empty=True)
             self._stream.wait()
             raise PartitionUnknown(commit_lsn)
@@ -291,6 +302,8 @@ class SlotFollower:
         """Whether it is certain that a vertex which loses its row here has none elsewhere."""
         if len(self._by_type[source.type]) > 1 or not self._is_keyed(source, transaction):
             return False
+        if self._compared_lsn:
+            return False  # its other row may have been in a partition that was detached then
         if (transaction.commit_lsn, 0) < self._stream.bookmarked:
             return False  # an earlier connection may have been unsure, and set some of it aside
         since_xid = self._keyed_since[source.table.oid, source.entry.id]

@@ -1,5 +1,7 @@
 """What a slot's bookmark remembers of the database, to tell whether it may still be followed."""
 
+from enum import IntEnum
+
 import msgspec
 
 from graphtide.connectors.postgres.catalogue import ShapeChecksums
@@ -7,10 +9,18 @@ from graphtide.connectors.postgres.sums import NO_ROWS, Sums
 from graphtide.connectors.streams import Stream
 
 
+class Compared(IntEnum):
+    """What the last comparison found, until the stream has reached the moment of it."""
+
+    PASSED = 0
+    EQUAL = 1
+    ACCEPTED = 2  # a difference, which the sums no longer show
+
+
 class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """As of the bookmark's end. Bookmarks from before there were memos have only the defaults.
 
-    A bookmark holds two of these, and then has only 4 bytes to spare.
+    A bookmark holds two of these, and then has only 3 bytes to spare.
     """
 
     mapping: int = 0  # a checksum of its entries
@@ -20,6 +30,7 @@ class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     commit_lsn: int = 0  # of the last transaction that changed a mapped table
     commit_us: int = 0
     xid: int = 0  # of the last that queries could not see yet, or else of that one
+    compared: Compared = Compared.PASSED
 
 
 def memo_of(stream: Stream) -> SlotMemo:

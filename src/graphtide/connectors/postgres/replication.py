@@ -15,7 +15,11 @@ import psycopg
 
 from graphtide.connectors.mapping import Mapping
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
-from graphtide.connectors.postgres.comparison import require_same_history, require_same_rows
+from graphtide.connectors.postgres.comparison import (
+    compare_sums,
+    require_same_history,
+    require_same_rows,
+)
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
 from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollower
@@ -59,6 +63,7 @@ class PostgresSource:
         self._doubt = ""  # a change of shape that was seen while streaming, until it is cleared
         self._survey_lsn = 0  # of the last commit that needed a survey
         self._asked_lsn = 0  # and of the last that needed a connection of its own
+        self._unequal_lanes: dict[int, int] = {}  # as old rows were missing. They stay so.
 
     def follow(self) -> None:
         """Returns if the connection is lost, another process has the slot, or a shape changes."""
@@ -109,7 +114,7 @@ class PostgresSource:
             splits = split_transactions(stream)  # before a comparison renews the memo's shape
             follower = self._check_shape(catalogue, slot, stream)
             follower.redo_if_keys_differ(splits)
-            follower.asked_lsn = self._asked_lsn
+            self._answer(follower, catalogue, slot, stream)
             if self._survey_lsn >= stream.applied[0]:
                 sources, first_lsn = follower.vertex_tables.values(), stream.applied[0]
                 follower.survey = take_survey(catalogue, sources, slot, first_lsn, self._survey_lsn)
@@ -149,13 +154,25 @@ class PostgresSource:
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
         causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
+        if memo_of(stream).compared and not causes:
+            causes = ["there was a migration"]
         if not (cause := self._doubt or "; ".join(causes)):
             return SlotFollower(catalogue, stream, shape, 0, slot.oldest_xid())
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
             raise ShapeChanged(shape.difference(found.shape))
-        self._doubt = ""
+        self._doubt, self._unequal_lanes = "", {}
         return SlotFollower(catalogue, stream, found.shape, found.lsn, slot.oldest_xid())
+
+    def _answer(
+        self, follower: SlotFollower, catalogue: TableCatalogue, slot: Slot, stream: Stream
+    ) -> None:
+        """Tell it what the sums say to the last `PartitionUnknown`."""
+        if self._asked_lsn >= max(stream.applied[0], follower.summed_lsn):
+            cause = "an old row may be only a key"
+            found, self._unequal_lanes = compare_sums(catalogue, slot, stream, cause)
+            follower.summed_lsn = found.lsn
+        follower.asked_lsn, follower.unequal_lanes = self._asked_lsn, self._unequal_lanes
 
     def _receive(self, slot: Slot, follower: SlotFollower, stream: Stream) -> None:
         confirm_due_s = 0.0
