@@ -2,26 +2,31 @@
 
 import json
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
 from confluent_kafka import OFFSET_INVALID, TopicPartition, murmur2
 
 from graphtide.connectors import exactly_once, streams
-from graphtide.connectors.kafka import keyed_state, partition
+from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka import keyed_state
+from graphtide.connectors.kafka.group import ConsumerGroup
+from graphtide.connectors.kafka.keyed_state import KeyChange, Keyed
 from graphtide.connectors.kafka.losses import places_in
-from graphtide.connectors.kafka.partition import ConsumerGroup, KafkaPartition
+from graphtide.connectors.kafka.partition import KafkaPartition
+from graphtide.connectors.kafka.tombstones import TombstoneWatch
 from graphtide.connectors.kafka.topics import Key
 from graphtide.connectors.mapping import MappingEntry
 from graphtide.connectors.streams import Destination
 from graphtide.log.messages import MAX_BOOKMARK_BYTES, Identity, Verdict
 from graphtide.protocol.errors import Error, InvalidInput
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import MAX_TIME, Schema
 from graphtide.protocol.updates import Op, decode
 
 TOPIC = "t"
@@ -66,8 +71,9 @@ class Topic:
 
     def __init__(self, partitions: int) -> None:
         self.records: list[list[Record]] = [[] for _ in range(partitions)]
+        self.markers: set[tuple[int, int]] = set()  # of transactions, by partition and offset
         self.starts, self.ends = Counter[int](), Counter[int]()
-        self.now_s = 0
+        self.now_s, self.kept_s = 0, KEPT_S
 
     def publish(self, key: object, value: object, header: str | None = None, to: int = -1) -> None:
         key, value = (
@@ -83,8 +89,14 @@ class Topic:
         self.records[number] = []
         for each in sorted(last.values(), key=Record.offset):
             each.cleaned_s = self.now_s if each.cleaned_s is None else each.cleaned_s
-            if each.raw_value is not None or self.now_s < each.cleaned_s + KEPT_S:
+            if each.raw_value is not None or self.now_s < each.cleaned_s + self.kept_s:
                 self.records[number].append(each)
+
+    def purge(self, number: int) -> None:
+        """An operator lowers the time for tombstones, and puts it back a minute later."""
+        self.kept_s = 0
+        self.compact(number)
+        self.now_s, self.kept_s = self.now_s + 60, KEPT_S
 
     def trim(self, number: int, offset: int) -> None:
         self.starts[number] = max(offset, self.starts[number])
@@ -105,20 +117,46 @@ class Topic:
     def end(self, key: Key) -> int:
         return self.ends[key[1]]
 
-    def tombstones_kept_s(self, topic: str) -> int:
-        return KEPT_S
+    def tombstones(self, topic: str) -> TombstoneWatch:
+        (watch := TombstoneWatch(lambda: self.kept_s, lambda: self.now_s)).look()
+        return watch
+
+    def end_transaction(self, number: int) -> None:
+        self.markers.add((number, self.ends[number]))
+        self.ends[number] += 1
 
     def whole_until(self, key: Key, first: int) -> int:
-        return first + len(self.read(key, first, first + 1))
+        while (key[1], first) in self.markers or self.read(key, first, first + 1):
+            first += 1
+        return first
 
     def fetch(self, key: Key, first: int) -> Record:
         return next(iter(self.read(key, first, self.end(key))), Record(-1, None, None))
+
+
+class Copy:
+    """It stands for `StateCopy`, whose topic is compacted at once."""
+
+    def __init__(self) -> None:
+        self.id = 1  # 0 while the brokers refuse it
+        self.changes: dict[tuple[int, bytes], KeyChange] = {}
+
+    def open(self) -> int:
+        return self.id
+
+    def write(self, partition: int, changes: Iterable[KeyChange]) -> bool:
+        self.changes |= {(partition, each.key): each for each in changes if self.id}
+        return bool(self.id)
+
+    def read(self, partition: int, end: int) -> Iterator[Keyed]:
+        return (each.before(end) for (at, _), each in self.changes.items() if at == partition)
 
 
 class Cluster:
     """It stands for the `Sender`, and for the sequencer's bookmarks."""
 
     log, last_room, batch_rows = None, 10**6, 4
+    latest_time = MAX_TIME
 
     def __init__(self, schema: Schema) -> None:
         self.schema = schema
@@ -130,6 +168,9 @@ class Cluster:
 
     async def pace(self, rows: int) -> None:
         self.may_crash()
+
+    async def accepts_time(self, time: int) -> bool:
+        return time <= self.latest_time
 
     async def withdraw(self, identity: Identity) -> Verdict | None:
         return Verdict.DONE if self._verdicts.get((identity.writer, identity.sequence)) else None
@@ -191,18 +232,20 @@ class Scene:
     ) -> None:
         self.topic, self.cluster = Topic(partitions), Cluster(schema)
         self.folder, self.entries = folder, entries
+        self.copy, self.has_snapshot = Copy(), True
         self.destination = _AtOnce(None, self.cluster, schema, None)
         for module in exactly_once, streams:
             patch.setattr(module, "read_bookmark", self.cluster.read_bookmark)
         patch.setattr(exactly_once, "move_bookmark", self.cluster.move_bookmark)
         patch.setattr(keyed_state, "SYNCHRONOUS", "OFF")
-        patch.setattr(partition, "_now_s", lambda: self.topic.now_s)
 
     def open(self, number: int, accept_loss: str = "", disk: str = "disk") -> "Member":
         topic, state = self.topic, self.folder / disk
         group = ConsumerGroup(
             *("group", self.destination, {TOPIC: TOPIC}, topic, topic, topic.read, state),
+            copies={TOPIC: self.copy},
             accepted_losses=places_in(accept_loss),
+            has_snapshot=self.has_snapshot,
         )
         committed = TopicPartition(TOPIC, number, OFFSET_INVALID)
         return Member(KafkaPartition(group, committed, self.entries), topic, number)
@@ -210,9 +253,25 @@ class Scene:
     def follow(self, accept_loss: str = "") -> None:
         """Every partition to its end, by a new process."""
         for number in range(len(self.topic.records)):
-            with closing(self.open(number, accept_loss)) as member:
-                member.read()
-                member.flush()
+            is_done = False
+            while not is_done:
+                with suppress(Overtaken), closing(self.open(number, accept_loss)) as member:
+                    member.read()
+                    member.flush()
+                    is_done = True
+
+    def keep_dead_letters(self) -> list[tuple[str, str]]:
+        """As with a dead-letter file. Each is an offset and a reason."""
+        letters = []
+        self.destination.dead_letters = SimpleNamespace(
+            add=lambda source, offset, reason, record: letters.append((offset, reason)),
+            sync=lambda: None,
+        )
+        return letters
+
+    def lose_disk(self) -> None:
+        for file in list(self.files()):
+            file.unlink()
 
     def files(self) -> Iterator[Path]:
         return self.folder.rglob("*.sqlite*")

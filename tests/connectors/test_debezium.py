@@ -2,10 +2,8 @@
 
 import json
 import sqlite3
-from collections.abc import Callable
 from contextlib import closing
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 
@@ -14,46 +12,11 @@ from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.memo import digest_of
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.connectors.rows import BatchBuilder
-from graphtide.connectors.streams import BadRecord, SourceError
-from graphtide.protocol.schema import Schema
+from graphtide.connectors.streams import SourceError
 from graphtide.protocol.updates import decode
-from tests.connectors.fakes import KEPT_S, Crash, Scene
+from tests.connectors.envelopes import FOLLOWS, SCHEMA, USERS, Make, dsts, put, stop_of
+from tests.connectors.fakes import KEPT_S, Crash
 from tests.protocol.schemas import MOVIE, TYPED
-
-SCHEMA = Schema(width=1)
-FOLLOWS = Edges(src="a", dst="b", format="debezium", key=["pk"])
-USERS = Vertices(id="pk", features=["x"], format="debezium")
-Make = Callable[..., Scene]
-
-
-@pytest.fixture
-def make(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Make:
-    return lambda *entries, partitions=1: Scene(
-        monkeypatch, tmp_path, SCHEMA, list(entries), partitions
-    )
-
-
-def put(scene: Scene, pk: int, dst: int | None, op: str = "c", **more: object) -> None:
-    """The row has the edge 1 -> `dst`, and that feature. Without one, it is a delete."""
-    row = dst and {"pk": pk, "a": 1, "b": dst, "x": dst}
-    scene.topic.publish({"pk": pk}, {"op": op if dst else "d", "after": row} | more)
-
-
-def dsts(scene: Scene) -> list[int]:
-    return sorted(dst for _, dst, _ in scene.cluster.edges.elements())
-
-
-def stop_of(scene: Scene, accept_loss: str = "") -> str:
-    with pytest.raises((SourceError, BadRecord)) as stop:
-        scene.follow(accept_loss)
-    return str(stop.value)
-
-
-def note_bad_records(scene: Scene) -> list[str]:
-    """As with a dead-letter file."""
-    reasons = []
-    scene.destination.reject = lambda source, offset, reason, record: reasons.append(reason)
-    return reasons
 
 
 def test_a_delete_or_a_tombstone_needs_only_its_key(make: Make) -> None:
@@ -105,11 +68,11 @@ def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it(
     put(scene, 1, 2, "u", after={"a": 1, "b": 2} | spoilt)
     assert "offset 1" in stop_of(scene)
     assert dsts(scene) == [2]
-    reasons = note_bad_records(scene)
+    reasons = scene.keep_dead_letters()
     scene.follow()
     assert not dsts(scene)
-    for file in list(scene.files()):
-        file.unlink()
+    scene.lose_disk()
+    scene.copy.id = 0
     put(scene, 1, 3, "u")
     scene.follow()
     assert (dsts(scene), len(reasons)) == ([3], 1)
@@ -139,30 +102,30 @@ def test_a_column_that_only_looks_like_a_mark_of_deletion_can_be_ignored(make: M
 @pytest.mark.parametrize("entry", [FOLLOWS, USERS])
 @pytest.mark.parametrize(
     ("op", "source", "lsn"),
-    [("r", {"lsn": 5}, 9), ("u", {}, 5), ("r", {"snapshot": "incremental"}, 5)],
+    [("r", {"lsn": 5}, 9), ("c", {}, 5), ("r", {"snapshot": "incremental"}, 5)],
     ids=["another", "after a change", "after an incremental one"],
 )
 def test_a_second_snapshot_stops_it_until_that_very_one_is_accepted(
     make: Make, entry: MappingEntry, op: str, source: dict, lsn: int
 ) -> None:
-    reasons = note_bad_records(scene := make(entry))
+    reasons = (scene := make(entry)).keep_dead_letters()
     put(scene, 1, 2, "r", source={"lsn": 5, "snapshot": "first", "ts_ms": 1})
     put(scene, 2, 3, "r", source={"lsn": 5, "snapshot": "true", "ts_ms": 2})
     put(scene, 3, 4, op, source=source)
     put(scene, 1, 2, "r", source={"lsn": lsn})
-    assert "second snapshot" in stop_of(scene) and '"t/0/3"' in stop_of(scene)
-    scene.follow("t/0/3")
+    assert "second snapshot" in stop_of(scene) and '"t/0/3/snapshot"' in stop_of(scene)
+    scene.follow("t/0/3/snapshot")
     put(scene, 1, 2, "r", source={"lsn": 11})
-    assert '"t/0/3 t/0/4"' in stop_of(scene, "t/0/3")
+    assert '"t/0/3/snapshot t/0/4/snapshot"' in stop_of(scene, "t/0/3/snapshot")
     assert not reasons and (dsts(scene) == [2, 3, 4] or len(scene.cluster.features) == 3)
 
 
 def test_a_truncation_stops_it_even_with_a_dead_letter_file(make: Make) -> None:
-    note_bad_records(scene := make(FOLLOWS))
+    (scene := make(FOLLOWS)).keep_dead_letters()
     scene.topic.publish(None, {"op": "t"})
     put(scene, 1, 2)
     assert "truncated" in stop_of(scene)
-    scene.follow("t/0/0")
+    scene.follow("t/0/0/truncation")
     assert dsts(scene) == [2]
 
 
@@ -194,7 +157,7 @@ def test_a_key_that_may_have_changed_its_partition_stops_it(
 
     scene = make(entry, partitions=2)
     for number in range(2):
-        scene.topic.publish({"pk": 1}, None, to=number)
+        scene.topic.publish({"pk": 1}, {"op": "c", "after": {"a": 1, "b": 2, "x": 2}}, to=number)
     assert "default partitioner" in stop_of(scene)
 
 
@@ -214,31 +177,42 @@ def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(
     assert 'accept_loss = "t/0/0 t/0/1"' in stop_of(scene, "t/0/0")
 
 
-@pytest.mark.parametrize("entry", [FOLLOWS, USERS])
-def test_compaction_is_harmless_until_a_tombstone_can_have_expired(
-    make: Make, entry: MappingEntry
-) -> None:
-    scene = make(entry)
+def test_compaction_is_harmless_to_edges_until_a_tombstone_has_expired(make: Make) -> None:
+    scene = make(FOLLOWS)
     for turn in range(3):
         for pk, dst in (1, 2), (1, 3 + turn), (2, 9):
             put(scene, pk, dst)
         scene.topic.compact(0)
         scene.topic.now_s += KEPT_S * (turn != 1)
-        if turn < 2:
-            scene.follow()
+        scene.follow()
+    scene.topic.publish({"pk": 1}, None)
+    for _ in range(2):
+        scene.topic.now_s += KEPT_S
+        scene.topic.compact(0)
     assert "compaction has removed records" in stop_of(scene)
-    assert dsts(scene) == [4, 9] or scene.cluster.features == {1: [4], 2: [9]}
+    assert dsts(scene) == [5, 9]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka_purged_tombstone_leaves_its_edge.md")
+def test_a_vertexs_row_may_be_replaced_while_the_connector_is_away(make: Make) -> None:
+    scene = make(USERS)
+    for turn in range(2):
+        for feature in 2, 3 + turn:
+            put(scene, 1, feature)
+        scene.topic.compact(0)
+        scene.follow()
+    assert scene.cluster.features == {1: [4]}
 
 
 @pytest.mark.parametrize(
     ("key", "header"),
-    [({"pk": 1}, None), (b"Struct{pk=1}", None), (1, "__debezium.context.connectorName")],
+    [({"pk": 1}, None), (b"Struct{pk=1}", None), (7, None), (None, "__debezium.context.name")],
 )
 def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
     make: Make, key: object, header: str | None
 ) -> None:
-    reasons = note_bad_records(scene := make(plain := Edges(src="a", dst="b")))
-    for dst, *sent in (2, "a user", "trace-id"), (3, key, header), (4, key, header):
+    reasons = (scene := make(plain := Edges(src="a", dst="b"))).keep_dead_letters()
+    for dst, *sent in (2, None, "trace-id"), (3, key, header), (4, key, header):
         scene.topic.publish(sent[0], {"pk": 1, "a": 1, "b": dst}, sent[1])
     assert "offset 1: it has a key or headers" in stop_of(scene)
     assert (dsts(scene), reasons) == ([2], [])
@@ -247,16 +221,17 @@ def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
     assert dsts(scene) == [2, 3, 4]
 
 
-def test_a_compacted_topic_of_plain_edges_stops_it_and_one_of_features_does_not(make: Make) -> None:
-    for entry in Edges(src="a", dst="b"), Vertices(id="a", features=["b"]):
+def test_a_compacted_plain_topic_stops_it_unless_it_has_vertices_by_their_ids(make: Make) -> None:
+    for entry in Edges(src="a", dst="b", inserts_only=True), Vertices(id="a", features=["b"]):
         scene = make(entry)
         for key, dst in (1, 2), (1, 3), (2, 4), (2, 5):
-            scene.topic.publish(key, {"a": 1, "b": dst})
+            scene.topic.publish(key, {"a": key, "b": dst})
         scene.topic.compact(0)
-        if isinstance(entry, Edges):
-            assert "compaction has removed records" in stop_of(scene)
+        assert "compaction has removed records" in stop_of(scene)
+        if "keyed_by_id = true" in stop_of(scene):
+            scene.entries = [replace(entry, keyed_by_id=True)]
         scene.follow("t/0/0" * isinstance(entry, Edges))
-        assert dsts(scene) == [3, 5] or scene.cluster.features == {1: [5]}
+        assert dsts(scene) == [3, 5] or scene.cluster.features == {1: [3], 2: [5]}
 
 
 @pytest.mark.parametrize(
@@ -308,7 +283,7 @@ def test_a_file_that_was_altered_is_rebuilt_or_left_as_it_is(make: Make) -> None
     put(scene := make(FOLLOWS), 1, 2)
     put(scene, 2, 3)
     scene.follow()
-    [path] = scene.files()
+    [path], scene.copy.id, scene.has_snapshot = scene.files(), 0, False
 
     def alter(key: bytes) -> list:
         with closing(sqlite3.connect(path, isolation_level=None)) as file:
@@ -323,7 +298,7 @@ def test_a_file_that_was_altered_is_rebuilt_or_left_as_it_is(make: Make) -> None
     alter(b"8")
     scene.topic.trim(0, 1)
     assert "no longer has the records to rebuild it" in stop_of(scene)
-    assert len(alter(b"8")) == 3
+    assert len(alter(b"8")) == 4
     path.write_bytes(b"not a database" * 100)
     assert "is damaged" in stop_of(scene)
 

@@ -10,6 +10,7 @@ import shutil
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
+from typing import ClassVar
 
 import pytest
 
@@ -31,7 +32,7 @@ VERTICES = [Vertices(id="pk", features=["x"], **COMMON)]
 STOPS = {
     "second snapshot": [{"lost slot"}],
     "records to rebuild it": [{"lost disk", "compaction"}, {"lost disk", "retention"}],
-    "compaction has removed": [{"compaction", "days"}],
+    "compaction has removed": [{"compaction", each} for each in ("days", "retention", "no state")],
 }
 FAULTS = {  # the share of histories that may have each
     "repeats": 0.6,
@@ -57,6 +58,8 @@ ACTIONS = {  # how often each is taken
 
 
 class History:
+    stops = STOPS
+
     def __init__(self, seed: int, patch: pytest.MonkeyPatch, folder: Path) -> None:
         self.choices = choices = random.Random(seed)
         self.entries: list[MappingEntry] = choices.choice([EDGES, EDGES + VERTICES, VERTICES])
@@ -64,6 +67,9 @@ class History:
         self.faults = {name for name, chance in FAULTS.items() if choices.random() < chance}
         if "lost slot" in self.faults:
             self.faults -= {"compaction"}  # which could remove the second snapshot unread
+        if self.entries == VERTICES:
+            self.faults.add("no state")
+        self.scene.copy.id = 0
         self.table = {pk: self.new_row(pk) for pk in range(choices.randrange(8))}
         self.log: list[tuple] = []  # the database's, of which Debezium has published `sent`
         self.sent = 0
@@ -74,7 +80,8 @@ class History:
         """The outcome is "right", "wrong", or the words of a stop that had its reason."""
         self.scene.cluster.may_crash = self.may_crash
         try:
-            if self.choices.random() < 0.6:
+            self.scene.has_snapshot = self.choices.random() < 0.6
+            if self.scene.has_snapshot:
                 self.take_snapshot(0)
             for step in range(1, STEPS):
                 self.take_step(step)
@@ -85,8 +92,8 @@ class History:
             self.scene.cluster.may_crash = lambda: None
             self.scene.follow()
         except SourceError as error:
-            [words] = (each for each in STOPS if each in str(error))
-            assert any(needed <= self.faults for needed in STOPS[words]), (error, self.faults)
+            [words] = (each for each in self.stops if each in str(error))
+            assert any(needed <= self.faults for needed in self.stops[words]), (error, self.faults)
             return words
         finally:
             self.kill_all()
@@ -208,10 +215,50 @@ class History:
                 members.pop().close()
 
 
-def outcome(seed: int, folder: Path) -> str:
+class WiderHistory(History):
+    """Its state has a copy in Kafka. Tombstones are purged, and keys are not what they seem."""
+
+    stops: ClassVar = {
+        "second snapshot": STOPS["second snapshot"],
+        "compaction has removed": [*STOPS["compaction has removed"], {"compaction", "purge"}],
+        "has had no row": [{"widened key"}, {"compaction", "repeats"}],
+        "whose key has a 0": [{"index identity"}],
+    }
+
+    def __init__(self, seed: int, patch: pytest.MonkeyPatch, folder: Path) -> None:
+        super().__init__(seed, patch, folder)
+        self.scene.copy.id, self.key_unit = 1, 1
+        self.faults.add(self.choices.choice(["purge", "purge", "widened key", "index identity"]))
+        if VERTICES[0] in self.entries or "compaction" in self.faults:
+            self.faults.discard("widened key")  # no id has a unit, and gaps explain unknown keys
+
+    def take_step(self, step: int) -> None:
+        super().take_step(step)
+        if self.choices.random() < 0.02:
+            if "widened key" in self.faults and self.scene.has_snapshot:
+                self.key_unit = 1000
+            if {"purge", "compaction"} <= self.faults:
+                self.scene.topic.purge(self.choices.randrange(PARTITIONS))
+
+    def backfill(self, pk: int) -> None:
+        """Without a schema, nothing would show that its key is an old row's."""
+        super().backfill(pk) if self.key_unit == 1 else self.send(pk, "u", self.table[pk])
+
+    def send(self, pk: int, op: str | None, row: dict | None, **source: object) -> None:
+        if "index identity" in self.faults and row is None:
+            before, source = {"pk": 0, "login": f"user {pk}"}, {"connector": "postgresql"}
+            self.scene.topic.publish(
+                {"pk": 0}, op and {"op": op, "before": before, "source": source}
+            )
+        else:
+            key = (pk + 1) * self.key_unit if "widened key" in self.faults else pk
+            super().send(key, op, row, **source)
+
+
+def outcome(seed: int, folder: Path, kind: type[History] = History) -> str:
     with pytest.MonkeyPatch.context() as patch:
         try:
-            return History(seed, patch, folder / str(seed)).run()
+            return kind(seed, patch, folder / str(seed)).run()
         finally:
             shutil.rmtree(folder / str(seed), ignore_errors=True)
 
@@ -222,6 +269,16 @@ def test_the_graph_equals_the_table_or_the_connector_stops_for_a_reason(tmp_path
     counts = Counter(outcomes.values())
     assert counts.keys() == {"right", *STOPS}
     assert counts["right"] > len(SEEDS) * 0.6
+
+
+def test_so_it_does_with_purges_and_misleading_keys_and_no_lost_disk_stops_it(
+    tmp_path: Path,
+) -> None:
+    outcomes = {seed: outcome(seed, tmp_path, WiderHistory) for seed in SEEDS}
+    assert [seed for seed, each in outcomes.items() if each == "wrong"] == []
+    counts = Counter(outcomes.values())
+    assert counts.keys() == {"right", *WiderHistory.stops}
+    assert counts["right"] > len(SEEDS) * 0.4
 
 
 def test_it_finds_a_state_that_is_trusted_without_its_sum(

@@ -24,6 +24,7 @@ from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget
+from graphtide.connectors.debezium_settings import section
 from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
@@ -89,6 +90,7 @@ def connectors(rig: Rig, tmp_path: Path) -> Iterator[Connectors]:
 def mapping(address: str, topic: str, settings: str = "", entries: str = "") -> str:
     """The group is named after the topic."""
     return f"""
+        {section()}
         [kafka]
         bootstrap.servers = "{address}"
         group.id = "{topic}"
@@ -258,7 +260,8 @@ def test_each_format_is_mapped_and_bad_records_stop_it_or_are_set_aside(
     old, new = {"fan": 4, "star": 5}, {"fan": 4, "star": 6}
     changes = [{"op": "c", "after": old}, {"payload": {"op": "u", "before": old, "after": new}}]
     produce(broker, follows, *changes, key='{"fan": 4}')
-    produce(broker, follows, None, key='{"fan": 9}')
+    no_edge = {"op": "c", "after": {"fan": 9, "star": None}}
+    produce(broker, follows, no_edge, None, key='{"fan": 9}')
     produce(
         broker, views, b"\xff", arrow_streams.encode(pa.table({"user": [7, 7], "item": [8, 8]}))
     )
@@ -612,9 +615,10 @@ def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_r
 
 
 def debezium_mapping(broker: Broker, topic: str, settings: str = "") -> str:
+    """For `publish_rows`, which sends no inserts."""
     entry = 'format="debezium"\nkey=["pk"]\nsrc="a"\ndst="b"\n'
     text = mapping(broker.address, topic, ONLY + settings, entry)
-    return text.replace("[[updates]]", "[[edges]]")
+    return text.replace("[[updates]]", "[[edges]]").replace('"initial"', '"no_data"')
 
 
 def vertices_mapping(broker: Broker, topic: str, settings: str = "") -> str:
@@ -656,6 +660,32 @@ def test_debeziums_edges_survive_kills_repeats_an_outage_and_the_loss_of_their_s
     await_end(PARTITIONS, connectors.start(text))
     table = filter(None, dict(log).values())
     assert graph_of(rig, range(6000, 6001)).edges == Counter((6000, row["b"], 0) for row in table)
+
+
+def test_debeziums_edges_go_on_from_another_machine_though_the_topic_is_trimmed(
+    rig: Rig, broker: Broker, connectors: Connectors, tmp_path: Path
+) -> None:
+    text = debezium_mapping(broker, topic := broker.new_topic())
+    for end in 1, 2:
+        publish_rows(broker, topic, (1, {"a": 6001, "b": end}))
+        await_end(1, connector := connectors.start(text, "--state", tmp_path / f"disk-{end}"))
+        connector.kill()
+        [deletion] = broker.admin.delete_records([TopicPartition(topic, 0, end)]).values()
+        deletion.result()
+    assert graph_of(rig, range(6001, 6002)).edges == {(6001, 2, 0): 1}
+
+
+@needs_one_broker
+def test_a_broker_that_goes_away_as_the_groups_offsets_are_read_is_waited_for(
+    broker: Broker, connectors: Connectors
+) -> None:
+    produce(broker, topic := broker.new_topic(), {"src": 53, "dst": 54})
+    with open_proxy(broker.address) as proxy:
+        proxy.drops_at = 9  # OffsetFetch
+        connector = connectors.start(mapping(proxy.address, topic, ONLY))
+        eventually(lambda: connector.check_running() or proxy.dropped > 3)
+        proxy.drops_at = None
+        eventually(lambda: connector.updates() == 1)
 
 
 def test_another_group_goes_on_where_the_first_stopped_even_if_that_still_runs(

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from graphtide import InvalidInput
+from graphtide.connectors.debezium_settings import section
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, check_mapping, read_mapping
 from graphtide.connectors.rows import BatchBuilder, RowMapper
@@ -21,6 +22,7 @@ SCHEMA = Schema(3, feature_limit=10)
 KAFKA, DEBEZIUM = "[kafka]\n", 'format = "debezium"\n'
 EDGES = '[[edges]]\ntopic = "t"\nsrc = "a"\ndst = "b"\n'
 VERTICES = '[[vertices]]\ntopic = "t"\nid = "a"\nfeatures = ["x"]\n'
+USERS = KAFKA + VERTICES + DEBEZIUM
 
 
 @pytest.mark.parametrize(
@@ -29,6 +31,10 @@ VERTICES = '[[vertices]]\ntopic = "t"\nid = "a"\nfeatures = ["x"]\n'
         (KAFKA + EDGES + 'kind = ["user", "rates"]', "length >= 3"),
         (KAFKA + EDGES + EDGES + "kind = 256", r"\[\[edges\]\] number 2: .* <= 255"),
         (KAFKA + EDGES + 'kind = 0\nkind_column = "k"', "not both"),
+        (KAFKA + VERTICES + DEBEZIUM, r'\[debezium\]\nskipped.operations = "none"'),
+        (section().replace("default = false", "default = true") + USERS, r"\]\nvalue.converter"),
+        (section().replace("initial", "when_needed") + USERS, r"\]\nsnapshot.mode"),
+        (section() + USERS + VERTICES.replace('"t"', '"u"') + DEBEZIUM, r"\]\nids_move_between"),
         (KAFKA + EDGES + "knid = 1", "'knid' is not one of alias, attributes, dst"),
         (KAFKA + EDGES + VERTICES + 'format = "arrow"', "differ in their format"),
         (KAFKA + EDGES + '[[updates]]\ntopic = "t"', "no other entry"),
@@ -50,7 +56,7 @@ VERTICES = '[[vertices]]\ntopic = "t"\nid = "a"\nfeatures = ["x"]\n'
 )
 def test_a_wrong_mapping_is_explained(tmp_path: Path, text: str, complaint: str) -> None:
     (tmp_path / "m.toml").write_text(text)
-    with pytest.raises(InvalidInput, match=f"m.toml: .*({complaint})"):
+    with pytest.raises(InvalidInput, match=f"(?s)m.toml: .*({complaint})"):
         read_mapping(tmp_path / "m.toml")
 
 

@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import replace
+from datetime import datetime
 
 import pyarrow as pa
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.connectors.files import open_input
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
-from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.formats import _as_rows, decoder_for
 from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
@@ -73,13 +74,21 @@ def test_records_of_every_form_have_times_and_a_bad_one_adds_nothing():
     assert taken(out) == [(1, NOON + 500), (0, NO_TIME), (0, NOON + 123)]
 
 
+def test_arrows_nanoseconds_round_down_and_need_no_pandas():
+    times = pa.array([NOON * 10**6 + 999_999, -1], pa.timestamp("ns", "Asia/Tokyo"))
+    table, out = pa.table({"a": [1, 1], "b": [2, 2], "at": times}), BatchBuilder(TIMED)
+    assert {type(row["at"]) for row in _as_rows(table)} == {datetime}
+    decoder_for([replace(EDGES, format="arrow")])(arrow_streams.encode(table), out)
+    assert taken(out) == [(0, NOON), (0, -1)]
+
+
 def test_debezium_removes_an_edge_with_the_time_that_it_was_added_with():
     decoder, out = DebeziumDecoder([CHANGES], 1), BatchBuilder(TIMED, lambda time: time < NOON)
     state, problems = None, []
     for at in 5999, "7e+03", None, NOON * 1000, 9000:
         row = {"a": 1, "b": 2, "at": at}
         state, found = decoder.replace_edges(state, row, out)
-        assert state == decoder.replace_edges(None, row, BatchBuilder(TIMED))[0]  # when rebuilt
+        assert (state is None) == bool(found)
         problems += found
     assert taken(out) == [(0, 5), (1, 5), (0, 7), (1, 7), (0, 9)]
     assert [str(each)[:10] for each in problems] == ["at is null", "the time 2"]

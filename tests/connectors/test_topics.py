@@ -5,7 +5,7 @@ from concurrent.futures import Future
 from types import SimpleNamespace
 
 import pytest
-from confluent_kafka import OFFSET_INVALID
+from confluent_kafka import OFFSET_INVALID, KafkaError, KafkaException
 
 from graphtide.connectors.kafka import consumer
 from graphtide.connectors.kafka.topics import Topics
@@ -22,6 +22,18 @@ def test_an_answer_without_an_offset_is_asked_for_again() -> None:
     topics = object.__new__(Topics)
     topics._admin = SimpleNamespace(list_offsets=list_offsets)
     assert topics.start(("follows", 0)) == 7
+
+
+@pytest.mark.parametrize(
+    ("code", "kept_s"), [(KafkaError._TRANSPORT, 9), (KafkaError.TOPIC_AUTHORIZATION_FAILED, None)]
+)
+def test_a_setting_is_asked_for_again_unless_it_is_refused(code: int, kept_s: int | None) -> None:
+    failed, answered = answers = [Future(), Future()]
+    failed.set_exception(KafkaException(KafkaError(code)))
+    answered.set_result({"delete.retention.ms": SimpleNamespace(value="9000")})
+    topics = object.__new__(Topics)
+    topics._admin = SimpleNamespace(describe_configs=lambda *_, **__: {"": answers.pop(0)})
+    assert topics._tombstones_kept_s("follows") == kept_s
 
 
 def test_a_consumer_that_never_closes_holds_up_no_stop(

@@ -24,6 +24,7 @@ import psutil
 import pyarrow as pa
 from confluent_kafka import Producer, murmur2
 
+from graphtide.connectors.debezium_settings import section
 from graphtide.gateway import arrow_streams
 from tests.cluster.waiting import eventually
 from tests.connectors.brokers import Broker, open_broker
@@ -110,6 +111,7 @@ def kafka(form: str, folder: Path, start: Callable[[str], Connector]) -> Iterato
             entries = f"""edges = [{{{first}, key = ["src", "dst"], src = "src", dst = "dst"}}]
                 vertices = [{{{second}, id = "src", features = ["features"]}}]"""
         yield start(f"""{entries}
+            {section()}
             [kafka]
             bootstrap.servers = "{broker.address}"
             group.id = "{topics[0]}"

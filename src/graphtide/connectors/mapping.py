@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from graphtide.connectors.debezium_settings import SNAPSHOT_MODE, WITHOUT_SNAPSHOT, check_settings
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Kind
 from graphtide.protocol.schema import NO_KEEP, KeepRule, Schema
@@ -39,6 +40,11 @@ class MappingEntry:
     # because a DEFERRABLE key can then lose a row in silence. Give it for any other key. See
     # journal/debezium-by-key.md.
     key_is_deferrable: bool | None = None
+    # True lets through a delete from PostgreSQL whose key has a 0 or an empty text, and gains
+    # nothing else. It is not the default because Debezium makes up such keys under a replica
+    # identity that lacks the key. Give it for DEFAULT or FULL. See
+    # journal/bugs/debezium_delete_under_an_index_identity_is_lost.md.
+    replica_identity_has_key: bool | None = None
 
     @property
     def columns(self) -> list[str]:
@@ -65,9 +71,9 @@ class Edges(MappingEntry):
     attributes: Columns | None = None
     time: str | None = None  # a column, if the model has `keep`
     time_unit: Unit | None = None  # if that holds numbers
-    # True lets a plain topic's records have keys or headers like those of a table's changes, and
-    # gains nothing else. It is not the default because an update of a row would then add a second
-    # edge. Give it if every record is a new row. See journal/bugs/kafka_flattened_update.md.
+    # True lets a plain topic's records have keys, or Debezium's headers, and gains nothing else. It
+    # is not the default because an update of a row would then add a second edge. Give it if every
+    # record is a new row. See journal/bugs/known_k09_flattened_update_adds_a_second_edge.md.
     inserts_only: bool | None = None
 
     @property
@@ -92,6 +98,10 @@ class Vertices(MappingEntry):
     features: Columns
     type: str | None = None
     on_delete: Literal["zero_features", "remove_vertex"] = "zero_features"
+    # True lets a plain topic be compacted, and gains nothing else. It is not the default because
+    # under any other key, compaction removes a vertex's last row. Give it if each record has one
+    # row, whose id is its key. See journal/bugs/known_k08_kafka_cases_that_were_assumed_away.md.
+    keyed_by_id: bool | None = None
 
     @property
     def key_columns(self) -> list[str]:
@@ -108,6 +118,7 @@ class Mapping:
     settings: dict[str, str]
     sources: dict[str, list[MappingEntry]]  # by topic or table
     beside: tuple[str, ...] = ()  # the cluster's other sources, which have other rows than these
+    has_snapshot: bool = True  # whether Debezium's topics begin with all the rows of their tables
 
 
 _BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
@@ -155,7 +166,7 @@ def check_mapping(mapping: Mapping, schema: Schema) -> None:
 def _mapping(document: dict[str, Any]) -> Mapping:
     if "beside" in document:
         raise InvalidInput("`beside` belongs in the [kafka] or [postgres] section")
-    _refuse_unknown(document, {"kafka", "postgres", *_SECTIONS})
+    _refuse_unknown(document, {"kafka", "postgres", "debezium", *_SECTIONS})
     if ("kafka" in document) == ("postgres" in document):
         raise InvalidInput("there must be either a [kafka] or a [postgres] section")
     connector: Literal["kafka", "postgres"] = "kafka" if "kafka" in document else "postgres"
@@ -180,7 +191,12 @@ def _mapping(document: dict[str, Any]) -> Mapping:
         beside = msgspec.convert(settings.pop("beside", ()), tuple[str, ...])
     except msgspec.ValidationError as error:
         raise InvalidInput(f"`beside` is a list of names: {error}") from error
-    return Mapping(connector, _settings(settings), sources, beside)
+    debezium = _settings(msgspec.convert(document.get("debezium", {}), dict))
+    if changes := [x for shared in sources.values() for x in shared if x.format == "debezium"]:
+        topics = {(each.type, each.topic) for each in changes if isinstance(each, Vertices)}
+        check_settings(debezium, has_shared_type=len(dict(topics)) < len(topics))
+    has_snapshot = debezium.get(SNAPSHOT_MODE) not in WITHOUT_SNAPSHOT
+    return Mapping(connector, _settings(settings), sources, beside, has_snapshot)
 
 
 def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> MappingEntry:
@@ -198,12 +214,15 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
         raise InvalidInput("give a kind or a kind_column, not both")
     if "time_unit" in fields and "time" not in fields:
         raise InvalidInput("time_unit goes with time, which names the column")
-    if "inserts_only" in fields and (entry.table or entry.format == "debezium"):
-        raise InvalidInput("inserts_only is for topics of plain rows")
+    for name in fields.keys() & {"inserts_only", "keyed_by_id"}:
+        if entry.table or entry.format == "debezium":
+            raise InvalidInput(f"{name} is for topics of plain rows")
     if entry.format == "debezium":
         _check_debezium(entry)
-    elif entry.key or entry.key_is_deferrable is not None:
-        raise InvalidInput('key and key_is_deferrable go with format = "debezium"')
+    elif fields.keys() & {"key", "key_is_deferrable", "replica_identity_has_key"}:
+        raise InvalidInput(
+            'key, key_is_deferrable and replica_identity_has_key go with format = "debezium"'
+        )
     return entry
 
 

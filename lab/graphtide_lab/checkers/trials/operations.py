@@ -25,6 +25,7 @@ from confluent_kafka.cimpl import NewTopic
 
 import graphtide
 from graphtide import AsyncClient, Client
+from graphtide.connectors.debezium_settings import section
 from graphtide_lab.checkers.trials import site
 from graphtide_lab.checkers.trials.site import (
     DIR,
@@ -370,7 +371,7 @@ def kafka_stops_rather_than_err(c: Client) -> None:
     """Debezium's inserts, updates and deletes are followed. Then the topic is made again."""
     settings = sources.BROKER
     mapping = sources.KAFKA.format(number=0).replace("[[updates]]", "[[edges]]")
-    mapping += 'format = "debezium"\nkey = ["id"]\nsrc = "src"\ndst = "dst"\n'
+    mapping += 'format = "debezium"\nkey = ["id"]\nsrc = "src"\ndst = "dst"\n' + section()
 
     def publish(*changes: tuple[Any, ...]) -> None:
         admin.create_topics([NewTopic("updates", 1)])["updates"].result()

@@ -1,28 +1,35 @@
 """One partition's changes from Debezium, and the stops that keep "the last record of a key" true.
 
-That needs each key to stay in one partition, and each delete to have a record.
+That needs each key to stay in one partition, each row to have one key, and each delete to have a
+record. An update or a delete of a key that never had a row shows that one of these has failed.
 """
 
+from array import array
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import numpy as np
+import xxhash
 from confluent_kafka import Message, murmur2
 
 from graphtide.connectors.kafka.debezium import (
     KEY_CHANGE_HEADERS,
     DebeziumChange,
     DebeziumDecoder,
+    OtherKey,
     Truncation,
 )
-from graphtide.connectors.kafka.keyed_state import Keyed, KeyedState
+from graphtide.connectors.kafka.keyed_state import NO_EDGES, Keyed, KeyedState
+from graphtide.connectors.kafka.keys import has_fraction, other_spellings
 from graphtide.connectors.kafka.memo import CHANGES, PartitionMemo
 from graphtide.connectors.mapping import MappingEntry
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
 
 NEW_TOPIC = "Have Debezium fill a new topic, and follow that into an empty cluster"
+
+_SPELL_TWO_WAYS = ("mysql", "mariadb")
 
 
 class Unprovable(SourceError):
@@ -30,7 +37,7 @@ class Unprovable(SourceError):
 
 
 class DebeziumChanges:
-    """`accept` raises, unless the user has accepted the loss for which it is given the reason."""
+    """`accept` raises, unless the user has accepted the loss. It takes a reason and a cause."""
 
     def __init__(
         self,
@@ -38,11 +45,14 @@ class DebeziumChanges:
         partition: int,
         partitions: int,
         state: KeyedState | None,
-        accept: Callable[[str], None],
+        accept: Callable[[str, str], None],
+        has_snapshot: bool,
     ) -> None:
         self._decoder = DebeziumDecoder(entries, partitions)
         self._partition, self._partitions = partition, partitions
         self._state, self._accept = state, accept
+        self._has_snapshot = has_snapshot
+        self._logs_keys = all(each.replica_identity_has_key for each in entries)
         self._may_be_deferrable = any(each.key_is_deferrable is not False for each in entries)
 
     def add(
@@ -52,33 +62,78 @@ class DebeziumChanges:
         try:
             change = self._decoder.read(record.key(), record.value())
         except Truncation as error:
-            self._accept(str(error))
+            self._accept(str(error), "truncation")
             return memo, None
+        except OtherKey as error:
+            self._accept(f"{error}, so the table may have another key than the mapping", "key")
+            return memo, str(error)
         except InvalidInput as error:
             return memo, str(error)
         self._check_key(record, change, memo)
         snapshot = self._snapshot_after(change, memo.snapshot)
-        if (snapshot, change.key_form) != (memo.snapshot, memo.key_form):
-            memo = memo._replace(snapshot=snapshot, key_form=change.key_form)
+        units = memo.key_units if change.key_units is None else change.key_units
+        if (snapshot, change.key_form, units) != (memo.snapshot, memo.key_form, memo.key_units):
+            memo = memo._replace(snapshot=snapshot, key_form=change.key_form, key_units=units)
         problems: list[InvalidInput] = []
         if self._state:
-            old = self._state.get(change.key)
-            new, problems = self._decoder.replace_edges(old, change.row, out)
-            self._state.put(record.offset() or 0, change.key, old, new)
+            offset, held = record.offset() or 0, self._held(change)
+            if not held and change.op in ("u", "d") and not memo.may_lack_keys(offset):
+                self._explain_unknown_key(change)
+            for key, old in (held | {change.key: held.get(change.key)}).items():
+                row = change.row if key == change.key else None
+                new, found = self._decoder.replace_edges(old, row, out)
+                self._state.put(offset, key, old, new or NO_EDGES)
+                problems += found
         problems += self._decoder.set_vertices(change, out)
         problem = change.problem or next(iter(problems), None)
         return memo, str(problem) if problem else None
 
-    def replay(self, records: Iterable[Message], schema: Schema) -> Iterator[Keyed]:
-        """What records that have been applied did to the state."""
-        discarded = BatchBuilder(schema)
+    def replay(self, records: Iterable[Message], discarded: BatchBuilder) -> Iterator[Keyed]:
+        """What records that have been applied did to the state, which must take each in turn."""
+        for _, change in self._read_again(records):
+            yield from ((key, NO_EDGES) for key in self._held(change) if key != change.key)
+            edges, _ = self._decoder.replace_edges(None, change.row, discarded)
+            yield change.key, edges or NO_EDGES
+            discarded.clear()
+
+    def find_rows(self, records: Iterable[Message]) -> list[int] | None:
+        """As `FindRows`, given all that the partition has."""
+        assert self._state
+        found, tombstones = array("Q"), []
+        for record, change in self._read_again(records):
+            if self._state.get(change.key):
+                found.append(xxhash.xxh3_64_intdigest(change.key))
+                if record.value() is None:
+                    tombstones.append(record.offset() or 0)
+        held = sum(bool(edges) for _, edges in self._state.rows())
+        return tombstones if len(np.unique(found)) == held else None
+
+    def _read_again(self, records: Iterable[Message]) -> Iterator[tuple[Message, DebeziumChange]]:
         for record in records:
             try:
                 change = self._decoder.read(record.key(), record.value())
             except InvalidInput:
-                continue  # it went to the dead-letter file, and changed nothing
-            yield change.key, self._decoder.replace_edges(None, change.row, discarded)[0]
-            discarded.clear()
+                continue  # it is for the dead-letter file, and changes nothing
+            yield record, change
+
+    def _held(self, change: DebeziumChange) -> dict[bytes, bytes]:
+        """What the state has of its row, under any spelling of the key."""
+        assert self._state
+        found = {change.key: self._state.get(change.key)}
+        is_stray_tombstone = change.database is None and found[change.key] is None
+        if change.database in _SPELL_TWO_WAYS or is_stray_tombstone:
+            found = {key: self._state.get(key) for key in other_spellings(change.key)} | found
+        return {key: edges for key, edges in found.items() if edges is not None}
+
+    def _explain_unknown_key(self, change: DebeziumChange) -> None:
+        if self._has_snapshot:
+            self._accept(
+                f"it changes the key {change.key.decode(errors='replace'):.200}, which has had no "
+                "row, so the graph may hold that row under another key. If the topic did not begin "
+                'with a snapshot of its table, give snapshot.mode = "no_data" in [debezium]. '
+                f"Otherwise: {NEW_TOPIC}",
+                "key",
+            )
 
     def _check_key(self, record: Message, change: DebeziumChange, memo: PartitionMemo) -> None:
         key: Any = record.key()
@@ -87,10 +142,25 @@ class DebeziumChanges:
                 "Kafka's default partitioner puts its key in another partition, so Debezium's "
                 f"changes of one row may have no order. The topic may have gained some. {NEW_TOPIC}"
             )
-        if memo.key_form not in (None, change.key_form):
+        has_other_units = len({memo.key_units, change.key_units} - {None}) > 1
+        if has_other_units or memo.key_form not in (None, change.key_form):
             raise Unprovable(
                 "its key has another schema or type than those before it, so a row may now have "
                 f"another key or partition. {NEW_TOPIC}"
+            )
+        if change.key_may_be_made_up and not self._logs_keys:
+            raise Unprovable(
+                "it is a delete whose key has a 0 or is empty, as Debezium makes it up under "
+                "REPLICA IDENTITY USING INDEX. If the table's is DEFAULT or FULL, give the topic's "
+                f"entries replica_identity_has_key = true. Otherwise make it so. {NEW_TOPIC}"
+            )
+        is_backfill = change.op == "r" and change.snapshot is None
+        may_be_elsewhere = self._partitions > 1 and change.database in _SPELL_TWO_WAYS
+        if is_backfill and may_be_elsewhere and has_fraction(change.key):
+            raise Unprovable(
+                "its key has a TIMESTAMP, which an incremental snapshot may spell in another way "
+                f"than the binlog, and so put in another partition. {NEW_TOPIC}. Give that topic "
+                "one partition"
             )
         headers: Any = self._may_be_deferrable and record.headers()
         if headers and any(name in KEY_CHANGE_HEADERS for name, _ in headers):
@@ -106,6 +176,7 @@ class DebeziumChanges:
         if before not in (None, change.snapshot):
             self._accept(
                 "it is from a second snapshot of Debezium's, so rows may have been deleted "
-                "without a record"
+                "without a record",
+                "snapshot",
             )
         return change.snapshot

@@ -32,10 +32,12 @@ from confluent_kafka import (
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.group import ConsumerGroup
 from graphtide.connectors.kafka.losses import ACCEPT_LOSS, Loss, places_in
 from graphtide.connectors.kafka.names import name_topic
-from graphtide.connectors.kafka.partition import ConsumerGroup, KafkaPartition
-from graphtide.connectors.kafka.topics import Key, Topics
+from graphtide.connectors.kafka.partition import KafkaPartition
+from graphtide.connectors.kafka.state_copy import StateCopy
+from graphtide.connectors.kafka.topics import Key, Topics, is_passing
 from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
 from graphtide.connectors.sources import admit
 from graphtide.connectors.streams import Destination, SourceError
@@ -101,17 +103,22 @@ class KafkaSource:
             raise SourceError(_described(error)) from error
         self._has_logged_in = True
         self._topics.on_wait = self._watch_leaders
+        names = {x: name_topic(x, mapping, self._topics, destination) for x in self._entries}
+        copy = partial(StateCopy, self._config(), self._topics, keep_alive=self._keep_alive)
         self._group = ConsumerGroup(
             self._settings["group.id"],
             destination,
-            {each: name_topic(each, mapping, self._topics, destination) for each in self._entries},
+            names,
             self._topics,
             GapReader(self._config(), self._keep_alive),
             partial(reread, self._config(), keep_alive=self._keep_alive),
             state / destination.identity,
+            {topic: copy(topic, f"{destination.identity} {name}") for topic, name in names.items()},
             starts_at_committed,
             accepted_losses,
+            mapping.has_snapshot,
             self._keep_alive,
+            self._fetched_until,
         )
 
     def follow(self) -> None:
@@ -135,7 +142,8 @@ class KafkaSource:
                     self._topics.watch()
         except (KafkaException, SourceError) as error:
             # A broker may fence a member with a name that was away for long, as in an outage.
-            if "fenced by other consumer" not in str(error):
+            is_unanswered = isinstance(error, KafkaException) and is_passing(error.args[0])
+            if not is_unanswered and "fenced by other consumer" not in str(error):
                 raise SourceError(_described(error)) from error
             logger.warning("joining the group again: %s", _described(error))
         finally:
@@ -189,21 +197,34 @@ class KafkaSource:
             self._current = None
         self._raise_refusal()
 
-    def _poll(self, consumer: Consumer, timeout_s: float) -> None:
+    def _poll(self, consumer: Consumer, timeout_s: float) -> bool:
         # Not `consume`, which may return records from before a rebalance that it has since served.
         self._current = None
         if (message := consumer.poll(timeout_s)) is not None:
             self._polled.append(message)
+        return message is not None
 
     def _keep_alive(self) -> None:
         """Raises `_Revoked` or `_Leaderless`, or whatever a rebalance does."""
         self._watch_leaders()
+        if time.monotonic() >= self._keep_alive_due_s:
+            self._poll_ahead(1)
+
+    def _fetched_until(self, key: Key) -> int:
+        """Raises as `_keep_alive` does."""
+        self._poll_ahead(MOST_POLLED // 2 - len(self._polled))  # the rest is for `_keep_alive`
+        own = (each for each in reversed(self._polled) if (each.topic(), each.partition()) == key)
+        return next((each.offset() or 0 for each in own if not each.error()), 0)
+
+    def _poll_ahead(self, most: int) -> None:
+        """Take records that have arrived, in the middle of a partition's work."""
         current, consumer = self._current, self._consumer
-        if current is None or consumer is None or time.monotonic() < self._keep_alive_due_s:
+        if current is None or consumer is None:
             return
         try:
-            if len(self._polled) < MOST_POLLED:
-                self._poll(consumer, 0)
+            for _ in range(min(most, MOST_POLLED - len(self._polled))):
+                if not self._poll(consumer, 0):
+                    break
         except InvalidInput as error:  # which would be blamed on the current record
             raise SourceError(str(error)) from error
         if current not in self._partitions.values():

@@ -1,7 +1,7 @@
 """Debezium's records, read so that the graph equals the last record of each key. No I/O.
 
-A record's `before` is never read. A vertex is named by the key, so setting it again changes
-nothing. A row's edges are compared with those that its key last had, which the caller keeps.
+No update is made from a record's `before`. A vertex is named by the key, so setting it again
+changes nothing. A row's edges are compared with those its key last had, which the caller keeps.
 """
 
 from typing import Any, NamedTuple
@@ -10,8 +10,9 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
+from graphtide.connectors.kafka.keys import may_be_made_up, units_of
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
-from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead
+from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
 
@@ -19,29 +20,47 @@ KEY_CHANGE_HEADERS = ("__debezium.newkey", "__debezium.oldkey")
 
 # The fields of `source` that differ among the rows of one snapshot. Any other tells two apart.
 _OF_ONE_ROW = {"ts_ms", "ts_us", "ts_ns", "snapshot", "db", "schema", "table", "row_id"}
+# In place of a large value that an update left alone: as text, in an array, and as integers.
+_UNAVAILABLE = "__debezium_unavailable_value"
+_PLACEHOLDERS = (_UNAVAILABLE, [_UNAVAILABLE], list(_UNAVAILABLE.encode()))
 
 
 class Truncation(InvalidInput):
     """All the table's rows were deleted, and no record names them."""
 
 
+class OtherKey(InvalidInput):
+    """The table's key is not, or is no longer, the one that the mapping names."""
+
+
 class DebeziumChange(NamedTuple):
+    op: str  # "d" for a tombstone too
     key: bytes  # the values of its columns, as JSON with commas between
     key_form: int  # a hash of all else in the key's bytes that decides its partition
+    key_units: int | None  # `units_of` its schema, if it has one
     row: Row | None  # None for a delete or a tombstone
     snapshot: int | None  # a hash of an ordinary snapshot's place in the database's log
-    problem: InvalidInput | None = None  # the row marks itself as deleted, and is taken as that
+    database: str | None  # such as "mysql". None for a tombstone, which does not say.
+    key_may_be_made_up: bool
+    problem: InvalidInput | None  # for which the row was taken as deleted, or lost a column
 
 
 class _Envelope(msgspec.Struct, gc=False):
     """With `schemas.enable`, which is Kafka Connect's default, it is wrapped in a `payload`."""
 
     op: str | None = None
+    before: msgspec.Raw = msgspec.Raw(b"null")
     after: Row | None = None
     source: msgspec.Raw = msgspec.Raw(b"null")
     payload: "_Envelope | None" = None
 
 
+class _Source(msgspec.Struct, gc=False):
+    connector: str = ""
+
+
+_SOURCE = msgspec.json.Decoder(_Source | None)
+_BEFORE = msgspec.json.Decoder(Row | None)
 _ENVELOPE = msgspec.json.Decoder(_Envelope)
 _FIELDS = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ANY = msgspec.json.Decoder[Any]()
@@ -54,6 +73,7 @@ class DebeziumDecoder:
     def __init__(self, entries: list[MappingEntry], partitions: int) -> None:
         self._key_columns = sorted(key_of(entries))
         self._unjudged = unjudged_columns(entries)
+        self._columns = RowMapper(entries).columns
         self._is_partitioned = partitions > 1
         self._edges = [RowMapper([each]) for each in entries if isinstance(each, Edges)]
         self._vertices = [RowMapper([each]) for each in entries if isinstance(each, Vertices)]
@@ -68,14 +88,28 @@ class DebeziumDecoder:
             raise InvalidInput(f"its op is {op!r}, so it is not in Debezium's envelope")
         if envelope.after is None and op != "d":
             raise InvalidInput("it has no `after`")
-        values, form = self._read_key(key)
+        values, form, units = self._read_key(key)
+        source = parsed(_SOURCE, bytes(envelope.source)) or _Source()
+        database = None if value is None else source.connector
+        is_doubtful = False
+        if (op, database) == ("d", "postgresql"):
+            before = parsed(_BEFORE, bytes(envelope.before))
+            is_doubtful = may_be_made_up(before or {}, self._key_columns)
         snapshot = _snapshot_of(envelope) if op == "r" else None
         row, problem = None if op == "d" else envelope.after, None
         try:
             refuse_marked(row or {}, False, self._unjudged)
         except InvalidInput as error:
             row, problem = None, InvalidInput(f"{error}, or list it in the entry's `ignore`")
-        return DebeziumChange(values, form, row, snapshot, problem)
+        if row and (unsent := [name for name in self._columns if row.get(name) in _PLACEHOLDERS]):
+            row = {name: cell for name, cell in row.items() if name not in unsent}
+            problem = InvalidInput(
+                f"{unsent[0]} holds Debezium's placeholder for a value that the database did not "
+                "log. In PostgreSQL, give the table REPLICA IDENTITY FULL"
+            )
+        return DebeziumChange(
+            op, values, form, units, row, snapshot, database, is_doubtful, problem
+        )
 
     def set_vertices(self, change: DebeziumChange, out: BatchBuilder) -> list[InvalidInput]:
         """Add all that is valid. Returns what is wrong with the rest."""
@@ -111,17 +145,15 @@ class DebeziumDecoder:
                     news.append(before)
                     continue
                 mapper.change(dict(zip(columns, before, strict=True)), None, out)
-            length, is_early = out.length(), False
             try:
                 mapper.change(None, row, out)
             except InvalidInput as error:
                 problems.append(error)
-                # The state must be the same whenever it is rebuilt. Its removal will find nothing.
-                is_early = isinstance(error, TooFarAhead)
-            news.append(values if is_early or out.length() > length else None)
+                values = None
+            news.append(values if values and _has_ends(mapper, row) else None)
         return msgspec.json.encode(news) if any(news) else None, problems
 
-    def _read_key(self, key: bytes | None) -> tuple[bytes, int]:
+    def _read_key(self, key: bytes | None) -> tuple[bytes, int, int | None]:
         schema = b""
         try:
             fields = parsed(_FIELDS, key)
@@ -131,14 +163,21 @@ class DebeziumDecoder:
             fields = {}
         values = [bytes(fields.get(name, b"null")) for name in self._key_columns]
         if len(fields) != len(values) or b"null" in values:
-            raise InvalidInput(
+            is_other = key is None or (fields and sorted(fields) != self._key_columns)
+            raise (OtherKey if is_other else InvalidInput)(
                 f"Debezium's key must be a JSON object of just {', '.join(self._key_columns)}, "
                 f"and is {(key or b'missing')[-200:].decode(errors='replace')}"
             )
         form = bytes([each[:1] == b'"' for each in values])
         if self._is_partitioned:
             form += schema + ",".join(fields).encode()
-        return b",".join(values), xxhash.xxh32_intdigest(form)
+        return b",".join(values), xxhash.xxh32_intdigest(form), units_of(schema)
+
+
+def _has_ends(mapper: RowMapper, row: Row | None) -> bool:
+    [entry] = mapper.entries
+    assert row and isinstance(entry, Edges)
+    return row[entry.src] is not None and row[entry.dst] is not None
 
 
 def _snapshot_of(envelope: _Envelope) -> int | None:

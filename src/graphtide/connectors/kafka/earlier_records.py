@@ -8,6 +8,8 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Topic
 
 from graphtide.connectors.kafka.topics import Key
 
+NO_END = 2**63
+
 _POLL_S = 0.05
 _SETTINGS = {"auto.offset.reset": "earliest", "fetch.wait.max.ms": "10"}
 

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
@@ -34,7 +35,6 @@ Decoder = Callable[[bytes | None, BatchBuilder], None]
 
 
 _FLATTENED = "__deleted"  # it is there, and false, in an update too
-_STRUCTS = (b"{", b"Struct{")  # how Kafka Connect's JSON and string converters begin a key
 _DEBEZIUMS_HEADERS = "__debezium."
 _UPDATE = msgspec.json.Decoder(Update)
 _ROW = msgspec.json.Decoder(Row)
@@ -55,11 +55,9 @@ def needs_inserts(entries: list[MappingEntry]) -> bool:
     return not all(each.inserts_only for each in edges)
 
 
-def is_from_a_table(key: bytes | None, headers: Any) -> bool:
-    """Whether a record is made as a table's changes are, where a row's new state has no mark."""
-    return (key or b"").startswith(_STRUCTS) or any(
-        name.startswith(_DEBEZIUMS_HEADERS) for name, _ in headers or ()
-    )
+def may_be_from_a_table(key: bytes | None, headers: Any) -> bool:
+    """Whether a record may be a table's change, where a row's new state has no mark."""
+    return bool(key) or any(name.startswith(_DEBEZIUMS_HEADERS) for name, _ in headers or ())
 
 
 def unjudged_columns(entries: list[MappingEntry]) -> set[str]:
@@ -142,8 +140,19 @@ def parsed(decoder: "msgspec.json.Decoder[T]", value: bytes | None) -> T:
         raise InvalidInput(str(error)) from error
 
 
+def _without_nanoseconds(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Rounded down. Python's own times have none, so Arrow would need pandas for them."""
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    if pa.types.is_timestamp(column.type) and column.type.unit == "ns":
+        in_utc = column.cast(pa.timestamp("ns"))
+        return pc.floor_temporal(in_utc, unit="microsecond").cast(pa.timestamp("us"))
+    return column
+
+
 def _as_rows(table: pa.Table) -> list[Row]:
     try:
-        return list(table.to_pylist())
+        columns = [_without_nanoseconds(each) for each in table.columns]
+        return list(pa.table(columns, table.column_names).to_pylist())
     except (pa.ArrowException, ArithmeticError, ValueError, KeyError) as error:  # as a far date
         raise InvalidInput(f"a value cannot be read: {error}") from error

@@ -2,6 +2,7 @@
 
 The file is trusted only if its sum, of a hash of each key with its edges, is the bookmark's. So a
 lost, old, foreign or damaged file can cost time or stop the connector, but gives no wrong edge.
+A key that has no edges, or none any more, is kept too, and adds nothing to the sum.
 
 A batch's changes are saved before it is sent, with what undoes them. So whether or not the cluster
 applied that batch, the file is at most one step from the bookmark, and needs no record read again.
@@ -16,6 +17,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -24,9 +26,9 @@ from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.earlier_records import KeepAlive
 from graphtide.connectors.streams import SourceError
 
-Keyed = tuple[bytes, bytes | None]  # a key and its edges, if it has any
-Replay = Callable[[int], Iterable[Keyed]]  # what the topic has from an offset up to the bookmark
+Keyed = tuple[bytes, bytes | None]  # a key and its edges. None if it has never had a record.
 
+NO_EDGES = b""
 SUM_BYTES = 16
 LOCK_WAIT_S = 5.0
 SYNCHRONOUS = "FULL"
@@ -42,6 +44,26 @@ _TABLES = """
 """
 
 
+class KeyChange(NamedTuple):
+    """What one batch did to a key."""
+
+    key: bytes
+    offset: int  # of the key's last record
+    old: bytes | None
+    new: bytes | None
+
+    def before(self, end: int) -> Keyed:
+        """The key as of a bookmark, which is at that batch's start or else beyond it."""
+        return self.key, self.new if self.offset < end else self.old
+
+
+class Rebuild(NamedTuple):
+    """A way to bring the file to a bookmark."""
+
+    changes_from: Callable[[int], Iterable[Keyed]]  # an offset
+    is_whole: bool = False  # whether it can only begin with nothing
+
+
 class KeyedState:
     """Call `restore` first. Any call may raise `SourceError`, or `Overtaken`."""
 
@@ -50,7 +72,7 @@ class KeyedState:
         self._owner = secrets.token_bytes(16)
         self._total = 0  # of the file's rows
         self._saved_until = 0
-        self._unsaved = deque[tuple[int, bytes, bytes | None, bytes | None]]()  # offset, old, new
+        self._unsaved = deque[KeyChange]()
         self._latest: dict[bytes, tuple[int, bytes | None]] = {}  # of each key among those
         try:
             path.parent.mkdir(0o700, parents=True, exist_ok=True)
@@ -61,7 +83,9 @@ class KeyedState:
         except (OSError, sqlite3.Error) as error:
             raise self._explained(error) from error
 
-    def restore(self, offset: int, total: bytes, replay: Replay, keep_alive: KeepAlive) -> bool:
+    def restore(
+        self, offset: int, total: bytes, ways: list[Rebuild], keep_alive: KeepAlive
+    ) -> bool:
         """Bring the file to a bookmark's offset and sum. If nothing does, it is left as it was."""
         wanted = int.from_bytes(total)
         with self._transaction():
@@ -71,7 +95,13 @@ class KeyedState:
                 found += sum(_term(*row) for row in some)
                 keep_alive()
             self._file.execute("SAVEPOINT found")
-            for start in end, first, None:  # as it is, without its last batch, and from nothing
+            # As it is, without its last batch, and from nothing.
+            starts = [*filter(None, dict.fromkeys([end, first]))]
+            tries: list[tuple[int | None, Rebuild]] = [
+                (start, way) for way in ways for start in starts if not way.is_whole
+            ]
+            tries.sort(key=lambda each: each[0] != offset)  # which needs nothing read
+            for start, way in [*tries, *((None, way) for way in ways)]:
                 self._file.execute("ROLLBACK TO found")
                 self._total = found % _SUMS
                 if start is None:
@@ -79,14 +109,31 @@ class KeyedState:
                     self._total = 0
                 elif start < end:
                     self._overwrite(_undoing(undo))
-                if self._total != wanted and (start or 0) < offset:
-                    self._overwrite(replay(start or 0))
+                if (start or 0) < offset:
+                    self._overwrite(way.changes_from(start or 0))
                 if self._total == wanted:
                     self._saved_until = offset
                     self._set_head(offset, [])
                     return True
             self._file.execute("ROLLBACK TO found")
             return False
+
+    def learn(self, keys: Iterable[bytes]) -> None:
+        """Keep these too, if it has no edges for them."""
+        with self._transaction():
+            for key in keys:
+                self._file.execute("INSERT OR IGNORE INTO edges VALUES (?, ?)", [key, NO_EDGES])
+
+    def rows(self) -> Iterator[Keyed]:
+        """All that are saved."""
+        query, last = "SELECT key, edges FROM edges WHERE key > ? ORDER BY key LIMIT ?", b""
+        while True:
+            with self._transaction():
+                some = self._file.execute(query, [last, _ROWS_AT_ONCE]).fetchall()
+            if not some:
+                return
+            yield from some
+            last = some[-1][0]
 
     def get(self, key: bytes) -> bytes | None:
         if latest := self._latest.get(key):
@@ -99,23 +146,22 @@ class KeyedState:
 
     def put(self, offset: int, key: bytes, old: bytes | None, new: bytes | None) -> None:
         """`old` is what `get` has just given."""
-        if old != new:
-            self._unsaved.append((offset, key, old, new))
-            self._latest[key] = offset, new
+        self._unsaved.append(KeyChange(key, offset, old, new))
+        self._latest[key] = offset, new
 
-    def save(self, end: int) -> bytes:
-        """The changes before an offset, once all earlier batches are applied. Returns the sum."""
-        olds: dict[bytes, bytes | None] = {}
-        news: dict[bytes, bytes | None] = {}
-        while self._unsaved and self._unsaved[0][0] < end:
-            offset, key, old, news[key] = self._unsaved.popleft()
-            olds.setdefault(key, old)
-            if self._latest[key][0] == offset:
-                del self._latest[key]
+    def save(self, end: int) -> tuple[bytes, list[KeyChange]]:
+        """The changes before an offset, once all earlier batches are applied. And the sum."""
+        changes: dict[bytes, KeyChange] = {}
+        while self._unsaved and self._unsaved[0].offset < end:
+            last = self._unsaved.popleft()
+            changes[last.key] = last._replace(old=changes.get(last.key, last).old)
+            if self._latest[last.key][0] == last.offset:
+                del self._latest[last.key]
+        olds = {key: each.old for key, each in changes.items() if each.old != each.new}
         with self._transaction():
-            self._write(olds, news)
+            self._write(olds, {key: changes[key].new for key in olds})
             self._set_head(end, list(olds.items()))
-        return self._total.to_bytes(SUM_BYTES)
+        return self._total.to_bytes(SUM_BYTES), list(changes.values())
 
     def close(self) -> None:
         with suppress(sqlite3.Error):
@@ -130,7 +176,8 @@ class KeyedState:
         rows = sorted(news.items())  # so that each page of the file is visited once
         gone = [(key,) for key, new in rows if new is None]
         self._file.executemany("DELETE FROM edges WHERE key = ?", gone)
-        self._file.executemany("REPLACE INTO edges VALUES (?, ?)", [x for x in rows if x[1]])
+        kept = [(key, new) for key, new in rows if new is not None]
+        self._file.executemany("REPLACE INTO edges VALUES (?, ?)", kept)
         gain = sum(_term(key, new) - _term(key, olds[key]) for key, new in rows)
         self._total = (self._total + gain) % _SUMS
 

@@ -6,11 +6,11 @@ from graphtide.connectors.streams import SourceError
 
 # A setting that is off by default. It gains only that a connector goes on with a graph which
 # differs from its source, so turn it on only where a stop names it and a reload costs more than
-# the difference. It names an offset, so it cannot excuse a later loss. See
-# journal/kafka-streams-by-topic.md.
+# the difference. It names an offset, and what a record there shows, so it excuses no other loss.
+# See journal/kafka-streams-by-topic.md.
 ACCEPT_LOSS = "accept_loss"
 
-_PLACE = re.compile(r"[\w.-]+/\d+/\d+")
+_PLACE = re.compile(r"[\w.-]+/\d+/\d+(?:/[a-z]+)?")
 
 
 class Loss(SourceError):
@@ -24,8 +24,9 @@ class Loss(SourceError):
         self.reason, self.places = reason, places
 
 
-def place_of(topic: str, partition: int, offset: int) -> str:
-    return f"{topic}/{partition}/{offset}"
+def place_of(topic: str, partition: int, offset: int, cause: str = "") -> str:
+    """Without a `cause`, it is that the record is missing."""
+    return f"{topic}/{partition}/{offset}/{cause}".rstrip("/")
 
 
 def places_in(setting: str) -> frozenset[str]:

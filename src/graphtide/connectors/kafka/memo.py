@@ -12,13 +12,10 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 
 CHANGES = -1  # in place of a snapshot, once a change has followed it
+EVERYWHERE = -1  # in place of the offset until which keys may be lacking
 
+_ROWS_READ = 4  # its place, where log formats 8 to 10 have a list that is no longer used
 _EARLIER_SAMPLE = 5  # its place in the memos of log formats 4 to 7, which begin with a number
-
-
-class FirstRead(NamedTuple):
-    began_s: int  # by the connector's wall clock
-    tombstones_kept_s: int  # as the topic said then
 
 
 class PartitionMemo(NamedTuple):
@@ -27,14 +24,28 @@ class PartitionMemo(NamedTuple):
     sample: RecordSample | None = None  # of the last record that was read
     excused_until: int = 0  # what compaction removes before this offset was accepted as lost
     # The rest is only for Debezium.
-    first_read: FirstRead | None = None  # None unless the partition was read from its start
+    rows_read: int | None = None  # the records that had a value. Counted only without a state.
     snapshot: int | None = None  # as in `DebeziumChange`, or `CHANGES`, or None before either
     key_form: int | None = None
     total: bytes = b""  # the sum of `KeyedState`
+    key_units: int | None = None
+    lacks_keys_until: int | None = None  # None if an earlier release kept only keys with edges
+    copy: int = 0  # the id of the `StateCopy`, while that has all of the state
+
+    def may_lack_keys(self, offset: int) -> bool:
+        """Whether the record there may have had earlier ones, of which the state knows nothing."""
+        until = self.lacks_keys_until
+        return until is None or until == EVERYWHERE or offset < until
+
+    def lacking_keys(self, until: int) -> "PartitionMemo":
+        both = until, self.lacks_keys_until or 0
+        return self._replace(lacks_keys_until=EVERYWHERE if EVERYWHERE in both else max(both))
 
 
 def read_memo(stored: Any) -> PartitionMemo:
     if stored and isinstance(stored[0], bytes):
+        if isinstance(stored[_ROWS_READ], list):
+            stored = [*stored[:_ROWS_READ], None, *stored[_ROWS_READ + 1 :]]
         return msgspec.convert(stored, PartitionMemo)
     fields = stored or [0]
     sample = fields[_EARLIER_SAMPLE] if len(fields) > _EARLIER_SAMPLE else None

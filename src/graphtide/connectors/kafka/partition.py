@@ -1,23 +1,20 @@
 """One partition: where it begins, and that its records follow on from those that were applied."""
 
-import time
-from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from confluent_kafka import Message, TopicPartition
 
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.changes import NEW_TOPIC, DebeziumChanges, Unprovable
-from graphtide.connectors.kafka.compaction import GapReader
-from graphtide.connectors.kafka.earlier_records import KeepAlive
-from graphtide.connectors.kafka.formats import decoder_for, is_from_a_table, needs_inserts
+from graphtide.connectors.kafka.earlier_records import NO_END
+from graphtide.connectors.kafka.formats import decoder_for, may_be_from_a_table, needs_inserts
+from graphtide.connectors.kafka.gaps import Gap, GapJudge
+from graphtide.connectors.kafka.group import ConsumerGroup
 from graphtide.connectors.kafka.keyed_state import KeyedState
 from graphtide.connectors.kafka.losses import Loss, place_of
 from graphtide.connectors.kafka.memo import (
-    FirstRead,
+    EVERYWHERE,
     PartitionMemo,
     digest_of,
     in_order,
@@ -25,11 +22,10 @@ from graphtide.connectors.kafka.memo import (
     require_mapping,
 )
 from graphtide.connectors.kafka.samples import RecordSample
-from graphtide.connectors.kafka.topics import Key, Topics
-from graphtide.connectors.mapping import MappingEntry, has_edges, keeps_state
+from graphtide.connectors.kafka.state_recovery import StateRecovery
+from graphtide.connectors.mapping import MappingEntry, Vertices, has_edges, keeps_state
 from graphtide.connectors.streams import (
     Abandoned,
-    Destination,
     SourceError,
     Stream,
     another_source,
@@ -38,22 +34,8 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 
 _BY_HAND = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
-
-
-@dataclass(frozen=True)
-class ConsumerGroup:
-    """What all the partitions of a member share."""
-
-    name: str
-    destination: Destination
-    sources: dict[str, str]  # by topic, the name that the cluster knows it by
-    topics: Topics
-    gaps: GapReader
-    reread: Callable[[Key, int, int], Iterable[Message]]
-    state: Path  # the folder for this cluster
-    starts_at_committed: bool = False
-    accepted_losses: frozenset[str] = frozenset()
-    keep_alive: KeepAlive = lambda: None
+_COMPACTED = "compaction has removed records before they were read"
+_IF_KEYED_BY_ID = ". If each record's key is its vertex's id, give the entry keyed_by_id = true"
 
 
 class KafkaPartition:
@@ -68,9 +50,10 @@ class KafkaPartition:
         self._entries = in_order(entries, group.destination.schema)
         self._is_debezium = entries[0].format == "debezium"
         self._needs_inserts = needs_inserts(entries)
-        self._whole_until = 0
+        self._is_keyed_by_id = all(isinstance(x, Vertices) and x.keyed_by_id for x in entries)
         self._unsampled: Message | None = None  # the last record, until the topic is confirmed
         self._state: KeyedState | None = None
+        self._copy_id = 0
         with ExitStack() as failure:
             if keeps_state(entries):
                 self._state = KeyedState(group.state / group.sources[topic] / f"{number}.sqlite")
@@ -83,59 +66,51 @@ class KafkaPartition:
             self._memo = self._first_memo()
             self._confirm()
             self._kept_from = self._require_next_offset()
+            find_rows = self._find_rows if self._is_debezium else None
+            self._gaps = GapJudge(group, self._key, self._first, find_rows)
             failure.pop_all()
         if self._is_debezium:
             partitions = self._memo.partitions
             self._changes = DebeziumChanges(
-                self._entries, number, partitions, self._state, self._accept
+                self._entries, number, partitions, self._state, self._accept, group.has_snapshot
             )
         else:
             self._decode = decoder_for(entries)
 
     def begin(self) -> int:
         """The offset to read from. It is bookmarked, so that what retention takes is missed."""
-        stream, saved = self.stream, self.stream.saved
-        stream.memo = self._memo
-        if not saved or (saved.end[0], read_memo(saved.memo)) != (self._first, self._memo):
-            stream.begin((self._first, 0), self._sequence)
-        stream.check_source, stream.finish_memo = self._confirm, self._finish_memo
+        self._bookmark_memo()
+        self.stream.check_source, self.stream.finish_memo = self._confirm, self._finish_memo
         self._next = max(self._first, self._kept_from)
         return self._next
 
     def settle(self) -> None:
         """Call this next. It may read the partition again, so it is no part of `begin`."""
-        group, state, first = self._group, self._state, self._first
-
-        def replay(start: int) -> Any:
-            records = group.reread(self._key, start, first)
-            return self._changes.replay(records, group.destination.schema)
-
-        if state and not state.restore(first, self._memo.total, replay, group.keep_alive):
-            raise SourceError(
-                f"{state.path} does not hold the edges that Debezium has given the graph from "
-                f"{self._name}, and the topic no longer has the records to rebuild it. Put that "
-                "file back, or give --state the folder that has it. Otherwise follow the topic "
-                "into an empty cluster"
-            )
+        if self._state:
+            recovery = StateRecovery(self._group, self._key, self._changes, self._first)
+            self._memo = recovery.recover(self._state, self._memo)
+            self._copy_id = self._memo.copy
+            if self._kept_from > self._first:  # which was accepted
+                self._memo = self._memo.lacking_keys(EVERYWHERE)
+            self._bookmark_memo()
 
     def add(self, record: Message) -> None:
         offset: Any = record.offset()
         if offset != self._next:
-            self.reach(offset)
+            self._skip_to(offset)
         self._unsampled, self._has_begun = record, True
         if not self._memo.sample:
             self._confirm()  # so that the first bookmark can tell the topic
         if problem := self._apply(record):
             self.stream.reject(f"offset {offset}", problem, record.value() or b"")
+        if self._memo.rows_read is not None and record.value() is not None:
+            self._memo = self._memo._replace(rows_read=self._memo.rows_read + 1)
         self._mark(offset + 1)
 
     def reach(self, offset: int) -> None:
-        """There is no record before it. Compaction may take even the last, if it is a tombstone."""
-        self._require_no_return(offset)
-        if self._is_compacted(offset):
-            self._accept("compaction has removed records before they were read")
-            self._memo = self._memo._replace(excused_until=self._group.topics.end(self._key))
-        self._mark(offset)
+        """The partition ends there. Compaction may take even its last record, if a tombstone."""
+        self._skip_to(offset)
+        self._gaps.note_end()
 
     def out_of_range(self) -> SourceError:
         """Why the broker does not have the next offset."""
@@ -164,6 +139,13 @@ class KafkaPartition:
                 return stream
             with suppress(Abandoned):
                 stream.abandon_repeat()
+
+    def _bookmark_memo(self) -> None:
+        """Before any record has been read."""
+        stream, saved = self.stream, self.stream.saved
+        stream.memo = self._memo
+        if not saved or (saved.end[0], read_memo(saved.memo)) != (self._first, self._memo):
+            stream.begin((self._first, 0), self._sequence)
 
     def _choose_start(self) -> tuple[int, int]:
         """An offset, and the sequence for a bookmark there."""
@@ -217,9 +199,8 @@ class KafkaPartition:
             require_mapping(topic, digest, saved)
         if not memo.partitions or (self._is_debezium and not memo.mapping):
             memo = memo._replace(partitions=topics.confirm(topic))
-        if self._is_debezium and not self._has_begun:
-            kept_s = topics.tombstones_kept_s(topic)
-            memo = memo._replace(first_read=None if self._first else FirstRead(_now_s(), kept_s))
+        if self._is_debezium and not self._state and not self._has_begun:
+            memo = memo._replace(rows_read=None if self._first else 0)
         return memo._replace(mapping=digest)
 
     def _require_next_offset(self) -> int:
@@ -235,7 +216,7 @@ class KafkaPartition:
 
     def _apply(self, record: Message) -> str | None:
         """Returns why the record is bad, if it is."""
-        if self._needs_inserts and is_from_a_table(record.key(), record.headers()):
+        if self._needs_inserts and may_be_from_a_table(record.key(), record.headers()):
             self._drain()
             raise SourceError(
                 f"{self._name}, offset {self._next}: it has a key or headers as a table's changes "
@@ -262,28 +243,36 @@ class KafkaPartition:
 
     def _finish_memo(self, marked: Any) -> PartitionMemo:
         end, memo = marked
-        total = self._state.save(end) if self._state else b""
-        finished: PartitionMemo = memo._replace(sample=self._memo.sample, total=total)
-        return finished
+        finished: PartitionMemo = memo._replace(sample=self._memo.sample)
+        if not self._state:
+            return finished
+        total, changes = self._state.save(end)
+        if self._copy_id and changes:
+            self._require_lead()  # or a zombie would put old edges in the copy
+            self._copy_id *= self._group.copies[self._key[0]].write(self._key[1], changes)
+        return finished._replace(total=total, copy=self._copy_id)
 
-    def _accept(self, reason: str) -> None:
-        """Raises `Loss`, unless the user has accepted one at this very offset."""
-        if self._place() not in self._group.accepted_losses:
+    def _accept(self, reason: str, cause: str = "") -> None:
+        """Raises `Loss`, unless the user has accepted such a one at this very offset."""
+        if self._place(cause) not in self._group.accepted_losses:
             self._drain()
-            raise self._loss(f"{self._name}, offset {self._next}: {reason}")
+            raise self._loss(f"{self._name}, offset {self._next}: {reason}", cause)
 
-    def _loss(self, reason: str) -> Loss:
+    def _loss(self, reason: str, cause: str = "") -> Loss:
         """It names the accepted places again, since their partitions may not be past them yet."""
-        return Loss(reason, self._group.accepted_losses | {self._place()})
+        return Loss(reason, self._group.accepted_losses | {self._place(cause)})
 
-    def _place(self) -> str:
-        return place_of(*self._key, self._next)
+    def _place(self, cause: str = "") -> str:
+        return place_of(*self._key, self._next, cause)
 
     def _drain(self) -> None:
         """Before a stop, so that the next start meets it at the same offset."""
         self._mark(self._next)
         self.stream.flush(even_if_empty=True)
         self.stream.wait()
+        self._require_lead()
+
+    def _require_lead(self) -> None:
         found = bookmark_of(self._group.destination, self.stream.writer)
         if found and found.end > self.stream.applied:
             raise Overtaken(f"another process has gone further in {self._name}")
@@ -310,32 +299,30 @@ class KafkaPartition:
         if offset < self._next:
             raise another_source(f"{self._name} has gone back from offset {self._next}. It")
 
-    def _is_compacted(self, end: int) -> bool:
-        """Whether a record that matters is gone before `end`. The policy may have changed since."""
-        first = max(self._next, self._whole_until, self._memo.excused_until)
-        if first >= end or self._may_be_compacted():
-            return False
-        while first < end:
-            self._whole_until = self._group.gaps.whole_until(self._key, first)
-            if self._whole_until == first:
-                return True
-            first = self._whole_until
-        return False
+    def _find_rows(self) -> list[int] | None:
+        """As `FindRows`. Without a state, a row that was replaced looks like one that is gone."""
+        if self._state:
+            self._drain()  # so that all its keys are in the file
+            return self._changes.find_rows(self._group.reread(self._key, 0, NO_END))
+        if rows_read := self._memo.rows_read:
+            records = self._group.reread(self._key, 0, self._next)
+            rows_read -= sum(each.value() is not None for each in records)
+        return [] if rows_read == 0 else None
 
-    def _may_be_compacted(self) -> bool:
-        """Whether the last record of each key says all, and none that matters can have gone.
-
-        A tombstone is kept for a time after it has displaced its key's records. So none has expired
-        of a key that was read less than that long ago.
-        """
-        if not self._is_debezium:
-            return not has_edges(self._entries)
-        if not (read := self._memo.first_read):
-            return False
-        kept_s = self._group.topics.tombstones_kept_s(self._key[0])
-        is_in_time = 0 <= _now_s() - read.began_s < min(kept_s, read.tombstones_kept_s) - 1
-        return is_in_time or not self._has_begun
-
-
-def _now_s() -> int:
-    return int(time.time())
+    def _skip_to(self, offset: int) -> None:
+        """The consumer was given no record before it."""
+        self._require_no_return(offset)
+        first, gap = max(self._next, self._memo.excused_until), Gap.CHECKED
+        if not self._is_keyed_by_id:
+            gap = self._gaps.judge(first, offset)
+        if gap is Gap.UNWATCHED:
+            self._drain()
+            raise Overtaken(f"compaction has overtaken the reading of {self._name}")
+        if gap is Gap.LOST:
+            is_plain = not self._is_debezium and not has_edges(self._entries)
+            self._accept(_COMPACTED + _IF_KEYED_BY_ID * is_plain)
+        if gap is not Gap.CHECKED:
+            end = self._group.topics.end(self._key)
+            excused_until = end if gap is Gap.LOST else self._memo.excused_until
+            self._memo = self._memo.lacking_keys(end)._replace(excused_until=excused_until)
+        self._mark(offset)

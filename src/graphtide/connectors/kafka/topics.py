@@ -4,11 +4,13 @@ import logging
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
+from functools import partial
 from typing import Any, TypeVar
 
 from confluent_kafka import (
     OFFSET_INVALID,
     IsolationLevel,
+    KafkaError,
     KafkaException,
     TopicCollection,
     TopicPartition,
@@ -17,9 +19,11 @@ from confluent_kafka import (
 from confluent_kafka.admin import (  # type: ignore[attr-defined]
     AdminClient,
     ConfigResource,
+    NewTopic,
     OffsetSpec,
 )
 
+from graphtide.connectors.kafka.tombstones import TombstoneWatch
 from graphtide.connectors.streams import SourceError, another_source
 
 T = TypeVar("T")
@@ -30,10 +34,29 @@ ELECTION_S = 5.0  # a partition that has no leader for less than this is simply 
 
 _POLL_S = 0.05
 _RETRY_PAUSE_S = 0.5
-_POLICY_LIFE_S = 5.0
+_PASSING = {
+    KafkaError._TRANSPORT,
+    KafkaError._TIMED_OUT,
+    KafkaError._TIMED_OUT_QUEUE,
+    KafkaError._MSG_TIMED_OUT,
+    KafkaError._ALL_BROKERS_DOWN,
+    KafkaError._WAIT_COORD,
+    KafkaError.REQUEST_TIMED_OUT,
+    KafkaError.NOT_CONTROLLER,
+    KafkaError.NOT_COORDINATOR,
+    KafkaError.COORDINATOR_NOT_AVAILABLE,
+    KafkaError.COORDINATOR_LOAD_IN_PROGRESS,
+    KafkaError.LEADER_NOT_AVAILABLE,
+    KafkaError.NOT_ENOUGH_REPLICAS,
+}
 _NO_ID = str(Uuid(0, 0))  # from a broker before Kafka 2.8
 
 logger = logging.getLogger(__name__)
+
+
+def is_passing(error: KafkaError) -> bool:
+    """Whether it says that there was no answer, and not that the answer is no."""
+    return error.code() in _PASSING or error.retriable()
 
 
 class Topics:
@@ -61,7 +84,7 @@ class Topics:
                 "topic of that name. That takes Kafka 2.8 or later"
             )
         self._cluster = self._admin.list_topics(names[0], REQUEST_S).cluster_id
-        self._kept_s: dict[str, tuple[int, float]] = {}  # each with when to ask again
+        self._tombstones: dict[str, TombstoneWatch] = {}
 
     def origin(self, topic: str) -> bytes:
         """What tells it from any other that has, or once had, its name."""
@@ -106,16 +129,31 @@ class Topics:
         ends = {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
         return {key: end for key, end in ends.items() if end >= 0}
 
-    def tombstones_kept_s(self, topic: str) -> int:
-        """0 for a user who may not read the topic's settings."""
-        if topic not in self._kept_s or time.monotonic() > self._kept_s[topic][1]:
-            resource = ConfigResource("topic", topic)
+    def tombstones(self, topic: str) -> TombstoneWatch:
+        if topic not in self._tombstones:
+            self._tombstones[topic] = TombstoneWatch(partial(self._tombstones_kept_s, topic))
+            self._tombstones[topic].start()
+        return self._tombstones[topic]
+
+    def provide_compacted(self, topic: str, partitions: int) -> str:
+        """The id of a topic of ours, which is made if need be. Raises `KafkaException`."""
+        if self._describe([topic])[topic].exception():
+            new = NewTopic(topic, partitions, config={"cleanup.policy": "compact"})
+            error = self._admin.create_topics([new], request_timeout=REQUEST_S)[topic].exception()
+            if error and error.args[0].code() != KafkaError.TOPIC_ALREADY_EXISTS:
+                raise error
+        return str(self._insist(lambda: self._describe([topic])[topic]).topic_id)
+
+    def _tombstones_kept_s(self, topic: str) -> float | None:
+        """None for a user who may not read the topic's settings."""
+        resource = ConfigResource("topic", topic)
+        while True:
             [answer] = self._admin.describe_configs([resource], request_timeout=REQUEST_S).values()
-            found = {} if answer.exception() else answer.result()
-            values = {name: each.value for name, each in found.items()}
-            kept_s = int(values.get("delete.retention.ms") or 0) // 1000
-            self._kept_s[topic] = kept_s, time.monotonic() + _POLICY_LIFE_S
-        return self._kept_s[topic][0]
+            if not (error := answer.exception()) or not is_passing(error.args[0]):
+                break
+            time.sleep(_RETRY_PAUSE_S)
+        setting = None if error else answer.result().get("delete.retention.ms")
+        return int(setting.value) / 1000 if setting and setting.value else None
 
     def _describe(self, topics: list[str]) -> dict[str, Future[Any]]:
         return self._admin.describe_topics(TopicCollection(topics), request_timeout=REQUEST_S)

@@ -1,0 +1,164 @@
+"""Keys and values that are not what they seem, and the state that tells which keys have rows."""
+
+import sqlite3
+from contextlib import closing
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.mapping import MappingEntry
+from graphtide.protocol.schema import Schema
+from tests.connectors.envelopes import FOLLOWS, USERS, Make, dsts, put, stop_of
+from tests.connectors.fakes import Crash, Scene
+
+MYSQL, POSTGRES = {"connector": "mysql"}, {"connector": "postgresql"}
+BACKFILL = MYSQL | {"snapshot": "incremental"}
+
+
+@pytest.mark.parametrize("dst", [3, None], ids=["update", "delete"])
+def test_a_change_of_a_key_that_had_no_row_needs_an_explanation(make: Make, dst: int) -> None:
+    (scene := make(FOLLOWS)).keep_dead_letters()
+    put(scene, 1, 2)
+    put(scene, 1000, dst, "u")
+    assert "the key 1000, which has had no row" in stop_of(scene)
+    assert dsts(scene) == [2]
+    scene.follow("t/0/1/key")
+    put(scene, 2000, dst, "u")
+    assert "the key 2000" in stop_of(scene, "t/0/1/key")
+    scene.has_snapshot = False
+    scene.follow()
+    assert dsts(scene) == ([2, 3, 3] if dst else [2])
+
+
+def test_a_repeat_and_a_row_without_edges_need_no_explanation(make: Make) -> None:
+    put(scene := make(FOLLOWS), 1, 2, after={"a": None, "b": 2})
+    for dst in 3, None, None, 4:
+        scene.follow()
+        put(scene, 1, dst, "u")
+    scene.follow()
+    assert dsts(scene) == [4]
+
+
+@pytest.mark.parametrize("entry", [FOLLOWS, USERS])
+def test_a_delete_whose_key_may_be_made_up_takes_no_row(make: Make, entry: MappingEntry) -> None:
+    (scene := make(entry)).keep_dead_letters()
+    for login in "", "ann":  # the first is as under the default identity
+        put(scene, 0, 2)
+        put(scene, 0, None, before={"pk": 0, "login": login, "b": 0}, source=POSTGRES)
+    assert "offset 3: it is a delete whose key has a 0" in stop_of(scene)
+    assert dsts(scene) == [2] or scene.cluster.features == {0: [2]}
+    scene.entries = [replace(entry, replica_identity_has_key=True)]
+    scene.follow()
+    assert not dsts(scene) and not scene.cluster.features
+
+
+@pytest.mark.parametrize(("short", "padded"), [(".12", ".120"), ("", ".000000")])
+def test_both_of_mysqls_spellings_of_a_time_are_one_key(
+    make: Make, short: str, padded: str
+) -> None:
+    scene, key = make(FOLLOWS), "2026-01-31T12:00:0{}{}Z".format
+    for row in 1, 2:
+        put(scene, key(row, short), row, "r", source=MYSQL)
+    put(scene, key(1, padded), None, source=MYSQL)
+    put(scene, key(2, padded), 5, "u", source=MYSQL)
+    put(scene, key(3, padded), 3, source=MYSQL)
+    put(scene, key(3, short), 3, "r", source=BACKFILL)
+    scene.follow()
+    assert dsts(scene) == [3, 5]
+    scene.lose_disk()
+    scene.copy.id = 0
+    put(scene, key(3, padded), None, source=MYSQL)
+    scene.follow()
+    assert dsts(scene) == [5]
+
+
+def test_a_backfill_that_may_spell_a_key_into_another_partition_stops_it(make: Make) -> None:
+    put(scene := make(FOLLOWS, partitions=2), "2026-01-31T12:00:00.12Z", 2, "r", source=BACKFILL)
+    assert "its key has a TIMESTAMP" in stop_of(scene)
+
+
+def test_a_key_may_get_more_bits_in_one_partition_but_no_other_unit(make: Make) -> None:
+    scene = make(FOLLOWS)
+    for pk, (kind, name) in enumerate([("int32", None), ("int64", None), ("int64", "MicroTime")]):
+        schema = {"fields": [{"field": "pk", "type": kind, "name": name}]}
+        value = {"op": "c", "after": {"a": 1, "b": pk}}
+        scene.topic.publish({"schema": schema, "payload": {"pk": pk}}, value)
+    assert "offset 2: its key has another schema or type" in stop_of(scene)
+
+
+@pytest.mark.parametrize("key", [{"pk": 1, "shard": 2}, None])
+def test_a_key_of_other_columns_stops_it_even_with_dead_letters(make: Make, key: dict) -> None:
+    letters = (scene := make(FOLLOWS)).keep_dead_letters()
+    scene.topic.publish(key, {"op": "d"})
+    assert "another key than the mapping" in stop_of(scene) and not letters
+    scene.follow("t/0/0/key")
+    assert len(letters) == 1
+
+
+def test_the_placeholder_for_an_array_is_no_features(make: Make) -> None:
+    scene, counts = make(USERS, schema=Schema(width=28)), list(range(28))
+    letters = scene.keep_dead_letters()
+    put(scene, 1, 1, after={"x": counts})
+    put(scene, 1, 1, "u", after={"x": list(b"__debezium_unavailable_value")})
+    scene.follow()
+    assert scene.cluster.features == {1: counts}
+    assert "x holds Debezium's placeholder" in letters[0][1]
+
+
+def as_format_10_left_it(scene: Scene) -> None:
+    """It kept only the keys that have edges, and no copy."""
+    bookmark = msgspec.msgpack.decode(scene.cluster.bookmarks["t/0"])
+    memos = [[*memo[:4], [0, 1000], *memo[5:8]] for memo in bookmark[5:7]]
+    scene.cluster.bookmarks["t/0"] = msgspec.msgpack.encode(bookmark[:5] + memos)
+    scene.copy.changes.clear()
+    with closing(sqlite3.connect(*scene.files(), isolation_level=None)) as file:
+        file.execute("DELETE FROM edges WHERE edges = x''")
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_an_earlier_releases_state_gets_its_keys_and_a_copy(make: Make, is_trimmed: bool) -> None:
+    put(scene := make(FOLLOWS), 1, 2, after={"a": None, "b": 2})
+    put(scene, 2, 2)
+    scene.follow()
+    as_format_10_left_it(scene)
+    scene.topic.trim(0, 2 * is_trimmed)
+    scene.follow()
+    scene.lose_disk()
+    put(scene, 1, 3, "u")
+    put(scene, 2, 4, "u")
+    scene.follow()
+    assert dsts(scene) == [3, 4]
+    put(scene, 9, None)
+    assert is_trimmed or "has had no row" in stop_of(scene)
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_lost_disk_costs_nothing_though_the_topic_is_trimmed(make: Make, crashes: bool) -> None:
+    def crash() -> None:
+        scene.cluster.may_crash = lambda: None
+        raise Crash
+
+    put(scene := make(FOLLOWS), 1, 2)
+    scene.follow()
+    scene.topic.trim(0, 1)
+    put(scene, 1, 3, "u")
+    if crashes:  # once the batch is in the copy
+        scene.cluster.may_crash = crash
+        with pytest.raises(Crash):
+            scene.follow()
+    scene.lose_disk()
+    scene.follow()
+    assert dsts(scene) == [3]
+
+
+def test_a_zombie_on_another_machine_leaves_the_copy_alone(make: Make) -> None:
+    put(scene := make(FOLLOWS), 1, 2)
+    with closing(scene.open(0, disk="other")) as zombie:
+        zombie.read()
+        put(scene, 1, 3, "u")
+        scene.follow()
+        with pytest.raises(Overtaken):
+            zombie.flush()
+    assert list(scene.copy.read(0, 2)) == [(b"1", b"[[1,3]]")]

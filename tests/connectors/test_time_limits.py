@@ -1,0 +1,62 @@
+"""A record that is too far ahead is a dead letter or is applied, and never both."""
+
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+
+from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.mapping import Edges
+from tests.connectors.envelopes import Make, dsts, put
+from tests.connectors.fakes import Scene
+from tests.protocol.test_times import TIMED
+
+PLAIN = Edges(src="a", dst="b", time="at", time_unit="ms")
+
+
+def scene_with(make: Make, *times: int) -> tuple[Scene, list]:
+    """An edge leads to the vertex whose id is its time. The cluster takes times up to 10."""
+    (scene := make(PLAIN, schema=TIMED)).cluster.latest_time = 10
+    for time in times:
+        scene.topic.publish(None, {"a": 1, "b": time, "at": time})
+    return scene, scene.keep_dead_letters()
+
+
+@pytest.mark.parametrize("first_reads", [2, 3, 4, 5])
+def test_a_dead_letter_stays_one_when_the_clock_catches_up(make: Make, first_reads: int) -> None:
+    scene, letters = scene_with(make, *(times := [5, 15, 16, 25, 26]))
+    with closing(scene.open(0)) as killed:
+        killed.read(2)
+        scene.cluster.latest_time = 20
+        killed.read(first_reads - 2)
+    scene.cluster.latest_time = 30
+    scene.follow()
+    refused = {times[int(offset.split()[1])] for offset, _ in letters}
+    assert refused == {15, 25, 26} & {*times[:first_reads]}
+    assert dsts(scene) == sorted({*times} - refused)
+
+
+def test_a_zombie_writes_no_letter_for_a_record_that_was_applied(make: Make) -> None:
+    scene, letters = scene_with(make, 15)
+    with closing(scene.open(0)) as zombie:
+        scene.cluster.latest_time = 20
+        scene.follow()
+        scene.cluster.latest_time = 10  # an answer from before its pause
+        with pytest.raises(Overtaken):
+            zombie.read()
+    assert (dsts(scene), letters) == ([15], [])
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_a_row_that_was_too_far_ahead_is_added_by_its_next_record(
+    make: Make, loses_disk: bool
+) -> None:
+    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
+    letters = scene.keep_dead_letters()
+    for latest_time, op in (10, "c"), (20, "u"):
+        scene.cluster.latest_time = latest_time
+        if loses_disk:
+            scene.lose_disk()
+        put(scene, 1, 2, op, after={"a": 1, "b": 2, "at": 15})
+        scene.follow()
+    assert (dsts(scene), len(letters)) == ([2], 1)
