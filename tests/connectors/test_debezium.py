@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing
 from dataclasses import replace
 
+import pyarrow as pa
 import pytest
 
 from graphtide.connectors.exactly_once import Overtaken
@@ -13,6 +14,7 @@ from graphtide.connectors.kafka.memo import digest_of
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import SourceError
+from graphtide.gateway import arrow_streams
 from graphtide.protocol.updates import decode
 from tests.connectors.envelopes import FOLLOWS, SCHEMA, USERS, Make, dsts, put, stop_of
 from tests.connectors.fakes import KEPT_S, Crash
@@ -310,3 +312,11 @@ def test_a_process_whose_file_another_has_opened_sends_nothing(make: Make) -> No
         with pytest.raises(Overtaken, match="has opened"):
             zombie.flush()
     assert not dsts(scene)
+
+
+def test_an_arrow_record_with_no_known_column_is_a_bad_record(make: Make) -> None:
+    letters = (scene := make(MappingEntry(format="arrow"))).keep_dead_letters()
+    for src, dst in ("source", "target"), ("src", "dst"):
+        scene.topic.publish(None, arrow_streams.encode(pa.table({src: [1], dst: [2]})))
+    scene.follow()
+    assert ([offset for offset, _ in letters], dsts(scene)) == (["offset 0"], [2])

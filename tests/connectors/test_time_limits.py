@@ -3,10 +3,18 @@
 from contextlib import closing
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka.memo import PartitionMemo
+from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.mapping import Edges
+from graphtide.connectors.postgres.catalogue import ShapeChecksums
+from graphtide.connectors.postgres.memo import SlotMemo
+from graphtide.connectors.postgres.sums import LANES
+from graphtide.connectors.streams import OffsetBookmark, TimeLimit
+from graphtide.log.messages import MAX_BOOKMARK_BYTES
 from tests.connectors.envelopes import Make, dsts, put
 from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
@@ -60,3 +68,18 @@ def test_a_row_that_was_too_far_ahead_is_added_by_its_next_record(
         put(scene, 1, 2, op, after={"a": 1, "b": 2, "at": 15})
         scene.follow()
     assert (dsts(scene), len(letters)) == ([2], 1)
+
+
+def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
+    long, short = 2**62, 2**31
+    shape, sample = ShapeChecksums(long, long, long), RecordSample(short, short)
+    memos = [
+        SlotMemo(long, long, shape, (short,) * LANES, long, long, short),
+        PartitionMemo(
+            bytes(8), short, sample, long, long, long, short, bytes(16), short, long, short
+        ),
+    ]
+    for memo in memos:
+        offset = long, short
+        bookmark = OffsetBookmark(1, long, long, offset, offset, memo, memo, TimeLimit(long, long))
+        assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES

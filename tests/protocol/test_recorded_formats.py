@@ -43,7 +43,7 @@ OTHER_STRUCTS = {
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
     *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
     *("_Settings", "_JetStream", "_SettingsReport"),
-    *("_Segment", "Rates", "LogLocation", "_Envelope"),
+    *("_Segment", "Rates", "LogLocation", "_Envelope", "_Source", "_KeySchema", "_Field"),
     *("Change", "Transaction", "TransactionCommit"),
     *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }

@@ -561,3 +561,27 @@ def test_a_row_that_is_marked_as_deleted_is_an_edge_only_if_the_mapping_says_so(
     shop.assert_in_step(
         shop.follow(entries=EDGES.replace("}", ', ignore = ["deleted_at"]}') + VERTICES)
     )
+
+
+@pytest.mark.parametrize(
+    ("table", "column"),
+    [
+        ("views", "status text DEFAULT 'deleted'"),
+        ("views", "is_deleted bool GENERATED ALWAYS AS (b > 0) STORED"),
+        ("users", "deleted_at date DEFAULT '2026-01-31'"),
+    ],
+)
+def test_every_kind_of_mark_stops_it(shop: Shop, table: str, column: str) -> None:
+    shop.run(f"ALTER TABLE {table} ADD {column}")
+    assert f'put ignore = ["{column.split()[0]}"]' in shop.refusal()
+
+
+def test_a_copy_that_is_given_up_has_written_no_dead_letter(shop: Shop, tmp_path: Path) -> None:
+    """The next copy may apply the same row, as it does once a time is no longer too far ahead."""
+    words = "--dead-letter", (letters := tmp_path / "dead.jsonl")
+    shop.run("INSERT INTO views VALUES (99, 1, -1, -1)")
+    shop.run("ALTER TABLE users ADD is_deleted bool DEFAULT true")
+    assert "is_deleted" in shop.refusal(shop.start(*words)) and not dead_letters(letters)
+    shop.run("ALTER TABLE users DROP is_deleted")
+    shop.follow(*words)
+    assert [each["offset"] for each in dead_letters(letters)] == ["the first copy"]

@@ -51,19 +51,34 @@ HARMFUL = {
     "ALTER TABLE views ALTER a TYPE bigint USING a + 1": "column",
     f"ALTER PUBLICATION SLOT SET TABLE views; DELETE FROM users; {REPUBLISH}": "publication",
 }
+# Migrations that are undone after some traffic. Each has a seed of its own, after the first four.
+UNDONE = {
+    "CREATE TABLE loose (LIKE views INCLUDING ALL); ALTER TABLE loose REPLICA IDENTITY FULL;"
+    "INSERT INTO loose (month, a, b) VALUES ({new}, v(50), v(51));"
+    "ALTER TABLE views ATTACH PARTITION loose FOR VALUES IN ({new});"
+    "UPDATE loose SET b = v(52); UPDATE loose SET b = v(51);"
+    "ALTER TABLE views DETACH PARTITION loose": "before it was undone",
+    "CREATE TABLE loose (LIKE users); ALTER TABLE loose REPLICA IDENTITY FULL;"
+    "INSERT INTO loose VALUES (3, v(500), x(1));"
+    "ALTER TABLE users ATTACH PARTITION loose FOR VALUES IN (3);"
+    "UPDATE loose SET x = x(2); UPDATE loose SET x = x(1);"
+    "ALTER TABLE users DETACH PARTITION loose": "before it was undone",
+}
 MONTHS = (
     "SELECT substr(relid::text, 7)::int FROM pg_partition_tree('views') WHERE isleaf ORDER BY 1"
 )
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(4 + len(UNDONE)))
 def test_the_graph_equals_the_tables_or_a_stop_names_the_cause(shop: Shop, seed: int) -> None:
     choices, causes = random.Random(seed), []
-    harmful_step = choices.randrange(BURSTS * STEPS) if seed % 2 else None
+    harmful_step = choices.randrange(BURSTS * STEPS) if seed % 2 or seed >= 4 else None
     connector = shop.follow()
     for step in range(BURSTS * STEPS):
         if step == harmful_step:
             statement, cause = choices.choice(list(HARMFUL.items()))
+            if seed >= 4:
+                statement, cause = list(UNDONE.items())[seed - 4]
             causes.append(cause)
         else:
             statement = choices.choice(choices.choice([ROWS, ROWS, HARMLESS]))

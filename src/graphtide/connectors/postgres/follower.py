@@ -154,6 +154,7 @@ class SlotFollower:
             for each in change.truncated:
                 self._reject(change.offset, each, reason, b"TRUNCATE")
         elif change.lacks_old_row:
+            self.unequal_lanes = {*self.unequal_lanes, table.lane}
             with suppress(InvalidInput):  # it is set aside either way
                 mapper.change(old, new, self._stream.out)
             reason = "it lacks the old row: give the table and its partitions REPLICA IDENTITY FULL"

@@ -26,6 +26,7 @@ from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollowe
 from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
+from graphtide.connectors.postgres.soft_deletes import require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
 from graphtide.connectors.postgres.tables import MappedTable, check_published, find_tables
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
@@ -103,6 +104,8 @@ class PostgresSource:
         if not self._take_turn(slot):
             return
         tables = find_tables(database, self._sources)
+        for table in tables:
+            require_sent_markers(table)
         catalogue = TableCatalogue(database, self._slot, tables)
         # Later it only warns: a new partition is rarely given its identity in the same breath.
         if (lack := catalogue.shape().lack_of_old_rows()) and not self._has_streamed:

@@ -1,6 +1,6 @@
-"""Rows that a table keeps, and marks as deleted. Each would be served as an edge.
+"""Rows that a table keeps, and marks as deleted. Each would be served as if it existed.
 
-Only columns that are plainly named as markers count, since a table's other text is its own affair.
+Only columns whose names suggest a marker or a status count, since the first copy must read them.
 Such a row always stops the connector. Were it set aside, its later deletion would remove an edge
 that it never had.
 """
@@ -8,34 +8,43 @@ that it never had.
 from collections.abc import Iterable
 from functools import cache
 
-from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import Row
-from graphtide.connectors.streams import BadRecord
+from graphtide.connectors.streams import BadRecord, SourceError
 from graphtide.protocol.change_markers import refuse_marked, rule_for
 from graphtide.protocol.errors import InvalidInput
 
 
 def markers_among(columns: Iterable[str], table: MappedTable) -> list[str]:
-    """Those that the mapping neither uses nor ignores, if the table holds edges."""
+    """Those that the mapping neither uses nor ignores."""
     marking, entries = list(filter(_is_marker, columns)), table.mapper.entries
-    if not marking or not any(isinstance(entry, Edges) for entry in entries):
+    if not marking:
         return []
     known = {name for entry in entries for name in (*entry.columns, *(entry.ignore or ()))}
     return sorted(set(marking) - known)
+
+
+def require_sent_markers(table: MappedTable) -> None:
+    """Raises `SourceError` if a change could mark a row without showing it."""
+    if names := markers_among(table.generated, table):
+        raise SourceError(_complaint(names[0], table, "it is generated, and so not sent"))
 
 
 def refuse_soft_delete(row: Row, table: MappedTable) -> None:
     """Raises `BadRecord`, which no dead-letter file takes."""
     for name in markers_among(row, table):
         try:
-            refuse_marked({name: row[name]}, is_edge=True)
+            refuse_marked({name: row[name]}, is_edge=table.mapper.has_edges)
         except InvalidInput:
-            raise BadRecord(
-                f"{name} may mark a row of {table.name} as deleted, but every row is an edge. "
-                f'If such rows are to be edges too, put ignore = ["{name}"] in the entry. '
-                "Otherwise follow a table from which they are deleted"
-            ) from None
+            raise BadRecord(_complaint(name, table, "every row is applied")) from None
+
+
+def _complaint(name: str, table: MappedTable, however: str) -> str:
+    return (
+        f"{name} may mark a row of {table.name} as deleted, but {however}. "
+        f'If such rows belong in the graph too, put ignore = ["{name}"] in the entry. '
+        "Otherwise follow a table from which they are deleted"
+    )
 
 
 @cache

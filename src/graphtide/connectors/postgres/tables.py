@@ -23,6 +23,8 @@ _TABLE = """
     SELECT c.oid, n.nspname, c.relname, c.relkind = 'p',
         ARRAY(SELECT attname::text FROM pg_attribute
               WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '' AND NOT attisdropped),
+        ARRAY(SELECT attname::text FROM pg_attribute
+              WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped),
         (SELECT coalesce(json_object_agg(attname, 8 * attlen - 1), '{}')
          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
          WHERE attrelid = c.oid AND typoutput::text IN ('int2out', 'int4out', 'int8out'))
@@ -48,6 +50,7 @@ class MappedTable:
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
+    generated: frozenset[str]  # but for these, which are not sent
     bits: dict[str, int]  # for each column of integers, the most that one has
     lane: int = 0  # of the sums, for its rows
 
@@ -95,7 +98,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
     for name, entries in sources.items():
         if not (found := database.execute(_TABLE, [bare_name(name)]).fetchone()):
             raise SourceError(f"there is no table {name}")
-        oid, schema, own_name, is_partitioned, columns, bits = found
+        oid, schema, own_name, is_partitioned, columns, generated, bits = found
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
         if missing := [column for column in mapper.columns if column not in columns]:
             raise SourceError(
@@ -109,6 +112,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
             rows.format(sql.Identifier(schema, own_name)),
             mapper,
             unmapped,
+            frozenset(generated),
             bits,
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
