@@ -18,9 +18,12 @@ them all, it is whole.
 
 **Cost.** Three queries for each such row. If they do not settle it, a new connection, and half a second.
 
-**Still open.** Bounds say nothing if the partition that lacks the setting is a default one, whose bounds may have been others at the time, or if they are on an expression,
-a domain, an enum, a column with its own collation, or a column outside the key. Then a row of nulls in the same transaction, or in a backlog with true keys, is still a bad record.
-That is not silent. `test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys` is expected to fail.
+**Second fix.** Bounds say nothing of a default partition, or if they are on an expression. Then the tables are compared with the sums, which count such a row as whole.
+If they agree, it had no other values. That costs one reading of the tables, and works with the publications that users have already made.
+Its test is `test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys`.
+
+**Still open.** Once that partition has really sent a key for a mapped row, the sums differ, and a row of nulls beside it is a bad record too. The connector would stop, or the graph would differ, in any case.
+`test_a_row_of_nulls_is_told_from_a_key_that_a_default_partition_sends_beside_it` is expected to fail.
 
 **Tried: publishing without `publish_via_partition_root`.** On PostgreSQL 15 each change then names its partition, and a key is marked as a key (`K`) and a row of nulls as whole (`O`). That settles the case. It was not adopted, since it would
 add a second way of decoding and remove none:

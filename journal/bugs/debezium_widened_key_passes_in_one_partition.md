@@ -1,0 +1,15 @@
+# A key that changed its unit passed in a topic of one partition
+
+**Found by.** The tester of the connectors.
+
+**How it showed.** After `DATETIME` became `DATETIME(6)`, deletes left their edges and updates doubled them.
+
+**Cause.** The key's schema was checked only where it decides the partition.
+
+**Fix.** The bookmark holds a hash of the logical types and scales of the key's columns. A key without a schema is caught at its first update or delete, as [an unknown key](debezium_delete_under_an_index_identity_is_lost.md). An incremental snapshot of such keys still looks like new rows.
+
+**Test.** `test_a_key_may_get_more_bits_in_one_partition_but_no_other_unit` in `tests/connectors/test_debezium_keys.py`. `WiderHistory` has it without schemas.
+
+**Cost.** Five bytes of each memo.
+
+**Options.** Hashing the whole schema would also stop `int` to `bigint`, which is harmless in one partition.
