@@ -829,11 +829,9 @@ def test_compaction_is_told_from_transactions(
     for old in range(3, 7):
         move_edge(Producer(broker.settings), old, old + 1)
     eventually(is_compacted)
-    said = connectors.start(debezium_mapping(broker, topic, EARLIEST)).last_words()
-    assert "compaction has removed records" in said
-    assert graph_of(rig, range(101, 102)).edges == {(101, 3, 0): 1}
-    setting = re.search('accept_loss = ".*"', said)[0]
-    await_end(1, connectors.start(debezium_mapping(broker, topic, setting)))
+    with closing(GapReader(broker.settings | {"group.id": "other"})) as reader:
+        assert reader.whole_until((topic, 0), 8) == 8
+    await_end(1, connectors.start(text))  # since the row that it holds still has a record
     assert graph_of(rig, range(101, 102)).edges == {(101, 7, 0): 1}
 
 
@@ -887,7 +885,9 @@ def test_compaction_is_noticed_by_a_process_that_was_paused_until_it_had_been_tu
     assert "compaction has removed records" in connector.last_words()
 
 
-def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Connectors) -> None:
+def test_compaction_of_the_last_records_stops_it(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
     """A delete gives way to its tombstone, which expires. Only aborted records come after."""
     settings = {"min.cleanable.dirty.ratio": "0", "delete.retention.ms": "1"}
     topic = broker.new_topic(**settings, **{"cleanup.policy": "compact"})
@@ -918,7 +918,12 @@ def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Con
     publish("the row", None)
     aborter.init_transactions()
     eventually(has_expired)
-    assert "compaction has removed records" in connectors.start(text).last_words()
+    said = connectors.start(debezium_mapping(broker, topic, EARLIEST)).last_words()
+    assert "compaction has removed records" in said
+    publish("kept", {"op": "u", "after": row | {"b": 3}})
+    setting = re.search('accept_loss = ".*"', said)[0]
+    await_end(1, connectors.start(debezium_mapping(broker, topic, setting)))
+    assert graph_of(rig, range(102, 103)).edges == {(102, 1, 0): 1, (102, 3, 0): 1}
 
 
 def await_stop(connector: Connector, broker: Broker, topic: str, *ends: int) -> str:
