@@ -50,4 +50,4 @@ def _complaint(name: str, table: MappedTable, however: str) -> str:
 @cache
 def _is_marker(name: str) -> bool:
     rule = rule_for(name)
-    return rule is not None and not rule.is_for_text
+    return rule is not None and not rule.is_for_words
