@@ -7,7 +7,9 @@ from types import SimpleNamespace
 import pytest
 from confluent_kafka import OFFSET_INVALID, KafkaError, KafkaException
 
+from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka import consumer
+from graphtide.connectors.kafka.state_copy import StateCopy
 from graphtide.connectors.kafka.topics import Topics
 
 
@@ -34,6 +36,21 @@ def test_a_setting_is_asked_for_again_unless_it_is_refused(code: int, kept_s: in
     topics = object.__new__(Topics)
     topics._admin = SimpleNamespace(describe_configs=lambda *_, **__: {"": answers.pop(0)})
     assert topics._tombstones_kept_s("follows") == kept_s
+
+
+def test_the_states_copy_is_given_up_only_if_it_is_refused(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    def open_copy(code: int) -> int:
+        (failed := Future()).set_exception(KafkaException(KafkaError(code)))
+        topics = object.__new__(Topics)
+        topics.confirm, topics._describe = lambda _: 1, lambda names: dict.fromkeys(names, failed)
+        return StateCopy({}, topics, "follows", "a cluster", lambda: None).open()
+
+    with pytest.raises(Overtaken):
+        open_copy(KafkaError._TRANSPORT)
+    assert open_copy(KafkaError.TOPIC_AUTHORIZATION_FAILED) == 0
+    assert "only on this disk" in caplog.text
 
 
 def test_a_consumer_that_never_closes_holds_up_no_stop(

@@ -137,7 +137,9 @@ class Topics:
 
     def provide_compacted(self, topic: str, partitions: int) -> str:
         """The id of a topic of ours, which is made if need be. Raises `KafkaException`."""
-        if self._describe([topic])[topic].exception():
+        if error := self._describe([topic])[topic].exception():
+            if error.args[0].code() != KafkaError.UNKNOWN_TOPIC_OR_PART:
+                raise error
             new = NewTopic(topic, partitions, config={"cleanup.policy": "compact"})
             error = self._admin.create_topics([new], request_timeout=REQUEST_S)[topic].exception()
             if error and error.args[0].code() != KafkaError.TOPIC_ALREADY_EXISTS:
