@@ -19,6 +19,9 @@ old slot, and a frozen column would then vouch for its outdated row.
 unless the cache begins with exactly one vertex. [Its new trials](../../lab/graphtide_lab/runners/simulator/readers.py) read after every kernel, and give each array a random amount of spare room.
 With the fix undone, 5 of 40 such trials of a GraphSAGE fail on one worker, and 6 of 40 on two.
 
+A long run of those trials found one more bug, [in slicing records](slice_parted_twins_among_peers.md). With that fixed, 1,260 trials passed, with 53,092 windows, 1,118 crashes and 4.7M reads between kernels.
+On real clusters of one, two and three workers, the last two with kills, 87M rows were read a second time at the same position, and none differed.
+
 **Test.** `test_nor_does_it_if_the_caches_columns_move_in_that_window` in `tests/dataflow/test_cache.py`. `tests/dataflow/test_readers.py` plants the bug again, and expects the simulator to catch it.
 
 **Cost.** 8 bytes for each hub and cached vertex of the last layer, and one comparison for each ready row that is read. The holder is in the version's cache line.
