@@ -12,6 +12,7 @@ from torch_geometric.data import Data
 
 import graphtide
 from graphtide import InvalidInput, Op, Updates
+from graphtide.cluster import backup
 from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.table_rollout import TableRows
@@ -126,7 +127,8 @@ def of_0_4_0(*parts, tables=None):
     named = ", then ".join(f"{each.shape[1]} of a table" for each in parts)
     record = ("features", named), ("tables", tables or name_rows(parts)), ("edges", "directed")
     program = replace(read_program(stand_in(features.shape[1])), conventions=record)
-    schema = load_model(save_program(program)).schema
+    Path(backup.MODEL).write_bytes(content := save_program(program))
+    schema = load_model(content).schema
     batch = check(Updates(Op.SET_FEATURES, IDS, features=features), schema)
     write_batch(Path("graph"), "saved-00000", batch, schema._replace(conventions=record))
     return schema
@@ -189,3 +191,5 @@ def test_an_x_that_0_4_0_stored_alone_is_x():
     old = of_0_4_0(data.x, tables="x itself")
     assert dict(old.conventions)["features"] == dict(new.conventions)["features"] == "3 of x"
     checked_model(Path("model"), Path("graph"), None)
+    # 0.4.0 restores a backup only if its files have the words of its model.
+    assert ("features", "3 of a table") in backup._schema_of_files(old, Path()).conventions

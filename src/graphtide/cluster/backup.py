@@ -45,9 +45,9 @@ from graphtide.metadata.topology import (
     read_model,
     read_topology,
 )
-from graphtide.model.files import stand_in, stored_conventions
+from graphtide.model.files import stand_in, stored_conventions, unmigrated_conventions
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.conventions import Conventions, merged, with_tables_of
+from graphtide.protocol.conventions import Conventions, merged, of_features, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.in_order import map_in_order
@@ -241,8 +241,12 @@ async def _require_same_model(log: Log, replica: Replica, patience_s: float) -> 
 
 def _schema_of_files(schema: Schema, draft: Path) -> Schema:
     """They name their model's tables, so that `ingest` gives their rows to no other model."""
-    of_model = stored_conventions((draft / MODEL).read_bytes())
-    recorded = merged(with_tables_of(schema.conventions, of_model), schema.removals)
+    model = (draft / MODEL).read_bytes()
+    recorded = merged(
+        with_tables_of(schema.conventions, stored_conventions(model)),
+        of_features(unmigrated_conventions(model)),  # so that the model's release can restore them
+        schema.removals,
+    )
     return schema._replace(conventions=recorded)
 
 

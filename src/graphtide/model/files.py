@@ -102,6 +102,11 @@ def stored_conventions(data: bytes) -> Conventions:
     return stored_schema(data).conventions
 
 
+def unmigrated_conventions(data: bytes) -> Conventions:
+    """Those that a stored file records, in the words of the release that exported it."""
+    return msgspec.convert(json.loads(_metadata(data)[_ENTRY]).get("conventions", ()), Conventions)
+
+
 def save_program(program: Program) -> bytes:
     """The contents of a model file."""
     return _save(program)
