@@ -21,7 +21,7 @@ from graphtide.log.named_writers import current_state
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.split_list import extend_split_list
-from graphtide.metadata.topology import Design, Layout, change_topology
+from graphtide.metadata.topology import Design, Layout, Topology, change_topology
 from graphtide.model.files import stand_in
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
@@ -175,6 +175,17 @@ def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatc
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         assert asyncio.run(main()).model == "next-model"
     assert (tmp_path / "backup" / backup.MODEL).read_bytes() == stand_in(seed=1)
+
+
+def test_a_backup_begins_again_once_the_serving_models_tables_have_other_rows(monkeypatch):
+    async def rolled_out(_):
+        joined = first.with_successors(design._replace(tables=first.next_layout))
+        return joined.handed_over(joined.in_state("joining"))
+
+    first = Topology().with_load_begun().with_first_replicas(design := Design(1, 1, "model", 4), 0)
+    monkeypatch.setattr(backup, "current_topology", rolled_out)
+    with pytest.raises(capture.Replaced):
+        asyncio.run(backup._require_same_model(None, first.serving[0], 60))
 
 
 def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp_path, monkeypatch):

@@ -130,6 +130,14 @@ def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recor
     _require_agreement(Options(workers=2, replicas=1), description, resized)
 
 
+@pytest.mark.parametrize("options", [Options(graph=Path("backup")), Options(loaders=2)])
+def test_init_refuses_a_graph_that_it_can_neither_load_nor_compare(options: Options) -> None:
+    description = Description(schema=Schema(3), storage=Stores())
+    topology = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)
+    with pytest.raises(ClusterError, match="has its graph already"):
+        _require_agreement(options, description, topology)
+
+
 def test_init_may_be_repeated_without_its_s3_options_as_it_could_before() -> None:
     description = Description(schema=Schema(3), storage=Bucket("s3://a/b", {"region": "here"}))
     topology = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)

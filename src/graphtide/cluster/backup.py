@@ -235,8 +235,9 @@ async def _require_same_model(log: Log, replica: Replica, patience_s: float) -> 
     """After a rollout, the log may hold rows of another model's tables."""
     async with asyncio.timeout(patience_s):
         topology = await current_topology(Registry(log))
-    if topology.serving[0].model != replica.model:
-        raise Replaced("another model has been rolled out")
+    serving = topology.serving[0]
+    if (serving.model, serving.layout.tables) != (replica.model, replica.layout.tables):
+        raise Replaced("another model, or other rows of its tables, have been rolled out")
 
 
 def _schema_of_files(schema: Schema, draft: Path) -> Schema:

@@ -362,6 +362,11 @@ def _require_agreement(options: Options, description: Description, topology: Top
     if first:
         accepted["loaders"] = options.loaders, [first.loaders]
         accepted["graph"] = _founding(options, description.schema, first.graph).graph, [first.graph]
+    elif options.graph or options.loaders:
+        raise ClusterError(
+            "this cluster has its graph already, and the release that made it did not record "
+            "which: leave --graph and --loaders out, or begin a new cluster, on empty disks"
+        )
     for name, (given, values) in accepted.items():
         if given is not None and given not in values:
             is_size = name in ("workers", "replicas")
