@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing
 from dataclasses import replace
 
+import msgspec
 import pyarrow as pa
 import pytest
 
@@ -320,3 +321,13 @@ def test_an_arrow_record_with_no_known_column_is_a_bad_record(make: Make) -> Non
         scene.topic.publish(None, arrow_streams.encode(pa.table({src: [1], dst: [2]})))
     scene.follow()
     assert ([offset for offset, _ in letters], dsts(scene)) == (["offset 0"], [2])
+
+
+def test_a_plain_topics_memo_is_as_format_10_reads_it(make: Make) -> None:
+    """So that it goes on in an earlier release that has restored a backup."""
+    (scene := make(MappingEntry())).topic.publish(None, {"src": 1, "dst": 2})
+    scene.follow()
+    assert [len(memo) for memo in msgspec.msgpack.decode(scene.cluster.bookmarks["t/0"])[5:7]] == [
+        8,
+        8,
+    ]

@@ -1,6 +1,6 @@
 """What a partition keeps in its bookmark, and how that of an earlier release is read. No I/O."""
 
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import xxhash
@@ -14,6 +14,7 @@ from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 CHANGES = -1  # in place of a snapshot, once a change has followed it
 EVERYWHERE = -1  # in place of the offset until which keys may be lacking
 
+_FIELDS_OF_FORMAT_10: Final = 8
 _ROWS_READ = 4  # its place, where log formats 8 to 10 have a list that is no longer used
 _EARLIER_SAMPLE = 5  # its place in the memos of log formats 4 to 7, which begin with a number
 
@@ -31,6 +32,11 @@ class PartitionMemo(NamedTuple):
     key_units: int | None = None
     lacks_keys_until: int | None = None  # None if an earlier release kept only keys with edges
     copy: int = 0  # the id of the `StateCopy`, while that has all of the state
+
+    def stored(self) -> tuple[Any, ...]:
+        """Without the last fields if it has no use for them, as earlier releases refuse those."""
+        short = self[:_FIELDS_OF_FORMAT_10]
+        return short if PartitionMemo(*short) == self else self
 
     def may_lack_keys(self, offset: int) -> bool:
         """Whether the record there may have had earlier ones, of which the state knows nothing."""

@@ -143,7 +143,7 @@ class KafkaPartition:
     def _bookmark_memo(self) -> None:
         """Before any record has been read."""
         stream, saved = self.stream, self.stream.saved
-        stream.memo = self._memo
+        stream.memo = self._memo.stored()
         if not saved or (saved.end[0], read_memo(saved.memo)) != (self._first, self._memo):
             stream.begin((self._first, 0), self._sequence)
 
@@ -241,11 +241,11 @@ class KafkaPartition:
         self._next, self.stream.memo = offset, (offset, self._memo)
         self.stream.reach((offset, 0))
 
-    def _finish_memo(self, marked: Any) -> PartitionMemo:
+    def _finish_memo(self, marked: Any) -> tuple[Any, ...]:
         end, memo = marked
         finished: PartitionMemo = memo._replace(sample=self._memo.sample)
         if not self._state:
-            return finished
+            return finished.stored()
         total, changes = self._state.save(end)
         if self._copy_id and changes:
             self._require_lead()  # or a zombie would put old edges in the copy
