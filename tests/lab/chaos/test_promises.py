@@ -9,7 +9,14 @@ import pytest
 from graphtide_lab.checkers.black_box import answers
 from graphtide_lab.checkers.black_box.case import Case
 from graphtide_lab.checkers.black_box.judge import judge
-from graphtide_lab.checkers.black_box.record import FailedRead, Fault, Handover, Record, Recorder
+from graphtide_lab.checkers.black_box.record import (
+    NEW_CONNECTION,
+    FailedRead,
+    Fault,
+    Handover,
+    Record,
+    Recorder,
+)
 from tests.lab.chaos.histories import A, Script
 
 ORDER, SAVED, ONCE, EXACT = "order", "saved", "once", "exact"
@@ -209,6 +216,22 @@ def test_exactly_the_broken_promises_are_named(
 ) -> None:
     tale(script := Script(tmp_path))
     assert judge(script.finish()).broken == broken
+
+
+@pytest.mark.parametrize(
+    ("fault", "violations"),
+    [("kill gateway", 1), ("down_and_up", 1), ("pause gateway", 2), ("outage_in_turn", 2)],
+)
+def test_a_gateways_reads_may_go_back_only_across_its_restart(
+    tmp_path: Path, fault: str, violations: int
+) -> None:
+    script = Script(tmp_path)
+    script.events.append(Fault(fault, 0, 0, 1, whole=2))
+    script.read(2, "gets-once-1")
+    script.note(NEW_CONNECTION)
+    script.read(1, "gets-once-2")
+    script.read(0, "gets-once-3")
+    assert len(list(answers.gateway_is_monotonic(script.finish()))) == violations
 
 
 def test_a_resident_that_is_never_served_again_is_named(tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ outcome was unknown counts from the position that repeating it returned.
 import multiprocessing
 import os
 import re
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -19,12 +20,13 @@ import numpy as np
 
 from graphtide_lab.checkers.black_box.case import Case, model_name, rule
 from graphtide_lab.checkers.black_box.oracle import Graph, load_model
-from graphtide_lab.checkers.black_box.record import Answer, Handover
+from graphtide_lab.checkers.black_box.record import NEW_CONNECTION, Answer, Handover
 from graphtide_lab.workloads.checked.batches import Batch
 
 FRESH_S = 2.0
 SMALL_READERS = ("ranker", "search", "views", "forking")  # these never ask for 1,024 ids at once
 REFUSED = "overloaded with reads"
+RESTARTS_GATEWAY = re.compile(r"(kill\w*|outage|wipe) gateway|everything|down_")
 POSITIONS_PER_PROCESS = 150  # fewer do not pay for starting one
 MOST_PROCESSES = 8
 MOST_UNKNOWN = 0.05  # the share of positions whose graph may depend on a clock that nobody saw
@@ -130,15 +132,23 @@ def monotonic(case: Case) -> Iterator[str]:
 
 @rule(needs="gets")
 def gateway_is_monotonic(case: Case) -> Iterator[str]:
-    """Also without `seen`, and on any connection, but for the faults that restart it."""
-    seen = np.zeros(case.vertex_count, np.int64)
-    reads = (read for read in case.record.reads if read.client.startswith("gets"))
+    """Also without `seen`, and on any connection, but not across a restart.
+
+    A restarted gateway's first answer must come on a new connection. So a read may go back only if
+    one was opened since the last read, and that gap meets the episode of a fault that restarts it.
+    """
+    opened = [note.ended for note in case.noted(NEW_CONNECTION)]
+    restarts = [each for each in case.episodes if RESTARTS_GATEWAY.search(each.fault)]
+    seen, last, excused = np.zeros(case.vertex_count, np.int64), -np.inf, 0
+    reads = [read for read in case.record.reads if read.client.startswith("gets")]
     for read in sorted(reads, key=lambda read: read.began):
-        if re.search("gateway|everything|down_|in_turn", case.during(read.ended)):
-            seen[:] = 0
+        has_connected = bisect(opened, last) < bisect(opened, read.ended)
+        if has_connected and any(e.began < read.ended and last < e.until for e in restarts):
+            seen[:], excused = 0, excused + 1
         if (read.positions < seen[read.vertices]).any():
             yield f"{case.describe(read)} went back"
-        seen[read.vertices] = read.positions
+        seen[read.vertices], last = read.positions, read.ended
+    case.figures["gateway reads that might go back"] = f"{excused} of {len(reads)}"
 
 
 @rule()

@@ -17,6 +17,7 @@ from graphtide_lab.checkers.black_box.answers import REFUSED
 from graphtide_lab.checkers.black_box.case import RULES, Case
 from graphtide_lab.checkers.black_box.judge import judged_rules
 from graphtide_lab.checkers.black_box.record import (
+    NEW_CONNECTION,
     Answer,
     Event,
     FailedRead,
@@ -239,6 +240,11 @@ def _errors_of_recovery(case: Case) -> Iterator[Error]:
         ("well_after_30_s", "nothing", 32.1),
     ):
         yield after(fault, "a late failure", rule, _failure("watcher", at + seconds))
+    read = case.record.reads[-1]._replace(client="gets", began=at + 5, ended=at + 5.1)
+    back = _repeated(read, 1)._replace(positions=read.positions - 1)
+    for fault, opened in ("kill gateway", at + 4), ("pause gateway", at + 6):
+        note = Note(NEW_CONNECTION, "", opened)
+        yield after(fault, "a read goes back", "gateway_is_monotonic", note, read, back)
     twice = Note("away", "a", at + 3), Note("away", "b", at + 5)
     lost = _failure("prober", at + 4), _failure("prober", at + 6)
     yield after("outage_in_turn", "two owners", "spares_other_partitions", *twice, *lost)

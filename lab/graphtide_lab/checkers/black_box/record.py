@@ -18,6 +18,8 @@ import numpy as np
 
 from graphtide_lab.workloads.checked.batches import Batch
 
+NEW_CONNECTION = "new connection"  # the topic of a note: the gateway answered a read on one
+
 Key = tuple[str, int]  # of a batch: the client that made it, and a number
 
 

@@ -12,7 +12,7 @@ from urllib.parse import urlencode, urlparse
 import numpy as np
 import pyarrow as pa
 
-from graphtide_lab.checkers.black_box.record import Answer, FailedRead, Read, Sent
+from graphtide_lab.checkers.black_box.record import NEW_CONNECTION, Answer, FailedRead, Read, Sent
 from graphtide_lab.runners.chaos.clients.caller import WRITE_TIMEOUTS_S
 from graphtide_lab.runners.chaos.stage import Stage
 from graphtide_lab.workloads.checked.batches import (
@@ -35,6 +35,7 @@ class Gateway:
         self._url = urlparse((stage.folder / "gateway").read_text())
         self._tokens, self._role = stage.dir / "tokens", role
         self._link: http.client.HTTPConnection | None = None
+        self.had_to_connect = False  # for the last request
 
     def ask(
         self, path: str, query: dict[str, Any], body: bytes | None, kind: str = "application/json"
@@ -44,6 +45,7 @@ class Gateway:
         headers = {"Authorization": f"Bearer {token}", "Content-Type": kind}
         try:
             self._link = self._link or self._connect()
+            self.had_to_connect = self._link.sock is None
             self._link.request(
                 "POST" if body else "GET", f"{path}?{urlencode(query)}", body, headers
             )
@@ -112,19 +114,21 @@ def http_reader(stage: Stage) -> None:
         turn += 1
         vertices, began, who = stage.workload.to_read(24), time.monotonic(), name
         at_least = newest + 1 if turn % 7 == 0 else 0
-        query = {"timeout": 1, "at_least": at_least}
+        query, link = {"timeout": 1, "at_least": at_least}, gateway
         if turn % 3 == 0:
             vertices, who = vertices[:1], f"{name}-once-{turn}"  # it has no token
             link = others[turn % len(others)]
             status, answer = link.ask(f"/v1/vertices/{IDS[vertices[0]]}", query, None)
         elif turn % 3 == 1:
             asked = {"ids": list(map(str, IDS[vertices]))} | ({"seen": seen} if seen else {})
-            status, answer = gateway.ask("/v1/read", query, json.dumps(asked).encode())
+            status, answer = link.ask("/v1/read", query, json.dumps(asked).encode())
         else:
             table = pa.table(
                 {"id": IDS[vertices]}, metadata={"graphtide.seen": seen} if seen else None
             )
-            status, answer = gateway.ask("/v1/read", query, as_arrow(table), ARROW)
+            status, answer = link.ask("/v1/read", query, as_arrow(table), ARROW)
+        if status and link.had_to_connect:
+            recorder.note(NEW_CONNECTION)
         if status in (0, 503):
             recorder.add(FailedRead(name, began, time.monotonic(), math.inf, repr(answer[:200])))
         elif status != 200:
