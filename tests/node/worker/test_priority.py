@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from graphtide.node.worker import process
+from graphtide.node.worker import priority, process
 from graphtide.node.worker.priority import CpuTimes, DataflowThread, is_starved
 
 PATIENCE_S = 60
@@ -27,6 +27,23 @@ PATIENCE_S = 60
 def test_only_other_programs_starve_a_dataflow_that_has_work(ran, waited, reads, expected):
     before = CpuTimes(clock=100, ran=50, waited=5, process_ran=70)
     assert is_starved(before, CpuTimes(101, 50 + ran, 5 + waited, 70 + ran + reads)) is expected
+
+
+@pytest.mark.parametrize(("waited", "still_insists"), [(0.5, True), (0.1, False)])
+def test_normal_priority_lasts_for_as_long_as_other_programs_keep_the_cores_busy(
+    waited, still_insists, monkeypatch
+):
+    def pass_a_second(ran, waited):
+        usage.append(CpuTimes(*map(sum, zip(usage[-1], (1, ran, waited, ran), strict=True))))
+        return thread.step(threading.current_thread) is not threading.current_thread()
+
+    usage = [CpuTimes(0, 0, 0, 0)]
+    monkeypatch.setattr(priority, "time", Mock(monotonic=lambda: usage[-1].clock, process_time=int))
+    monkeypatch.setattr(DataflowThread, "_usage", lambda *_: usage[-1])
+    thread = DataflowThread()
+    assert pass_a_second(0.1, 0.9)
+    insists = [pass_a_second(0.5, waited) for _ in range(200)]
+    assert insists == [True] * 59 + [still_insists] * 141
 
 
 def niceness():

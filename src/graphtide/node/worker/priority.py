@@ -3,7 +3,7 @@
 It is niced so that reads and the log go first. But beside one busy program a niced thread gets a
 tenth of a core, and its whole replica goes stale. A thread needs privileges to take its niceness
 back, so starved threads hand their work to a second set, which was never niced. Only one of the two
-sets ever runs.
+sets ever runs. The work goes back once the niced threads would not have starved for a minute.
 """
 
 import logging
@@ -19,6 +19,7 @@ from graphtide.node.worker import threads
 LOOK_EVERY_S = 1.0
 INSIST_FOR_S = 60.0
 STARVED_RATIO = 4.0  # of waiting to running; one busy program at normal priority makes it 9
+NICED_WAITS_LONGER = 9.0  # times as long as a thread of normal priority, for the same work
 
 T = TypeVar("T")
 
@@ -29,15 +30,16 @@ class CpuTimes(NamedTuple):
     """Running totals, in seconds."""
 
     clock: float
-    ran: float  # the niced threads
-    waited: float  # the niced threads, for a core
+    ran: float  # the threads in use
+    waited: float  # the same, for a core
     process_ran: float  # all threads
 
 
-def is_starved(before: CpuTimes, after: CpuTimes) -> bool:
+def is_starved(before: CpuTimes, after: CpuTimes, *, is_niced: bool = True) -> bool:
     """Waiting behind the worker's own reads does not count: that is what the niceness is for."""
     spent = CpuTimes._make(now - then for then, now in zip(before, after, strict=True))
     behind_others_s = spent.waited - (spent.process_ran - spent.ran)
+    behind_others_s *= 1 if is_niced else NICED_WAITS_LONGER
     return behind_others_s > max(STARVED_RATIO * spent.ran, spent.clock / 2)
 
 
@@ -76,17 +78,26 @@ class DataflowThread:
         """From inside submitted work: do a piece of it, at the priority that is now called for."""
         now_s = time.monotonic()
         if now_s - self._last.clock >= LOOK_EVERY_S:
-            ran_s = sum(map(threads.cpu_s, self._niced_ids))
-            waited_s = sum(map(self._run_queues.waited_s, self._niced_ids))
-            usage = CpuTimes(now_s, ran_s, waited_s, time.process_time())
-            if now_s >= self._insist_until_s and is_starved(self._last, usage):
-                logger.warning("other programs keep the cores busy: computing at normal priority")
-                self._insist_until_s = now_s + INSIST_FOR_S
-            self._last = usage
+            self._look(now_s)
         if self._is_insisting != (now_s < self._insist_until_s):
             self._is_insisting = not self._is_insisting
+            self._last = self._usage(now_s)
             self.pool.replace_helpers()
         return self._normal.submit(work).result() if self._is_insisting else work()
+
+    def _look(self, now_s: float) -> None:
+        usage = self._usage(now_s)
+        if is_starved(self._last, usage, is_niced=not self._is_insisting):
+            if not self._is_insisting:
+                logger.warning("other programs keep the cores busy: computing at normal priority")
+            self._insist_until_s = now_s + INSIST_FOR_S
+        self._last = usage
+
+    def _usage(self, now_s: float) -> CpuTimes:
+        in_use = self._normal.native_ids if self._is_insisting else self._niced_ids
+        ran_s = sum(map(threads.cpu_s, in_use))
+        waited_s = sum(map(self._run_queues.waited_s, in_use))
+        return CpuTimes(now_s, ran_s, waited_s, time.process_time())
 
     def _start_helper(self, work: Callable[[], None]) -> None:
         (self._normal if self._is_insisting else self._helpers).submit(work)
