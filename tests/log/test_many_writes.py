@@ -5,11 +5,13 @@ model, in which they share one processor: whatever is stored in vain is taken fr
 """
 
 import asyncio
+import contextlib
 import itertools
 import random
 from typing import NamedTuple
 
 import msgspec
+import pytest
 
 from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.messages import (
@@ -37,7 +39,9 @@ MOST_HELD_S = 5 + 2  # its allowance, and the requests that it makes
 
 
 class ModelCluster:
-    def __init__(self, tasks: asyncio.TaskGroup) -> None:
+    def __init__(self, tasks: asyncio.TaskGroup, idle_s: float = 0.0) -> None:
+        """Workers that are slow by themselves take `idle_s` more for each batch."""
+        self._idle_s = idle_s
         self.saved = self.applied = 0  # positions
         self._now, self._tasks = asyncio.get_running_loop().time, tasks
         self._admission = Admission(1 << 40)
@@ -94,6 +98,7 @@ class ModelCluster:
         while True:
             for _ in range(self.applied, end := self.saved):
                 await self._work(APPLY_S)
+                await asyncio.sleep(self._idle_s)
             self.applied = end
             if end == self.saved:
                 self._has_caught_up.set()
@@ -135,3 +140,39 @@ def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused(monkeypatch) -> No
     usual, flooded = run(4, 4), run(40, 30)
     assert flooded.applied_per_s > 0.7 * usual.applied_per_s
     assert 0 < flooded.held_s < MOST_HELD_S
+
+
+@pytest.mark.parametrize(
+    "idle_s",
+    [
+        0.0,
+        pytest.param(
+            0.05,  # so the log stores ten times as fast as the workers apply
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/an_overload_first_stops_all_writes.md",
+            ),
+        ),
+    ],
+)
+def test_an_overload_does_not_stop_all_writes_for_4_s(monkeypatch, idle_s: float) -> None:
+    saved_s = []
+
+    async def keep_writing(writer: LogWriter) -> None:
+        now = asyncio.get_running_loop().time
+        while now() < SECONDS:
+            with contextlib.suppress(Overloaded):
+                await writer.write(BATCH, None, None, 30)
+                saved_s.append(now())
+
+    async def scenario() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            cluster = ModelCluster(tasks, idle_s)
+            await asyncio.gather(*map(keep_writing, [LogWriter(cluster)] * 8))
+            await cluster.finish()
+
+    monkeypatch.setattr("graphtide.log.record_batches.random", random.Random(0))
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        runner.run(scenario())
+    assert max(b - a for a, b in itertools.pairwise([*saved_s, SECONDS])) < 4

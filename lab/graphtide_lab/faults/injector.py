@@ -34,7 +34,8 @@ from graphtide_lab.faults.background import in_background
 from graphtide_lab.faults.cluster import FAULTS, ROLES, Cluster, is_healthy, paused, workers
 
 # Each works while a file of its name exists.
-LOADS = ("storm", "crowd", "swarm", "throng", "glut", "giants")
+LOADS = ("storm", "crowd", "swarm", "throng", "glut", "surplus", "giants")
+FALLING_BEHIND_S = {"glut": 8, "surplus": 12}  # writes are paced only once slowed workers lag
 SIZES = (1, 2, 3, 4, 5)  # that replacements choose among
 
 logger = logging.getLogger(__name__)
@@ -106,9 +107,9 @@ def _loaded(cluster: Cluster, loads: list[str]) -> Iterator[None]:
     for load in loads:
         (cluster.folder / load).touch()
     with contextlib.ExitStack() as stack:
-        if "glut" in loads:
+        if overloads := FALLING_BEHIND_S.keys() & loads:
             stack.enter_context(in_background(partial(_slow_the_workers, cluster)))
-            time.sleep(12)  # writes are paced only once the workers have fallen behind
+            time.sleep(max(FALLING_BEHIND_S[load] for load in overloads))
         time.sleep(random.uniform(3, 4) if loads else 0)
         yield
         time.sleep(3 if loads else 0)

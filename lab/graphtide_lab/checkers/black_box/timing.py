@@ -18,7 +18,7 @@ from graphtide_lab.workloads.checked.witnessed import CORE
 # Faults of more than one machine, and those that are meant to refuse writes.
 MANY = re.compile(
     "whole_log|everything|down_|in_outage|in_refill|two_logs|fill_two"
-    "|volley|starve|harm_long|fill_disk|maroon|flood|glut|kill_sequencers|pause_writers"
+    "|volley|starve|harm_long|fill_disk|maroon|flood|kill_sequencers|pause_writers"
 )
 ONE_WORKER = re.compile(
     r"^(kill|pause|wipe|rewind|outage|stutter|stall|starve|hang|kill_program|lose_machine|harm\w*)"
@@ -92,13 +92,9 @@ def writes_wait_under_4_s(case: Case) -> Iterator[str]:
 
 @rule(needs="steady")
 def fails_over_in_2_s(case: Case) -> Iterator[str]:
-    """The documents say "at most about 2 s", which is taken to mean under 2.5.
-
-    In a glut, writes are meant to be refused, so the sequencer's refusals count as answers too.
-    """
+    """The documents say "at most about 2 s", which is taken to mean under 2.5."""
     for each in case.episodes:
-        measure = _silence if "glut" in each.fault else wait
-        if LOST_LEADER.search(each.fault) and measure(case, each) >= 2.5:
+        if LOST_LEADER.search(each.fault) and wait(case, each) >= 2.5:
             yield cost(case, each)
 
 
@@ -245,18 +241,6 @@ def _gaps(case: Case, start: float, end: float) -> list[tuple[float, float]]:
     """From one of the steady writer's acknowledgements to the next."""
     acks = sorted(answer.ended for key, answer in case.saved.items() if key[0] == "steady")
     return [(a, b) for a, b in itertools.pairwise(acks) if a < end and b > start]
-
-
-def _silence(case: Case, each: Episode) -> float:
-    """The longest between answers to named writes, which no client can refuse by itself.
-
-    The glut's writes are named if their number is odd.
-    """
-    answers = case.record.answers
-    named = (a for a in answers if a.client == "steady" or (a.client == "glut" and a.key[1] % 2))
-    times = sorted(a.ended for a in named if a.outcome in ("saved", "Overloaded"))
-    gaps = (b - a for a, b in itertools.pairwise(times) if a < each.until and b > each.began)
-    return max(gaps, default=np.inf)
 
 
 def _resumed(case: Case, each: Episode) -> float:

@@ -60,8 +60,10 @@ IDS = _badly_distributed_ids().astype(np.int64)
 FOLLOWERS = 2 * BALLAST - 1 - np.arange(140_000)
 DENSE = FOLLOWERS[1:3001]
 _PAIRS = np.tile(FOLLOWERS[-4000:].reshape(2, -1), 2)
+_CHURN = np.vstack([np.repeat([ADD, REMOVE], 2000), _PAIRS])
 RIDERS = {  # by client
-    "glut": np.vstack([np.repeat([ADD, REMOVE], 2000), _PAIRS]),
+    "glut": _CHURN,
+    "surplus": _CHURN,
     "giants": np.array([[SET_FEATURES], [FOLLOWERS[0]], [0]]),
 }
 

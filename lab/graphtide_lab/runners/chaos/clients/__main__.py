@@ -27,6 +27,7 @@ PARTS = {  # a module is imported only by those that it is for
     "swarm": "writers.swarming_writer",
     "throng": "writers.swarming_writer",
     "glut": "writers.waiting_writer",
+    "surplus": "writers.waiting_writer",
     "giants": "writers.waiting_writer",
     "bursts": "writers.bursting_writer",
     "forking": "forks.forking_client",

@@ -127,13 +127,13 @@ def swarming_writer(stage: Stage) -> None:
 
 @concurrent
 async def waiting_writer(caller: Caller) -> None:
-    """Its batches wait at the sequencer: a glut's to be paced, and giants' for their turns.
+    """Its batches wait at the sequencer: an overload's to be paced, and giants' for their turns.
 
     Many time out there and are repeated, and some are sent again after they were saved.
     """
     name, numbers = caller.stage.name, itertools.count()
     caller.workload.rider = RIDERS[name]
-    tasks, pause_s = {"glut": (100, 0.7), "giants": (8, 0.1)}[name]
+    tasks, pause_s = {"glut": (100, 0.1), "surplus": (100, 0.7), "giants": (8, 0.1)}[name]
 
     async def keep_writing() -> None:
         async for _ in caller.turns(pause_s):
