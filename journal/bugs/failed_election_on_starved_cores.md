@@ -1,4 +1,4 @@
-# On starved cores, a failed election can stop writes for more than 4 s
+# On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)
 
 **How it showed.** We silently dropped the established connections of the order stream's leader. With three clusters on three cores, writes stopped for 5.5 and 6.0 s
 in 2 of 11 faults, and with more clusters once for 7.0 s. With at most one other cluster there, they stopped for at most 1.9 s in 21 faults.
@@ -20,7 +20,10 @@ At first we left it, since a returning node would then also inherit the waits of
 is capped at the first wait of 1.2 s. It is dropped as before if any node says that it leads, or if the caller hears nobody. We did not repeat the runs on starved cores.
 The old leader's longer log must still win its election, and on such cores that is slow, so a gap of over 4 s remains possible there.
 
-**Test.** `test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once` in `tests/log/nats/test_leadership.py`.
+**Still open.** A call that has given no leader after 1.2 s is repeated with a newer term, which ends an election that is only slow. Voters that need 2 s are called at 0, 1.2 and 3 s, and have a leader at 5.
+Waiting longer would slow every failover whose first call is lost.
+
+**Test.** `test_voters_that_need_2_s_for_an_election_have_a_leader_within_4_s` in `tests/log/nats/test_quorum.py` is expected to fail. Its voters are a model. The fixes have `test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once` in `tests/log/nats/test_leadership.py`.
 `test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election` and the test after it, in `tests/log/nats/test_quorum.py`.
 
 **Cost.** None that we measured. Votes are counted as before.

@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.server.quorum import (
@@ -46,6 +47,19 @@ def test_nor_does_it_inherit_the_long_wait_after_many_failed_calls():
     assert not elections.due(own, [replace(peers[0], hears=frozenset("ab")), peers[1]], 100)
     assert not elections.due(own, peers, 100 + ELECTION_S * 0.9)
     assert elections.due(own, peers, 100 + ELECTION_S * 1.1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/failed_election_on_starved_cores.md")
+def test_voters_that_need_2_s_for_an_election_have_a_leader_within_4_s():
+    """Each call has a newer term, and so ends the election that is under way."""
+    elections, called_s, now_s = Elections(), 0.0, 0.0
+    calls = elections.due(running("a", "c", "ab"), [running("b", "c", "ab")], now_s)
+    term = calls[META_GROUP]
+    while (now_s := now_s + 0.1) < called_s + 2:
+        own, peer = (running(node, "", "ab", term) for node in "ab")
+        if calls := elections.due(own, [peer], now_s):
+            called_s, term = now_s, calls[META_GROUP]
+    assert now_s < 4
 
 
 def test_no_election_is_called_alone_or_against_a_leader_that_the_other_hears():
