@@ -3,6 +3,7 @@
 import gc
 import os
 import signal
+from collections.abc import Generator
 from pathlib import Path
 
 import pytest
@@ -36,6 +37,8 @@ LONGEST_FIRST = (
     *("pyg/test_baselines", "e2e/", "lab/", "dataflow/"),
 )
 
+Report = pytest.TestReport | pytest.CollectReport
+
 
 def pytest_configure(config: pytest.Config) -> None:
     """Where several processes run the tests that judge time, each gets cores of its own."""
@@ -51,6 +54,24 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
         return [*map(name.startswith, LONGEST_FIRST), True].index(True)
 
     items.sort(key=rank)
+
+
+def _without_a_skip_in_ci(report: Report) -> Report:
+    """There, a test that lacks what it needs fails. An expected failure is reported as a skip."""
+    if report.skipped and os.environ.get("CI") and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = "No test may be skipped in CI. {}:{}: {}".format(*report.longrepr)
+    return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport() -> Generator[None, Report, Report]:
+    return _without_a_skip_in_ci((yield))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_make_collect_report() -> Generator[None, Report, Report]:
+    return _without_a_skip_in_ci((yield))
 
 
 @pytest.fixture(autouse=True, scope="module")
