@@ -37,7 +37,7 @@ from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import decode
 
-MAX_WAIT_S = 5.0  # of one write, in the queue and held back, together
+MAX_WAIT_S = 5.0  # of one write, in the queue, held back and in answered requests, together
 FULL_RECORD_BATCH_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
 
 _LEAST_FULL_BYTES = 32 << 10  # of a record batch, however small the window
@@ -252,6 +252,8 @@ class Uploader:
                 self._patience.note_answer(latency_s)
                 self._window.note_answer(latency_s, in_flight_bytes)
                 self._follow_window(now_s, record)
+                for each in record_batch.items:  # only an outage does not count
+                    each.wait.left_s -= latency_s
                 return Location(shard, offset, checksum(record), len(record))
 
     async def _append(self, shard: int, record: bytes, timeout_s: float) -> int:

@@ -56,10 +56,9 @@ from graphtide.protocol.errors import (
     Overloaded,
     Unconfirmed,
 )
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.forks import cached_property
 from graphtide.protocol.times import too_far_ahead
-from graphtide.protocol.updates import count_additions, times_in
+from graphtide.protocol.updates import count_additions, most_additions, times_in
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
 MAX_PENDING_BYTES = 256 << 20
@@ -76,13 +75,21 @@ _GIANTS_AHEAD = (
 )
 _HELD = (Verdict.WAIT, Verdict.PACED)
 _ENQUIRY_INTERVAL_S = 0.05
+_TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
 logger = logging.getLogger(__name__)
 
 
+@dataclass(eq=False, slots=True)
+class _Waiter:
+    write: "_Write"
+    wait: Wait
+    judged_s: float
+
+
 class _Gate:
-    """The way to the sequencer. While it is silent or says to wait, one caller asks for all.
+    """The way to the sequencer. While it is silent or says to wait, one task asks for all.
 
     A write that the workers have no room for waits here too, so it is not stored in vain.
     """
@@ -97,9 +104,10 @@ class _Gate:
         self._log = log
         self._commits: dict[Location, RequestGroup[Claim, Answer | None]] = {}  # not yet sent
         self._withdrawals: RequestGroup[Identity, Answer] | None = None  # likewise
-        self._open = asyncio.Event()
+        self._is_open = False
         self._told_to_wait = False
-        self._is_enquiring = False
+        self._waiters: dict[_Waiter, asyncio.Future[bool]] = {}  # whether each may pass
+        self._enquirer: asyncio.Task[None] | None = None
         self._silences = 0
         self._patience = Patience(PATIENCE_S)
 
@@ -112,6 +120,10 @@ class _Gate:
         """Whether the log's clock was heard lately enough to name a session after it."""
         latest_ms = self.clock.latest_ms(asyncio.get_running_loop().time())
         return latest_ms - self.clock.heard_ms < SESSION_MS / 4
+
+    @property
+    def _has_an_answer(self) -> bool:
+        return self._told_to_wait or self._is_open
 
     async def ask(self, request: Request) -> Answer | None:
         """One attempt, with None for no answer."""
@@ -128,7 +140,7 @@ class _Gate:
             self._silences += 1
             self._window.note_sequencer(loop.time() - asked_s)
             self._told_to_wait = False
-            self._open.clear()
+            self._is_open = False
             return None
         self._patience.note_answer(loop.time() - asked_s)
         self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
@@ -139,10 +151,10 @@ class _Gate:
         self._room, self._reason = answer.room, answer.reason or self._reason
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait, self._reason_to_wait = True, self._reason
-            self._open.clear()
+            self._is_open = False
         elif isinstance(request, Enquiry):
             self._told_to_wait = False
-            self._open.set()
+            self._is_open = True
         return answer
 
     async def commit(self, location: Location, claim: Claim, is_streamed: bool) -> Outcome | None:
@@ -200,8 +212,9 @@ class _Gate:
         if not write.has_share:
             now = asyncio.get_running_loop().time
             write.hold_back(since_s := now(), BEHIND)
+            too_late_s = since_s + wait.left_s - _TURN_S
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout_at(min(write.refuse_at_s, since_s + wait.left_s)):
+                async with asyncio.timeout_at(min(write.refuse_at_s, too_late_s)):
                     await self._share.acquire(len(write.record))
                     write.has_share = True
             wait.left_s -= now() - since_s
@@ -210,21 +223,20 @@ class _Gate:
     async def _opens(self, write: "_Write", wait: Wait) -> bool:
         loop = asyncio.get_running_loop()
         if not self.knows_the_time:
-            self._open.clear()
+            self._is_open = False
         silences, end_s = self._silences, loop.time() + wait.left_s
-        while not self._open.is_set() or self._lacks_room(write):
-            since_s = loop.time()
-            if not self._is_enquiring:
-                await self._enquire()
-            elif self._open.is_set():
-                await asyncio.sleep(_ENQUIRY_INTERVAL_S)
-            else:
-                await happens_within(self._open, 2 * _ENQUIRY_INTERVAL_S)
-            if self._holds_back(write):
-                wait.left_s -= loop.time() - since_s
-                write.hold_back(loop.time(), self._why_held(write))
-                if loop.time() >= write.refuse_at_s or wait.left_s <= 0:
+        while self._stops(write):
+            waiter = _Waiter(write, wait, loop.time())
+            self._waiters[waiter] = may_pass = loop.create_future()
+            if self._enquirer is None or self._enquirer.done() or self._enquirer.cancelling():
+                self._enquirer = loop.create_task(self._enquire())
+            try:
+                if not await may_pass:
                     return False
+            finally:
+                del self._waiters[waiter]
+                if not (self._waiters or self._has_an_answer):
+                    self._enquirer.cancel()
         if self._silences == silences:  # an outage must refuse nothing, but a slow answer may
             wait.left_s = max(end_s - loop.time(), min(wait.left_s, MAX_HELD_S))
         return True
@@ -234,12 +246,16 @@ class _Gate:
         is_overdrawn = self._share.used_bytes > max(self._share.limit_bytes, len(write.record))
         return is_overdrawn or self._holds_back(write)
 
+    def _stops(self, write: "_Write") -> bool:
+        return not self._is_open or self._lacks_room(write)
+
     def _holds_back(self, write: "_Write") -> bool:
         """Whether the sequencer's last answer says that it would not be accepted."""
         return self._told_to_wait or self._lacks_room(write)
 
     def _lacks_room(self, write: "_Write") -> bool:
-        return self._open.is_set() and write.additions > self._room
+        may_lack = self._is_open and most_additions(len(write.record)) > self._room
+        return may_lack and write.additions > self._room
 
     def _why_held(self, write: "_Write") -> str:
         if not 0 < self._room < write.additions:
@@ -250,20 +266,33 @@ class _Gate:
         )
 
     async def _enquire(self) -> None:
-        self._is_enquiring = True
-        if self._told_to_wait or self._open.is_set():
-            # Writes are refused on the last answer, so the next must come even if ours gives up.
-            await asyncio.shield(self._enquire_after(_ENQUIRY_INTERVAL_S))
-        else:
-            await self._enquire_after(0)
-
-    async def _enquire_after(self, pause_s: float) -> None:
+        """For as long as writes wait. An old answer is renewed even if they all give up."""
         try:
-            if pause_s:
-                await asyncio.sleep(pause_s)
-            await self.ask(Enquiry())
-        finally:
-            self._is_enquiring = False
+            while not all(each.done() for each in self._waiters.values()):
+                if self._has_an_answer:
+                    await asyncio.sleep(_ENQUIRY_INTERVAL_S)
+                await self.ask(Enquiry())
+                self._judge_waiters()
+        except Exception as error:  # noqa: BLE001 - each caller raises it
+            for each in self._waiters.values():
+                if not each.done():
+                    each.set_exception(error)
+
+    def _judge_waiters(self) -> None:
+        """Wake only those that may pass or must be refused. Thousands may be waiting."""
+        now_s = asyncio.get_running_loop().time()
+        for waiter, may_pass in self._waiters.items():
+            write, wait = waiter.write, waiter.wait
+            if may_pass.done():
+                continue
+            if not self._stops(write):
+                may_pass.set_result(True)
+            elif self._holds_back(write):
+                wait.left_s -= now_s - waiter.judged_s
+                write.hold_back(now_s, self._why_held(write))
+                if now_s >= write.refuse_at_s or wait.left_s <= 0:
+                    may_pass.set_result(False)
+            waiter.judged_s = now_s
 
 
 class _Session:
@@ -310,6 +339,7 @@ class _Write:
     last_call_s: float  # later, there may be no time to withdraw it
     began_s: float
     began_ms: int  # the log's clock was at least this then
+    unrefused_ms: int = 0  # its identity was not withdrawn between its beginning and this time
     refuse_at_s: float = math.inf  # if it is still being held back
     has_share: bool = False  # of what its client may store
     has_place: bool = False  # in one of the sequencer's queues
@@ -449,9 +479,11 @@ class LogWriter:
                 continue
             location, slot = stored
             claim = self._claim(write, slot)
-            asked_s = now()
+            asked_s, heard_ms = now(), self._gate.clock.heard_ms
             outcome = await self._gate.commit(location, claim, write.is_streamed)
             wait.left_s -= now() - asked_s if outcome and outcome.verdict in _HELD else 0
+            if outcome and outcome.verdict in (*_HELD, Verdict.GIANT):
+                write.unrefused_ms = heard_ms  # or the answer would have been `WITHDRAWN`
             write.has_place = outcome is not None and outcome.pause_ms > 0
             if outcome is None:
                 write.may_be_applied = True
@@ -492,7 +524,7 @@ class LogWriter:
     def _claim(self, write: _Write, slot: int) -> Claim:
         write.began_ms = max(write.began_ms, self._gate.clock.earliest_ms(write.began_s))
         write.identity = write.identity or self._new_identity()
-        began_ms = None if write.is_automatic else write.began_ms
+        began_ms = None if write.is_automatic else max(write.began_ms, write.unrefused_ms)
         return Claim(slot, write.identity, began_ms, self._keeps_bookmarks)
 
     async def _refuse(self, write: _Write, error: Error | None = None) -> int:

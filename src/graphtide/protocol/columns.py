@@ -76,6 +76,8 @@ def as_integers(name: str, values: Any, count: int | None = None) -> NDArray[Any
 def repeated_integers(name: str, values: Any, count: int) -> NDArray[Any]:
     """As `as_integers`, but one number may stand for all the rows."""
     column = as_array(name, values)
+    if column.ndim == 0 and column.dtype.kind in "iu":
+        column = column.astype(np.min_scalar_type(column))
     return as_integers(name, column.repeat(count) if column.ndim == 0 else column, count)
 
 

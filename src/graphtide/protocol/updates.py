@@ -187,14 +187,15 @@ def check(updates: Updates, schema: Schema) -> Batch:
     src = as_integers("src", updates.src, count)
     op = repeated_integers("op", updates.op, len(src))
     require_range("op", op, _CLEAR_EDGES)
+    op = op.astype(np.uint8)
     is_edge = are_edges(op)
     if updates.dst is None:
         refuse_rows(is_edge, "an edge needs a dst")
         dst = np.zeros(len(op), np.int64)
     else:
-        dst = as_integers("dst", updates.dst, len(op)) * is_edge
+        dst = _of_edges(as_integers("dst", updates.dst, len(op)), is_edge)
     name = _typed_columns if schema.is_typed else _plain_columns
-    batch = Batch(op.astype(np.uint8), *name(updates, src, dst, is_edge, schema), NO_ATTRIBUTES)
+    batch = Batch(op, *name(updates, src, dst, is_edge, schema), NO_ATTRIBUTES)
     features = _features(updates.features, batch, schema)
     attributes = _attributes(updates.attributes, batch, schema)
     return Batch(*batch[:4], features, attributes, _times(updates.time, batch.op, schema))
@@ -448,11 +449,16 @@ def _plain_columns(
     if updates.kind is None and schema.needs_kinds:
         refuse_rows(is_edge, NEEDS_KIND)
     given = 0 if updates.kind is None else updates.kind
-    kind = repeated_integers("kind", given, len(src)) * is_edge
+    kind = _of_edges(repeated_integers("kind", given, len(src)), is_edge)
     require_range("src", src, MAX_ID)
     require_range("dst", dst, MAX_ID)
     require_range("kind", kind, KINDS - 1)
     return src.astype(np.int64), dst.astype(np.int64), kind.astype(np.uint8)
+
+
+def _of_edges(column: NDArray[Any], is_edge: Bools) -> NDArray[Any]:
+    """With 0 in the other rows. It may be the same array."""
+    return column if np.count_nonzero(is_edge) == len(column) else column * is_edge
 
 
 def _is_integer(value: object) -> bool:
