@@ -76,3 +76,16 @@ async def test_a_failure_to_follow_is_reported_and_reads_go_on(caplog):
         await until(lambda: "servers last heard of" in caplog.text)
         assert len((await follower.read(ids_of(0, 1, 5), 0, 60)).positions) == 5
         follower.close()
+
+
+@pytest.mark.parametrize("relays", [0, 1])
+@on_loop
+async def test_a_forked_child_waits_for_no_proof_that_its_parent_has(relays):
+    async with fake_cluster(1, relays=relays) as cluster:
+        parent = await ReplicaSetFollower.start(ScriptedDirectory(cluster), TOKEN)
+        cluster.recent_positions = [7] * 3 + [0] * 17  # just written, and not yet published
+        child = parent.forked(ScriptedDirectory(cluster))
+        result = await child.read(ids_of(0, 1, 5), 0, 1.0)
+        parent.close()
+        child.close()
+        assert not result.stale.any()

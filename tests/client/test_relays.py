@@ -297,3 +297,20 @@ async def test_a_relay_that_is_silent_holds_up_no_read_of_another_stretch(monkey
         assert not held.done()
         silent.flowing.set()
         await held
+
+
+@pytest.mark.parametrize("fault", ["kill", "cut off from the workers"])
+@on_loop
+async def test_a_crowd_stays_with_its_relays_though_all_fail(fault, monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 1)
+    async with fake_cluster(4, relays=2) as cluster:
+        await cluster.read(EVERYWHERE)
+        for relay in cluster.relays:
+            relay.kill() if fault == "kill" else relay.server.set_workers([cluster.replica_set], {})
+        with pytest.raises(Unavailable, match="no relay has brought its rows"):
+            await cluster.read(EVERYWHERE, timeout=1.2)
+        if fault != "kill":
+            waiting = asyncio.create_task(cluster.read(EVERYWHERE))
+            await asyncio.sleep(0.1)
+            cluster.announce()
+            assert len((await waiting).positions) == len(EVERYWHERE)

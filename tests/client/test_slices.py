@@ -1,6 +1,7 @@
 """Reads that are spread over several replicas, and what happens to them when one goes bad."""
 
 import asyncio
+import time
 from collections import Counter
 from itertools import combinations
 
@@ -11,6 +12,7 @@ from graphtide import Unavailable
 from graphtide.client.read import probation
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.slices import Slices
+from graphtide.node.worker import pacing
 from graphtide.protocol.reads import MAX_IDS
 from tests.client.fakes import fake_cluster, on_loop, until
 from tests.client.test_reader import on_both_routes
@@ -232,3 +234,57 @@ async def test_trouble_that_most_copies_share_earns_no_probation(
         own = cluster.readers[0]._route.direct._partitions[0]._probations[0]
         await until(lambda: not own.is_in_trouble)
         assert (own.ends_s > own._recovered_s) == is_on_probation
+
+
+@pytest.mark.parametrize("are_stale", [False, True])
+@on_loop
+async def test_few_reads_are_repeated_when_all_copies_are_slow(are_stale):
+    async with fake_cluster(1, 4) as cluster:
+        for worker in cluster.values():
+            worker.stale = are_stale
+        await cluster.read(IDS)
+        links = cluster.readers[0]._route.direct._partitions[0].links.values()
+        for worker in cluster.values():
+            worker.flowing.clear()
+        reads = [asyncio.create_task(cluster.read(IDS)) for _ in range(40)]
+        await until(lambda: all(link.slow for link in links))
+        await asyncio.sleep(0.2)
+        asked = sum(link.backlog.ids for link in links)
+        for worker in cluster.values():
+            worker.flowing.set()
+        await asyncio.gather(*reads)
+        assert 1 <= asked / (len(reads) * len(IDS)) < 1.1
+
+
+@pytest.mark.parametrize("stale", [1, 3])
+@on_loop
+async def test_rows_are_marked_rather_than_swamp_the_fresh_copies(stale, no_hedges):
+    async with fake_cluster(1, 4) as cluster:
+        for replica in range(stale):
+            cluster[replica, 0].stale = True
+        ids = IDS[homes(cluster) < stale]
+        assert not (await cluster.read(ids)).stale.any()
+        fresh = list(cluster.readers[0]._route.direct._partitions[0].links.values())[stale:]
+        for link in fresh:
+            link.delay_s = lambda _: 61.0
+        assert set((await cluster.read(ids)).stale) == {stale == 3}
+        for link in fresh:
+            link.backlog.wait_s = lambda _: 5.0
+        assert (await cluster.read(ids)).stale.all()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@on_loop
+async def test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one(fault):
+    async with fake_cluster(1, 2) as cluster:
+        is_hurried = cluster[1, 0].server.threads.take_hurry
+        with pytest.raises(Unavailable):
+            await cluster.read(IDS, at_least=9, timeout=0.1)
+        assert not is_hurried()
+        await publish(cluster, [9, 7])
+        await cluster.read(IDS[homes(cluster) == 0], at_least=9)
+        cluster[0, 0].kill() if fault == "kill" else cluster[0, 0].flowing.clear()
+        reading = asyncio.create_task(cluster.read(IDS, timeout=5))
+        await asyncio.to_thread(pacing.rest, time.monotonic() + 6, is_hurried)
+        cluster[1, 0].publish(9)
+        await reading

@@ -12,7 +12,8 @@ To a worker:
 
 - A *read* is a header and 1 to `MAX_IDS` ids. Reads are answered in order, and none ever waits.
 - A *watch* is a header alone. It is answered with a status once the worker has published the
-  position it names, or else at a heartbeat. A new watch replaces the last.
+  position it names, or else at a heartbeat. A new watch replaces the last. An *eager* one also ends
+  the worker's rest between two windows.
 
 So a client that needs a later position waits on its own side, and costs the worker one integer.
 
@@ -111,6 +112,6 @@ def encode_read(
     return REQUEST.pack(len(ids), eager, ticket, deadline_s) + ids.tobytes()
 
 
-def encode_watch(position: int) -> bytes:
+def encode_watch(position: int, eager: bool = False) -> bytes:
     """A request for a status, once `position` is published."""
-    return REQUEST.pack(0, False, position, math.inf)
+    return REQUEST.pack(0, eager, position, math.inf)

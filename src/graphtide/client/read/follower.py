@@ -66,6 +66,7 @@ class ReplicaSetFollower:
         """
         directory.workers, directory.relays = self._directory.workers, self._directory.relays
         directory.placement = self._directory.placement
+        directory.recent.inherit(self._directory.recent)
         counters = LookupCounters()
         reader = ReplicaSetReader(self._token, self.reader.replica_set, counters, directory.recent)
         reader.min_positions.adopt(self.reader.min_positions.encode())

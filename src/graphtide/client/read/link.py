@@ -59,10 +59,12 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         self.slow = False  # and by more than the allowance for what all replicas take
         self.round_trip_s = 0.0  # of late
         self.asked_s = -math.inf  # when the last read was sent
+        self.strained_s = -math.inf  # when it last said that it was stale or busy
         self.full = False  # it must be sent no reads, until half of those in flight are answered
         self._listener = listener
         self._unanswered: deque[tuple[float, int, Tag]] = deque()  # when sent, and how many ids
         self._watching = False
+        self._hurried_at = UNPUBLISHED  # a position
         self._allowance_s = 0.0
         self._checked_s = -math.inf
 
@@ -79,6 +81,12 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         if self.trouble is None and not self._watching:
             self._watching = True
             self._send(reads.encode_watch(self.position + 1))
+
+    def hurry(self) -> None:
+        """As `watch`, and ask the worker to publish as soon as it can."""
+        if self.position not in (UNPUBLISHED, self._hurried_at):
+            self._watching, self._hurried_at = True, self.position
+            self._send(reads.encode_watch(self.position + 1, eager=True))
 
     def is_surely_stale(self, now_s: float) -> bool:
         """A link that is cut may seem to be up for long, since silence is counted during reads."""
@@ -102,7 +110,7 @@ class WorkerLink(ServerChannel, Generic[Tag]):
             self._count_silence()
         before, now_s = (self.late, self.slow), time.monotonic()
         if self.delay_s(self._checked_s) > 0:
-            overdue_s = self.delay_s(now_s) - self._late_after_s()
+            overdue_s = self.delay_s(now_s) - self.late_after_s()
             self.late, self.slow = self.late or overdue_s > 0, self.slow or overdue_s > allowance_s
         self._allowance_s, self._checked_s = allowance_s, now_s
         return before != (self.late, self.slow)
@@ -114,7 +122,7 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         sent_s, count, tag = self._unanswered.popleft()
         position, before = self.position, (self.stale, self.late, self.slow, self.full)
         self._note(number, stale, sent_s)
-        now_s, late_after_s = self.heard_s, self._late_after_s()
+        now_s, late_after_s = self.heard_s, self.late_after_s()
         trip_s = min(now_s - sent_s, late_after_s + self._allowance_s)  # a stall counts for little
         self.round_trip_s += ROUND_TRIP_SMOOTHING * (trip_s - self.round_trip_s)
         if self.late:
@@ -142,8 +150,10 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         mark = self._judge_clock(asked_s)
         self.position, self.mark = position, STALE if stale else mark
         self.stale = self.mark == STALE
+        if stale or self.backlog.busy_until_s:
+            self.strained_s = self.heard_s
 
-    def _late_after_s(self) -> float:
+    def late_after_s(self) -> float:
         return LATE_AFTER_S + self._pacer.pause_ms / 1000 / 2  # a pause spaces its turns too
 
     def _forget_connection(self) -> None:

@@ -76,6 +76,11 @@ class RecentPositions:
         self._renew(is_awaited=True)
         return UNKNOWN
 
+    def inherit(self, parents: "RecentPositions") -> None:
+        """In a forked child, which has its parent's clock. Or it would have to wait for workers."""
+        self._answers.extend(parents._answers)
+        self._renew()
+
     def expect_reads(self) -> None:
         """From now on, always have an answer that is recent enough for a read."""
         if self._renewal_s != _RENEWAL_S:

@@ -12,6 +12,7 @@ was asked has given one, or one of them is late.
 
 If none of a stretch's relays is up, the lookup takes the direct route. Rows that the relays keep
 failing to bring, or bring stale while they cannot reach every replica, take a detour by it.
+Neither is done in a *crowd*, where linking every client to every worker would stop them all.
 """
 
 import asyncio
@@ -26,7 +27,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.client.read import teams
-from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting
+from graphtide.client.read.channel import CHECK_INTERVAL_S, CONNECTING, Greeting
 from graphtide.client.read.detours import Detours, Silences
 from graphtide.client.read.direct import DirectRoute
 from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
@@ -44,7 +45,10 @@ PATIENCE_IN_ROUND_TRIPS = 3
 ROUND_TRIP_SMOOTHING = 0.02
 SCOUT_INTERVAL_S = 0.05
 SECOND_OPINION_S = 0.1  # for which a stale row is held, while a fresh one may be on its way
+CROWD = 4096  # relays times workers. A relay stands for about 8 clients
 TICK_S = CHECKS_AT_ONCE * CHECK_INTERVAL_S
+
+_MOST_CONNECTING = 2  # in a stretch, since relays that are slow to greet may be greeting a crowd
 
 
 @dataclass(eq=False, slots=True)
@@ -161,6 +165,10 @@ class RelayedRoute:
         return f"partition {partition} (no relay has brought its rows)"
 
     @property
+    def _is_crowd(self) -> bool:
+        return len(self._relays) * self._workers > CROWD
+
+    @property
     def _patience_s(self) -> float:
         usual_s = PATIENCE_IN_ROUND_TRIPS * self._round_trip_s
         return min(max(LEAST_PATIENCE_S, usual_s), MOST_PATIENCE_S)
@@ -171,16 +179,16 @@ class RelayedRoute:
         by_stretch = {index: rows[a:b] for index, (a, b) in enumerate(pairwise(cuts)) if a < b}
         chosen = ((index, self._choose(index, request.asked.get(index))) for index in by_stretch)
         links = {index: link for index, link in chosen if link}
-        if not self._relays or len(links) < len(by_stretch):
+        if not self._relays or (len(links) < len(by_stretch) and not self._is_crowd):
             self._requests.pop(request.lookup).detours.end()
             self.direct.begin(request.lookup)
             return
         request.asked = links
         request.sent_s = time.monotonic()
         request.due_s = request.sent_s + self._patience_s
-        for stretch, own in by_stretch.items():
-            for start in range(0, len(own), MAX_IDS):
-                self._send(links[stretch], request, own[start : start + MAX_IDS])
+        for stretch, link in links.items():
+            for start in range(0, len(own := by_stretch[stretch]), MAX_IDS):
+                self._send(link, request, own[start : start + MAX_IDS])
 
     def _send(self, link: RelayLink, request: _PendingRequest, rows: Int64s) -> None:
         if not link.is_full:  # or else the rows will be found stranded
@@ -206,9 +214,13 @@ class RelayedRoute:
         return fallback
 
     def _links_up(self, stretch: int) -> Iterator[RelayLink]:
+        connecting = 0
         for address in self._choices[stretch]:
             if address not in self._links:
+                if connecting >= _MOST_CONNECTING and self._is_crowd:
+                    continue
                 self._links[address] = RelayLink(address, self._greeting, self._pacer)
+            connecting += self._links[address].trouble == CONNECTING
             if self._links[address].is_up:
                 yield self._links[address]
 
@@ -254,7 +266,7 @@ class RelayedRoute:
         is_ahead = not lookup.eager and (request.needed[rows[~good]] > lookup.at_least).any()
         lookup.eager |= not good.all()
         # The relay cannot reach every replica, but the client may, and may have read from another.
-        if (is_unsure := came["stale"] & UNSURE != 0).any():
+        if (is_unsure := came["stale"] & UNSURE != 0).any() and not self._is_crowd:
             self._accept_later(lookup, rows[good & is_unsure], came[good & is_unsure])
             request.detours.add(rows[is_unsure])
             good &= ~is_unsure
@@ -290,7 +302,7 @@ class RelayedRoute:
 
     def _go_round_silent_relays(self, request: _PendingRequest, rows: Int64s) -> None:
         """Unless they are overloaded, since then the workers may be too."""
-        is_busy = time.monotonic() - self._pacer.busy_s < BUSY_FOR_S
+        is_busy = time.monotonic() - self._pacer.busy_s < BUSY_FOR_S or self._is_crowd
         if self._silences.has_long_one and not is_busy and request.lookup in self._requests:
             request.detours.add(self._silences.among(request.lookup, rows))
 

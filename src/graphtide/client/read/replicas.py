@@ -13,8 +13,10 @@ from typing import Protocol
 
 from graphtide.client.read.channel import CONNECTING, Greeting
 from graphtide.client.read.link import WorkerLink
+from graphtide.client.read.overload import MAX_WAIT_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.probation import Probation
+from graphtide.client.read.repeats import RepeatBudget
 from graphtide.client.read.slices import Slices
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -23,6 +25,7 @@ from graphtide.protocol.reads import PROMISE_S, UNPUBLISHED
 IDLE_AFTER_S = 5.0  # a partition that is not being read is not watched, which spares its workers
 UNASKED_S = 0.05  # until then a worker's answers tell all that a watch would
 SLOW_IN_ROUND_TRIPS = 3  # the usual ones, beyond being late. So an overload of all moves no slice
+STRAINED_FOR_S = 1.0  # after a worker was stale or busy. Meanwhile repeats to it are rationed
 # News has all parts that wait looked at again. Where they are many, that is followed by a rest of
 # ten times as long, or a client with a backlog would do nothing else.
 MANY_PARTS, REST_FOR_A_PART_S = 64, 1e-4
@@ -85,6 +88,8 @@ class Replicas:
         self._ranges_in_slice = slices.ranges_in_slice
         self._probations = {replica: Probation() for replica in greetings}
         self._held_up: dict[PartitionRead, None] = {}  # oldest first
+        self._repeats = RepeatBudget()
+        self._delivered = UNPUBLISHED  # the highest position of any answer that was passed on
         self._has_news, self._rest_until_s = False, 0.0
         self._used_s = self._lead_s = time.monotonic()
         self._leads = [UNPUBLISHED, UNPUBLISHED]  # `newest`, at `_lead_s` and 2 s or more earlier
@@ -166,6 +171,7 @@ class Replicas:
             self.submit(part)
         else:
             self.abandon(part)
+            self._delivered = max(self._delivered, link.position)
             part.requester.deliver(part, link, rows)
 
     def expired(self, link: Link, part: PartitionRead) -> None:
@@ -223,15 +229,40 @@ class Replicas:
             self._ask(link, piece)
 
     def _ask(self, link: Link | None, part: PartitionRead) -> None:
-        if link is not None and _is_worth_asking(link, part):
+        if link is not None and self._is_worth_asking(link, part):
             part.asked.append(link)
             link.read(part.ids, part.deadline, part)
+        if link is None or (link.slow and not link.backlog.busy_until_s):
+            self._hurry_others(part)
         if link in part.asked and not link.late:
             self._held_up.pop(part, None)
         elif part not in self._held_up:
             self._held_up[part] = None
             self._watch()
             part.requester.hold_up(part)
+
+    def _hurry_others(self, part: PartitionRead) -> None:
+        """If they are behind a worker that is lost, they must not rest before their next window."""
+        for link in self.links.values():
+            if link.position < part.min_position <= self._delivered:
+                link.hurry()
+
+    def _is_worth_asking(self, link: Link, part: PartitionRead) -> bool:
+        now_s = time.monotonic()
+        if link.full or link in part.asked or part.deadline < now_s:
+            return False
+        if not part.asked:
+            self._repeats.note_read(len(part.ids), now_s)
+            return True
+        if not link.late and now_s - link.strained_s > STRAINED_FOR_S:
+            return True  # it has time to spare, so a failover to it needs no budget
+        # A second copy adds to an overload, so it goes only to a worker that has no part in that.
+        is_in_overload = any(now_s < each.backlog.busy_until_s for each in part.asked)
+        if is_in_overload and (link.late or now_s < link.backlog.busy_until_s):
+            return False
+        is_affordable = self._repeats.take(len(part.ids), now_s)
+        self._has_news |= not is_affordable  # the budget comes back without any
+        return is_affordable
 
     def _watch(self, unasked_since_s: float = float("inf")) -> None:
         for link in self.links.values():
@@ -262,6 +293,8 @@ class Replicas:
             link = self.links.get(replica)
             if link is None or link.position < min_position:
                 continue
+            if best is not None and best.stale and self._would_be_swamped(link, now_s):
+                continue
             on_probation = self._probations[replica].share(now_s) < share_needed
             if best is not None:  # a stand-in with no time to spare is no better than that
                 on_probation |= link.late or now_s < link.backlog.busy_until_s
@@ -275,6 +308,21 @@ class Replicas:
         if best is not None and best.stale and self._is_connecting():
             return None  # another may be fresh
         return best
+
+    def _would_be_swamped(self, link: Link, now_s: float) -> bool:
+        """Whether it cannot stand in for a stale worker. A marked row is better than a refusal.
+
+        If most are stale, the first to be fresh again would get all reads at once. So they take
+        only what they answer promptly.
+        """
+        is_late = link.full or link.delay_s(now_s) > link.late_after_s()
+        if not ((wait_s := link.backlog.wait_s(now_s)) or is_late):
+            return False
+        stale = [each.stale for each in self.links.values() if each.position != UNPUBLISHED]
+        if is_late and 2 * sum(stale) > len(stale):
+            return True
+        # One worker's trouble marks no read that could still be answered.
+        return wait_s > (MAX_WAIT_S if sum(stale) == 1 else MAX_WAIT_S / 2)
 
     def _former_lead(self, now_s: float) -> int:
         """Of stale workers the less stale are wanted, but one alone cannot carry all reads."""
@@ -299,15 +347,6 @@ class Replicas:
 def _forget_asking(link: Link, part: PartitionRead) -> None:
     for each in (part, *part.pieces):
         each.asked.remove(link)
-
-
-def _is_worth_asking(link: Link, part: PartitionRead) -> bool:
-    now_s = time.monotonic()
-    if link.full or link in part.asked or part.deadline < now_s:
-        return False
-    # A second copy adds to an overload, so it goes only to a worker that has no part in that.
-    is_in_overload = part.asked and any(now_s < each.backlog.busy_until_s for each in part.asked)
-    return not (is_in_overload and (link.late or now_s < link.backlog.busy_until_s))
 
 
 def _state(link: Link, part: PartitionRead) -> str:

@@ -25,6 +25,8 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.forks import NO_FORK
 
 LAST_RESORTS = 2
+# With more, a stretch has counterparts enough, and last resorts would link relays to all workers.
+MOST_TEAMS_WITH_LAST_RESORTS = 7
 # With more teams than these, a worker would ask each for a pause of over 25 ms.
 MOST_TEAMS_PER_WORKER_CORE = 16
 MOST_TEAMS = 64
@@ -71,11 +73,12 @@ def stretches(
     own = by_host.get(placement.own_host or "") or chance.choice(teams)
     members = {relay for team in teams for relay in team}
     in_no_team = [relay for relay in relays if relay not in members]
+    helping = teams if len(teams) <= MOST_TEAMS_WITH_LAST_RESORTS else []
     choices = []
     for stretch, first in enumerate(own):
         others = [team[stretch] for team in teams if team is not own]
         chance.shuffle(others)
-        strangers = [relay for team in teams for relay in team if relay != team[stretch]]
+        strangers = [relay for team in helping for relay in team if relay != team[stretch]]
         last_resorts = chance.sample(strangers, min(LAST_RESORTS, len(strangers)))
         choices.append([first, *others, *in_no_team, *last_resorts])
     return choices

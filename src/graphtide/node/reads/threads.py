@@ -66,6 +66,7 @@ _CLOCK, _CPU_CLOCK = time.CLOCK_BOOTTIME, time.CLOCK_THREAD_CPUTIME_ID
 _ROWS, _STATUS, _EXPIRED = int(Answer.ROWS), int(Answer.STATUS), int(Answer.EXPIRED)
 _ABSENT, _WAITING, _TAKEN = range(3)  # the states of a connection
 _TURNS, _READS, _IDS, _STALE_IDS, _EXPIRED_IDS, _BUSY_IDS = range(6)
+_EAGER_WATCHES = _BUSY_IDS + 1  # counted like those, but only until it is next looked at
 
 _CONNECTION = np.dtype(
     [
@@ -197,7 +198,7 @@ class ReadThreads:
 
     @property
     def counters(self) -> ReadCounters:
-        return ReadCounters(*self._shared.totals.tolist())
+        return ReadCounters(*self._shared.totals[:_EAGER_WATCHES].tolist())
 
     def set_source(self, function: Any, argument: int, contexts: Sequence[int]) -> None:
         """Until this is called, once, nothing is published.
@@ -219,6 +220,12 @@ class ReadThreads:
     def set_core_share(self, share: float) -> None:
         """How much of its core each thread may take, beyond `ASSURED_IDS_PER_S`."""
         self._control["core_share"] = share
+
+    def take_hurry(self) -> bool:
+        """Whether an eager watch has come since the last call."""
+        if is_hurried := bool(self._shared.totals[_EAGER_WATCHES]):
+            self._shared.totals[_EAGER_WATCHES] = 0
+        return is_hurried
 
     def add(self, descriptor: int, session: int) -> None:
         """Take over a socket that does not block, and send it a status."""
@@ -287,7 +294,7 @@ def _share(
         ownership,
         width,
         control,
-        totals=np.zeros(_BUSY_IDS + 1, np.int64),
+        totals=np.zeros(_EAGER_WATCHES + 1, np.int64),
         states=_table(np.int64, 1).ravel(),
         connections=_table(_CONNECTION, 1).ravel(),
         inboxes=_table(np.int64, _TURN_WORDS),
@@ -358,6 +365,8 @@ def _parse(shared: _Shared, space: _Space, descriptor: int, now_s: float) -> tup
             break
         if count == 0:
             connection.watched, connection.is_watching = inbox[at + 1], True
+            if inbox[at] >> 32 & 1:  # the header's flag
+                fetch_add(shared.totals, _EAGER_WATCHES, 1)
         elif inbox.view(np.float64)[at + 2] < now_s:
             fetch_add(shared.totals, _EXPIRED_IDS, count)
             space.counts[reads], reads = 0, reads + 1

@@ -61,6 +61,7 @@ class Driver:
         self.edge_ends = 0
         self.has_mesh = False
         self.dump_memory_bytes = 0  # any thread may set it
+        self.is_hurried: Callable[[], bool] = lambda: False
         self.fullness: dict[str, float] = {}
         self._hubs_due_s, self._edges = 0.0, EdgeCounter(worker.graph)
         self._least_listed = 0  # degree
@@ -120,7 +121,7 @@ class Driver:
         # Log readers set the pace. The others wait for them in the next window's first round.
         is_pressed = self.worker.is_cut_short
         if isinstance(self.feed, LogFeed) and not (self.feed.offer().behind or is_pressed):
-            time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))
+            pacing.rest(ended_s + pacing.rest_s(cost_s), self.is_hurried)
 
     def _catches_up(self, cost_s: float) -> bool:
         """After a setback, limit the next window, and say whether batches still queue for that.

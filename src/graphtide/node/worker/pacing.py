@@ -6,7 +6,9 @@ rest grows with the cost of a window only while the two together stay far below 
 """
 
 import math
+import time
 from collections import deque
+from collections.abc import Callable
 from statistics import median
 
 MIN_REST_S = 0.015
@@ -26,6 +28,14 @@ def rest_s(window_cost_s: float) -> float:
     """The time from the end of a window that took `window_cost_s` to the start of the next."""
     wanted_s = max(MIN_REST_S, REST_PER_COST * window_cost_s)
     return max(0.0, min(wanted_s, MAX_PACED_PERIOD_S - window_cost_s))
+
+
+def rest(until_s: float, is_hurried: Callable[[], bool]) -> None:
+    """It ends early for reads that have lost a replica which was ahead, and wait for this one."""
+    while (left_s := until_s - time.monotonic()) > 0:
+        time.sleep(min(left_s, MIN_REST_S))
+        if is_hurried():
+            return
 
 
 def copying_s(window_cost_s: float) -> float:

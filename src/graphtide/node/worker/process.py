@@ -194,6 +194,7 @@ class WorkerProcess:
         if workers == 1:
             turns = RebuildTurns(self._log, assignment.replica, worker, driver.traffic)
             tasks.create_task(turns.run())
+        driver.is_hurried = server.threads.take_hurry
         epochs = Epochs(ownership, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())
         copies = CopyWatch(self._log, snapshots, assignment.partition)

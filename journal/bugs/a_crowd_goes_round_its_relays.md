@@ -1,0 +1,14 @@
+# Clients that went round slow relays kept nearly all reads failing
+
+**How it showed.** 83 clients began to read from 940 workers through 12 relays. They got 2% of their ids, and ended two minutes late. Their machines were full, and workers dropped connections that had not greeted them in time.
+
+**Found by.** [The second rehearsal](../runs/sharded-rehearsal.md#what-it-found).
+
+**Cause.** A client asked a worker itself when no relay had brought its rows for 0.4 s, and all workers when a stretch had no relay up. In a crowd that is tens of thousands of TLS handshakes, which make the relays later still. The links were then kept for ever.
+
+**Fix.** Where relays times workers exceed 4,096, clients stay with the relays, and call at most two new ones of a stretch at a time. With eight teams or more they do not try relays of other stretches, which would each have to link to those workers too.
+The last two parts are by reasoning: the rehearsal had one team.
+
+**Test.** `test_a_crowd_stays_with_its_relays_though_all_fail`.
+
+**Cost.** In such a cluster, reads of a partition fail while all its relays are down or cut off from it, even if the client could reach the worker.

@@ -1,0 +1,22 @@
+# After a failover, reads waited for a copy that was resting (fixed, with a limit)
+
+**How it showed.** One of two copies was paused. Three reads with a timeout of 0.2 s failed, since the other was two positions behind what their client had seen.
+
+**Found by.** [The check of 0.4.0's promises](../runs/promises-of-0.4.0.md).
+
+**Cause.** A worker rests for twice as long as its last window took, up to 0.27 s, and nothing told it that reads were waiting. The time counts waiting for a core.
+In the same scenario on three full cores, windows took 8 ms when they were left alone and 90 on average, so even a light load earned long rests. That run failed no such read, and the first one's record was not kept.
+So this is the cause by the code and by a test, and not by that record.
+
+| option | |
+|---|---|
+| Read only positions that a second copy has too | No read would wait. But every answer would be a window older, and workers keep only one view. |
+| End the rest for any read that waits | Each `at_least` would then have windows run back to back. |
+| **Chosen:** end it only for a position that was already read from a worker which is now lost, or slow without being overloaded | |
+
+**Fix.** The client or relay then sends the others an *eager* watch, with a flag that requests already had. A resting worker looks for one every 15 ms. Earlier releases ignore the flag.
+
+**Test.** `test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one`. We then paused one of two copies twice, killed one and stalled one, on three full cores.
+Of 21,762 reads none was marked, and none failed at a failover. One with a timeout of 0.5 s failed 4 s after the last recovery, waiting for a position that neither copy had yet.
+
+**The limit.** The other copy must still finish its window and compute one more, or positions would go backwards. A sharded replica is no quicker, since its other workers go on resting.
