@@ -64,6 +64,23 @@ async def test_its_reads_are_answered_and_marked_while_the_log_is_away(relays):
         assert not (await cluster.read(ONE, reader=reader)).stale.any()
 
 
+@pytest.mark.parametrize("relays", [0, 1], ids=["many workers", "relayed"])
+@on_loop
+async def test_connecting_waits_for_workers_that_it_does_not_link_to(relays, monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.reader.MAX_WORKERS_TO_MEET", 1)
+    monkeypatch.setattr("graphtide.client.read.reader.MEETING_S", 20)
+    monkeypatch.setattr("graphtide.client.read.reader.PROMISE_S", 40)
+    monkeypatch.setattr("graphtide.client.read.unproven.PROMISE_S", 0.1)
+    async with fake_cluster(2, relays=relays) as cluster:
+        cluster.recent_positions = [7] * 3 + [0] * 17
+        connecting = asyncio.create_task(cluster.add_reader())
+        await asyncio.sleep(0.3)
+        assert not connecting.done()
+        for worker in cluster.values():
+            worker.publish(7)
+        assert len((await connecting)._route.direct._partitions) < 2
+
+
 @on_loop
 async def test_connecting_waits_for_a_worker_that_was_frozen_together_with_the_log():
     async with fake_cluster(1) as cluster:

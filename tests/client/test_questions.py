@@ -160,3 +160,31 @@ async def test_a_caller_is_not_served_while_it_leaves_its_replies_unread():
         assert len(asked) < 50
         assert [(await client.relayed())[1] for _ in range(150)] == list(range(150))
         client.writer.close()
+
+
+@on_loop
+async def test_rows_that_are_read_with_assuming_are_counted():
+    async with fake_cluster(1) as cluster:
+        for mark in (0, STALE, 0):
+            answer_with(cluster[0, 0], 3, mark)
+            await assume(cluster)
+        await look(cluster, "features")
+        counters = cluster[0, 0].server.counters
+        assert (counters.ids, counters.stale_ids) == (3, 1)
+
+
+@on_loop
+async def test_a_reply_needs_proof_if_its_question_did_however_late_it_comes(monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.frozen_clocks.PROMISE_S", 0.1)
+    async with fake_cluster(1) as cluster:
+        cluster.recent_positions = [9] * 20
+        await cluster.add_reader()
+        old, loop = Reply(Outcome.DONE, 0, 5, 7, bytes(4 * WIDTH)), asyncio.get_running_loop()
+
+        def reply_late(_question, reply):
+            loop.call_later(0.2, reply, old)
+            answer_with(cluster[0, 0], 5)
+
+        cluster[0, 0].server.on_question = reply_late
+        with pytest.raises(Unavailable):
+            await look(cluster, "features", 0.5)

@@ -288,3 +288,17 @@ async def test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one(
         await asyncio.to_thread(pacing.rest, time.monotonic() + 6, is_hurried)
         cluster[1, 0].publish(9)
         await reading
+
+
+@on_loop
+async def test_an_idle_client_learns_that_a_stale_copy_has_recovered(monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.replicas.IDLE_AFTER_S", 0)
+    async with fake_cluster(1, 2) as cluster:
+        cluster[0, 0].stale = True
+        reader = await cluster.add_reader()
+        link = reader._route.direct._partitions[0].links[0]
+        await until(lambda: link.trouble is None)
+        cluster[0, 0].stale = False
+        await until(lambda: not link.stale)
+        cluster[1, 0].stale = True
+        assert not (await cluster.read(IDS, reader=reader)).stale.any()

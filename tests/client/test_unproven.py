@@ -2,11 +2,13 @@
 
 import asyncio
 import time
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
 from graphtide.client.read import direct, recent_positions, unproven
+from graphtide.client.read.reader import ReplicaSetReader
 from graphtide.client.read.recent_positions import RecentPositions
 from tests.client.fakes import fake_cluster, ids_of, on_loop, until
 from tests.client.test_frozen_clocks import ONE, let_time_pass_without_the_workers
@@ -18,6 +20,7 @@ each_route = pytest.mark.parametrize("relays", [0, 1], ids=["direct", "relayed"]
 @pytest.fixture(autouse=True)
 def connecting_does_not_wait(monkeypatch):
     monkeypatch.setattr(direct, "PROMISE_S", 0)
+    monkeypatch.setattr(ReplicaSetReader, "_await_position_by_reading", AsyncMock())
 
 
 @each_route

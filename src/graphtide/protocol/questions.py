@@ -70,6 +70,7 @@ class Question(NamedTuple):
     at_least: int
     body: bytes
     range: int = 0  # of one of its ids, which says what replica to ask first
+    caller: int = 0  # not sent. By this a server tells its connections apart
 
     def encode(self, ticket: int) -> bytes:
         return HEADER.pack(len(self.body), ticket, *self[:3], self.range) + self.body

@@ -1,10 +1,13 @@
 """Which questions a worker answers, and in what order."""
 
 import asyncio
+import threading
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
 
 from graphtide.node.reads import desk
 from graphtide.node.worker.answers import Answerer
@@ -60,3 +63,32 @@ async def test_a_stale_worker_puts_off_what_cannot_be_marked():
     answerer.handle(features_question(), replies.append)
     await until(lambda: replies)
     assert replies == [Reply(Outcome.LATER, STALE, body=b"it is stale")]
+
+
+@pytest.mark.parametrize("other", [{"caller": 2}, {"topic": Topic.EDGES}, {"body": b""}], ids=str)
+@on_loop
+async def test_a_backlog_of_dear_questions_makes_no_other_lose_its_turn(other, monkeypatch):
+    monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 600)
+    answerer, _, _ = answerer_at(desk.QuestionDesk())
+    begun, replies, may_end = [], [], threading.Event()
+
+    def compute(question, _base):
+        begun.append(question)
+        may_end.wait(20)
+        return b"rows"
+
+    answerer._parse = lambda question: (None, partial(compute, question))
+    answerer.handle(dear := Question(Topic.ASSUMING, 0, 0, bytes(8000), caller=1), bool)
+    await until(lambda: begun)
+    for _ in range(20):
+        answerer.handle(dear, replies.append)
+    answerer.handle(small := dear._replace(**other), replies.append)
+
+    monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 0.01)
+    answerer.handle(dear._replace(caller=3), replies.append)
+    await until(lambda: replies)
+    assert [reply[:2] for reply in replies] == [(Outcome.LATER, 0)]
+
+    may_end.set()
+    await until(lambda: len(replies) == 22)
+    assert begun[:3] == [dear, small, dear]

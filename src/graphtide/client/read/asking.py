@@ -86,7 +86,8 @@ class QuestionLink(ServerChannel):
             self._hang_up(GIBBERISH)
             return
         (asked_s, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
-        if mark := self._judge_clock(asked_s):
+        arrived_s = self._clock_s - (self.heard_s - asked_s)  # at the earliest. It was marked then
+        if mark := self._judge_clock(asked_s) or self._frozen_clock.mark_at(arrived_s):
             reply = reply._replace(mark=reply.mark | mark)
         if reply.outcome == Outcome.LATER or reply.mark & STALE:
             self._unfit_until_s = time.monotonic() + UNFIT_FOR_S

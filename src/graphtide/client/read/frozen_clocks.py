@@ -35,6 +35,10 @@ class FrozenClockDetector:
             self._unproven_until_s = clock_s + PROMISE_S
         self._least_s = max(self._least_s, clock_s - _SLOWEST_RATE * heard_s)
         self._heard_s = heard_s
+        return self.mark_at(clock_s)
+
+    def mark_at(self, clock_s: float) -> int:
+        """The mark that all answers so far earn for what the server believed at that time."""
         if clock_s < self._doubted_until_s:
             return STALE
         return UNPROVEN if clock_s < self._unproven_until_s else 0

@@ -4,8 +4,10 @@ A bundle leaves when the pacer says so, or as soon as it is full.
 """
 
 import asyncio
+import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -25,12 +27,13 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.questions import MAX_QUESTION_IDS
-from graphtide.protocol.reads import MAX_IDS
+from graphtide.protocol.reads import MAX_IDS, PROMISE_S
 
 FULL_IDS_PER_WORKER = 512  # enough to be worth a message, however many workers there are
 FULL_IDS_PER_SLICE = 1024  # of a partition
 MAX_BUNDLE_IDS = 8 * MAX_IDS
 MAX_WORKERS_TO_MEET = 32  # beyond that, a client that never reads should not link to them all
+TRIAL_IDS_PER_SLICE = 8
 CLOSED = "the client is closed"
 
 
@@ -88,11 +91,26 @@ class ReplicaSetReader:
         """Get ready for a first read, where that is cheap."""
         began_s = time.monotonic()
         self._recent.bounds(began_s)  # so that the log is asked meanwhile
-        if not self._has_relays and self.replica_set.workers <= MAX_WORKERS_TO_MEET:
+        meets_all = not self._has_relays and self.replica_set.workers <= MAX_WORKERS_TO_MEET
+        if meets_all:
             await self._route.direct.meet_workers()
         bounds = await self._recent.learn(began_s, began_s + 2 * MEETING_S)
         # Or else the first read would wait for that position, and its timeout may be short.
-        await self._route.direct.await_position(*bounds)
+        if meets_all:
+            await self._route.direct.await_position(*bounds)
+        elif bounds.stale_below < bounds.fresh_from:
+            await self._await_position_by_reading(*bounds)
+
+    async def _await_position_by_reading(self, stale_below: float, position: float) -> None:
+        """A replica's workers publish each window together, so one partition speaks for all."""
+        workers, slices = self.replica_set.workers, self.replica_set.slices.in_partition
+        ids = random.Random().randrange(1 << 32) + np.arange(TRIAL_IDS_PER_SLICE * workers * slices)
+        owners = self.replica_set.partitioner.owners(ids, workers)
+        ids = ids[owners == owners[0]]
+        with suppress(Unavailable):  # one that is down must not hold up connecting
+            found = (await self._gather(ids, 0, time.monotonic() + MEETING_S)).positions
+            if stale_below <= found.max() < position:
+                await self._gather(ids, int(position), time.monotonic() + PROMISE_S - MEETING_S)
 
     def read(self, ids: Int64s, at_least: int, deadline: float) -> Awaitable[ReadResult]:
         """Read checked ids, int64 [n]. Many ids go a piece at a time, so that others get by."""

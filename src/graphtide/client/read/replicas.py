@@ -201,6 +201,8 @@ class Replicas:
             self._watch()
         elif len(self.links) > 1 and time.monotonic() - self._used_s < IDLE_AFTER_S:
             self._watch(unasked_since_s=time.monotonic() - UNASKED_S)
+        if link.stale and len(self._greetings) > 1:
+            link.watch()  # even while idle, since no read would go there and learn that it is well
 
     def _look_again(self) -> None:
         """At the parts that are held up or late: now, or else at a `check` after the rest."""

@@ -147,7 +147,7 @@ class QuestionConnection(asyncio.Protocol):
         if len(received) < HEADER.size + size or self._unsent_bytes() > _BUFFER_BYTES:
             return False
         question = Question._make(
-            [*fields, bytes(received[HEADER.size : HEADER.size + size]), id_range]
+            [*fields, bytes(received[HEADER.size : HEADER.size + size]), id_range, id(self)]
         )
         del received[: HEADER.size + size]
         self._expect(0)

@@ -29,7 +29,7 @@ from graphtide.node.reads.threads import (
 )
 from graphtide.protocol import reads
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
+from graphtide.protocol.questions import ASKS, Outcome, Question, Reply, Topic
 from graphtide.protocol.reads import GREETING, MAX_IDS, MAX_SILENCE_S
 from graphtide.protocol.tls import is_encrypted
 
@@ -102,7 +102,8 @@ class ReadServer:
         self._is_closed = False
         self._clients: dict[int, _Connection] = {}  # by descriptor
         self._pause_s = self._announced_s = 0.0
-        self._refusals = 0
+        self._refusals = self._assumed_ids = self._stale_assumed_ids = 0
+        self._row_bytes = 4 * width
         self.desk = QuestionDesk()
         self.on_question: Handler = lambda _, reply: reply(_LOADING)
         self.on_publication: Callable[[], None] = lambda: None
@@ -117,7 +118,10 @@ class ReadServer:
 
     @property
     def counters(self) -> ReadCounters:
-        return replace(self.threads.counters, refusals=self._refusals)
+        counters = replace(self.threads.counters, refusals=self._refusals)
+        counters.ids += self._assumed_ids
+        counters.stale_ids += self._stale_assumed_ids
+        return counters
 
     async def start(self, host: str, port: int = 0) -> int:
         """Listen, and return the port."""
@@ -164,7 +168,13 @@ class ReadServer:
                 connection.close()
 
     def _take_question(self, question: Question, reply: Callable[[Reply], None]) -> None:
-        self.on_question(question, reply)
+        def count_and_reply(answer: Reply) -> None:
+            if answer.outcome == Outcome.DONE:
+                self._assumed_ids += (ids := len(answer.body) // self._row_bytes)
+                self._stale_assumed_ids += ids if answer.mark else 0
+            reply(answer)
+
+        self.on_question(question, count_and_reply if question.topic == Topic.ASSUMING else reply)
 
     def _objection(self, greeting: bytes, connection: _Connection) -> str | None:
         if objection := reads.objection_to(greeting, self._digest):

@@ -3,6 +3,9 @@
 Most reads with `assuming` take a tenth of a millisecond, and are answered on the event loop,
 whether or not a window is running. Any other question goes to a thread, which answers it between
 two windows. That thread rests in proportion to how long it has held the windows up.
+
+Callers take turns at that thread. So do each caller's topics and sizes of question, since a gateway
+or a relay is one caller for many.
 """
 
 import asyncio
@@ -10,9 +13,8 @@ import hmac
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from functools import partial
-from queue import SimpleQueue
 from typing import NamedTuple
 
 from graphtide.dataflow.overlays.assuming import Assumer
@@ -22,6 +24,7 @@ from graphtide.dataflow.worker import Worker
 from graphtide.model.weights import Model
 from graphtide.node.reads.desk import QuestionDesk
 from graphtide.node.startup import crash
+from graphtide.node.worker.fair_queue import FairQueue
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.view import ServedView
 from graphtide.protocol import questions
@@ -35,6 +38,7 @@ SHARE_OF_TIME = 0.25  # for which the thread may hold up windows
 LONGEST_VISIT_S = 0.02  # after which it takes no further question until it has let a window by
 
 _BURST_S = 0.2
+_NO_TIME = "it has had no time between two windows"
 
 _Compute = Callable[[Base], bytes | None]
 
@@ -58,7 +62,7 @@ class Answerer:
         self._early: list[_Job] = []  # for a position that is not published yet
         self._resumed: deque[_Job] = deque()  # those that wait for a turn at the desk
         self._review: asyncio.TimerHandle | None = None
-        self._slow: SimpleQueue[tuple[_Job, int, _Compute]] = SimpleQueue()
+        self._slow: FairQueue[tuple[_Job, int, _Compute]] = FairQueue()
         threading.Thread(target=self._run, name="questions", daemon=True).start()
 
     def handle(self, question: Question, reply: Callable[[Reply], None]) -> None:
@@ -104,8 +108,17 @@ class Answerer:
             reply = _attempt(quickly, base, mark) if base and quickly else None
         if reply:
             job.reply(reply)
-        else:
-            self._slow.put((job, mark, patiently))
+            return
+        question = job.question
+        lane = question.caller, question.topic, len(question.body).bit_length() // 3
+        self._slow.put(lane, (job, mark, patiently))
+        self._loop.call_later(job.until_s - time.monotonic(), self._put_off, lane, job.until_s)
+
+    def _put_off(self, lane: Hashable, until_s: float) -> None:
+        """On time, so that the caller has asked again by the end of the thread's rest."""
+        while overdue := self._slow.withdraw(lane, lambda each: each[0].until_s <= until_s):
+            job, mark, _ = overdue
+            job.reply(_later(_NO_TIME, mark))
 
     def _parse(self, question: Question) -> tuple[_Compute | None, _Compute]:
         graph = self._graph
@@ -146,12 +159,12 @@ class Answerer:
             while True:
                 is_due = base and time.monotonic() <= job.until_s
                 reply = _attempt(compute, base, mark) if base and is_due else None
-                reply = reply or _later("it has had no time between two windows", mark)
+                reply = reply or _later(_NO_TIME, mark)
                 self._loop.call_soon_threadsafe(job.reply, reply)
                 held_s = time.monotonic() - began_s
-                if not base or self._slow.empty() or held_s > LONGEST_VISIT_S:
+                if not base or held_s > LONGEST_VISIT_S or not (more := self._slow.get_if_any()):
                     return held_s
-                job, mark, compute = self._slow.get()
+                job, mark, compute = more
 
 
 def _assume(
