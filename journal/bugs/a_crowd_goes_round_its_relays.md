@@ -2,7 +2,7 @@
 
 **How it showed.** 83 clients began to read from 940 workers through 12 relays. They got 2% of their ids, and ended two minutes late. Their machines were full, and workers dropped connections that had not greeted them in time.
 
-**Found by.** [The second rehearsal](../runs/sharded-rehearsal.md#what-it-found).
+**Found by.** The second rehearsal of a large sharded cluster.
 
 **Cause.** A client asked a worker itself when no relay had brought its rows for 0.4 s, and all workers when a stretch had no relay up. In a crowd that is tens of thousands of TLS handshakes, which make the relays later still. The links were then kept for ever.
 
