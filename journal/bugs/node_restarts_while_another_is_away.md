@@ -30,4 +30,4 @@ Having B store each entry before it is acknowledged would do, but then any one s
 once for the absent node's answer. That would cover a planned restart, and no crash. It has not been built. The peer would have to forget it on hearing any later run of that node,
 and could not know of a run that an operator had vouched for while the two were cut off from each other.
 
-**Test.** `test_a_node_starts_by_itself_without_one_that_is_gone` is expected to fail.
+**Test.** `test_a_node_starts_by_itself_without_one_that_is_gone` is expected to fail. It kills the node, and a planned stop leaves no more evidence than that.

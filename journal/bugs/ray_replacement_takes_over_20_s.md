@@ -29,7 +29,8 @@ its worker in place, and the last calls spare a worker that has come back, so we
 The 20 s were our own target, and nothing that we do bounds the time that full cores take to start a process. So `docs/deployment.md` now promises 10 s plus that time.
 
 **Test.** The last two in `tests/cluster/ray/test_placer.py`, and `test_a_lost_holder_is_not_waited_for_again_unless_it_answers`.
-`test_a_lost_worker_is_replaced_within_20_s` is expected to fail on busy cores. It is the last in its file, so no other test depends on the machines that it kills.
+`test_a_lost_worker_is_replaced_within_20_s_on_full_cores` is expected to fail. It counts the heartbeats until the placer would start any successor, and adds the 12 s that were measured above.
+It replaces a test on a real Ray, whose outcome depended on how busy the machine was. A spare that was started after two silent heartbeats, and dismissed if the worker returned, would save 6 s.
 
 **Cost.** A worker's configuration has a new field. While a machine is dead, a silent worker has 10 s and a starting one 80 s, as at other times, and no longer up to twice that.
 A placer that has been restarted knows of no earlier loss, so that successor waits as before.

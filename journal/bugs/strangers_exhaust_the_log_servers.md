@@ -25,3 +25,10 @@ So a seccomp filter had the kernel ask the node before each `accept4`, and the a
 the servers kept 500 free, and the slowest write took 0.4 s. But it brought back the first bug. Under that one's flood, on three cores, it failed in both runs, in one with writes
 that timed out after 15 s, where without the filter the slowest took 1.8 s. Probably accepting fell behind, so that a route which dropped had to wait among the strangers.
 A server also accepted nobody while its parent hung. Filtering on the server's own socket would need `pidfd_getfd`, which a container's default profile denies.
+
+**No setting is a safe default.** By the source of nats-server 2.15.1, it opens both ports itself, for TCP only, and accepts without any bound or list of addresses. It cannot be handed a socket that has a filter.
+Shorter times for a login only raise the rate that a flood needs, and would shut out nodes on slow networks or cores.
+
+**A design that is not built.** Both ports listen on loopback only. A `Listener`, which bounds strangers by host, takes their place, and joins a caller to the server with `splice`, so that no bytes pass through Python.
+At the route port it takes only the peers' addresses. At the other it cannot see a login inside TLS, so nodes would first have to prove their token to it, which changes the protocol.
+It also puts a process of ours on the path of every write, whose cost and failures would have to be measured.

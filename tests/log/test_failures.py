@@ -97,6 +97,7 @@ def test_an_operator_can_start_without_a_node_that_is_gone(tmp_path):
     run(tmp_path, scenario)
 
 
+@pytest.mark.timeout(60)
 @pytest.mark.xfail(reason="journal/bugs/node_restarts_while_another_is_away.md", strict=True)
 def test_a_node_starts_by_itself_without_one_that_is_gone(tmp_path):
     async def scenario(cluster, history):

@@ -8,9 +8,8 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -31,10 +30,10 @@ PATIENCE_S = 180
 
 
 class Ray:
-    """Started with the settings of `docs/deployment.md`."""
+    """Started with the settings of `docs/deployment.md`, but for how long it waits for a head."""
 
-    def __init__(self, root: Path) -> None:
-        self._root = root
+    def __init__(self, root: Path, head_patience_s: int) -> None:
+        self._root, self._head_patience_s = root, head_patience_s
         [self._port] = free_ports(1)
         self.address = f"{HEAD}:{self._port}"
         self._machines: dict[str, subprocess.Popen[bytes]] = {}
@@ -71,7 +70,7 @@ class Ray:
 
     def _start(self, host: str) -> None:
         environment = os.environ | {
-            "RAY_gcs_rpc_server_reconnect_timeout_s": "31536000",
+            "RAY_gcs_rpc_server_reconnect_timeout_s": str(self._head_patience_s),
             "RAY_health_check_failure_threshold": "1000000000",
             "RAY_gcs_storage": "rocksdb",
             "RAY_gcs_storage_path": str(self._root / "gcs"),
@@ -104,21 +103,27 @@ class Ray:
         assert ended() is None, output.read_text()
 
 
-@pytest.fixture(scope="module")
-def ray() -> Iterator[Ray]:
+@contextmanager
+def running_ray(*hosts: str, head_patience_s: int = 31536000) -> Iterator[Ray]:
     root = Path(tempfile.mkdtemp(prefix="ray"))  # short, since it holds Unix sockets
-    ray = Ray(root)
+    ray = Ray(root, head_patience_s)
     try:
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("RAY_AUTH_MODE", "token")
             patch.setenv("RAY_AUTH_TOKEN", secrets.token_hex(16))
             patch.delenv("GRAPHTIDE_CORES")  # each machine has one CPU
-            ray.start(HEAD, *MACHINES)
+            ray.start(HEAD, *hosts)
             yield ray
     finally:
         ray.kill_all()
         eventually(lambda: not processes_naming(root))
         shutil.rmtree(root)
+
+
+@pytest.fixture(scope="module")
+def ray() -> Iterator[Ray]:
+    with running_ray(*MACHINES) as ray:
+        yield ray
 
 
 @pytest.fixture(scope="module")
@@ -259,23 +264,3 @@ def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) 
         Expected().check_and_write(other)
     finally:
         processes.stop([ClusterFolder.at(other).run(name) for name in (PLACER, GATEWAY)])
-
-
-@pytest.mark.xfail(reason="journal/bugs/ray_replacement_takes_over_20_s.md", raises=TimeoutError)
-def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
-    """Last, so that no other test depends on the machines that it kills and starts."""
-    if (other := folder.with_name("other")).exists():
-        succeed(start("down", "--dir", other))
-        eventually(lambda: not processes_naming(other))
-    ray.start(*ray.dead())
-    succeed(start("up", "--dir", folder))
-    await_healthy(folder)
-    lost = nodes(folder, "worker")[0].host
-    ray.kill(lost)
-    began_s = time.monotonic()
-    eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {lost, ""}) == 2)
-    took_s = time.monotonic() - began_s
-    ray.start(lost)
-    await_healthy(folder)
-    if took_s > 20:
-        raise TimeoutError(f"it took {took_s:.1f} s")

@@ -1,6 +1,9 @@
 """Which spares the placer starts and dismisses, from one heartbeat to the next."""
 
-from graphtide.cluster.ray.placement import Machine, PlacedWorker, Size, WorkerPool
+import pytest
+
+from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Size, WorkerPool
+from graphtide.cluster.ray.placer import HEARTBEAT_S
 from graphtide.cluster.ray.spares import (
     HEARTBEATS_PER_TRY,
     MOST_TRIES,
@@ -91,3 +94,14 @@ def test_a_spare_gives_way_to_a_worker_that_has_no_room() -> None:
     cluster = Cluster()
     cluster.beat("a", CUT_OFF)
     assert cluster.beat("a", CUT_OFF, has_room=False) == "a"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/ray_replacement_takes_over_20_s.md")
+def test_a_lost_worker_is_replaced_within_20_s_on_full_cores() -> None:
+    start_s = 12.0  # until a new worker held the assignment there, in the quicker of two runs
+    cluster, absences, silent_s = Cluster(), Absences(), 0.0
+    hosts, lost = cluster.beat("a"), absences.lost(["first"], ["first"])
+    while hosts == "a" and not lost:
+        hosts, lost = cluster.beat(), absences.lost(["first"], [])
+        silent_s += HEARTBEAT_S
+    assert silent_s + start_s <= 20

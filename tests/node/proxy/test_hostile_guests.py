@@ -166,6 +166,7 @@ def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogClus
     assert asyncio.run(read()) > 0.9 * (reads - 1) * size_bytes / ANSWER_BYTES_PER_S
 
 
+@pytest.mark.timeout(60)
 @pytest.mark.xfail(reason="journal/bugs/strangers_exhaust_the_log_servers.md")
 def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path) -> None:
     with LogCluster(tmp_path, sequencers=False) as cluster, contextlib.ExitStack() as strangers:
