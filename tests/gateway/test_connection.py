@@ -3,11 +3,13 @@
 import asyncio
 import re
 import socket
+import time
 import tracemalloc
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext, suppress
 
 import pytest
+import uvicorn
 import uvloop
 
 from graphtide.gateway.channel import nearby
@@ -123,3 +125,24 @@ def test_garbage_is_refused_in_json_like_any_other_failure() -> None:
     head, body = answers(b"\0garbage\r\n").split(b"\r\n\r\n")
     assert b"content-type: application/json" in head
     assert body == b'{"error":"InvalidInput","message":"Invalid HTTP request received."}'
+
+
+def test_a_request_that_came_during_a_pause_is_answered_and_an_idle_connection_ends() -> None:
+    async def main() -> bytes:
+        async with connected() as (reader, writer):
+
+            def pause() -> None:
+                with socket.socket(fileno=socket.dup(own_end.fileno())) as caller:
+                    caller.sendall(request("HEAD /v1/log"))
+                time.sleep(uvicorn.Config("").timeout_keep_alive + 0.1)
+
+            own_end = writer.get_extra_info("socket")
+            writer.write(request("HEAD /v1/log"))
+            await reader.readuntil(b"\r\n\r\n")
+            # As after a signal, the loop wakes from its poll, and turns to its timers next.
+            loop, (ready, other) = asyncio.get_running_loop(), socket.socketpair()
+            with ready, other:
+                loop.add_writer(ready, lambda: (loop.remove_writer(ready), pause()))
+                return await reader.read()
+
+    assert uvloop.run(main()).startswith(b"HTTP/1.1 200")

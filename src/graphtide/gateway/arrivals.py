@@ -74,13 +74,13 @@ class UnreadBytes:
         if self._since_s == math.inf or self._transport.is_closing():
             return
         now_s = asyncio.get_running_loop().time()
-        if not (waiting_bytes := self._waiting_bytes()):
+        if not (waiting_bytes := self.waiting_bytes()):
             self._since_s = math.inf
         elif self._counted_bytes <= 0:  # or a caller who always keeps ahead would seem ever older
             self._since_s, self._counted_s = self._counted_s, now_s
             self._counted_bytes = waiting_bytes + _TLS_RECORD_BYTES
 
-    def _waiting_bytes(self) -> int:
+    def waiting_bytes(self) -> int:
         connection = self._transport.get_extra_info("socket")
         in_kernel = fcntl.ioctl(connection.fileno(), termios.FIONREAD, bytes(4))
         undecrypted: int = getattr(self._transport, "get_read_buffer_size", int)()

@@ -144,6 +144,15 @@ class Connection(HttpToolsProtocol):
             if not self.transport.is_closing():
                 self.flow.resume_reading()
 
+    def timeout_keep_alive_handler(self) -> None:
+        """After a pause, timers run before the requests that came meanwhile are read."""
+        if not self.transport.is_closing() and self.flow.unread.waiting_bytes():
+            self.timeout_keep_alive_task = self.loop.call_later(
+                self.timeout_keep_alive, self.timeout_keep_alive_handler
+            )
+        else:
+            super().timeout_keep_alive_handler()
+
     def send_400_response(self, msg: str) -> None:
         body = msgspec.json.encode(Failure("InvalidInput", msg))
         self.transport.write(_BAD_REQUEST % (JSON.encode(), len(body), body))
