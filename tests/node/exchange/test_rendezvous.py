@@ -182,3 +182,22 @@ async def test_a_link_that_loses_large_packets_keeps_workers_apart_and_counts_as
 async def test_a_worker_that_is_too_busy_to_answer_does_not_count_as_cut_off():
     with socket.create_server((HOST, 0)) as paused:
         assert await probe([paused.getsockname()], 2, TOKEN) != {HOST: "cut off"}
+
+
+@on_loop
+async def test_a_peer_that_calls_early_is_kept_and_does_not_call_again(monkeypatch):
+    async def counted(*arguments):
+        calls.append(arguments)
+        return await call(*arguments)
+
+    calls, call = [], Rendezvous._call
+    monkeypatch.setattr(Rendezvous, "_call", counted)
+    first, second = Rendezvous(HOST, 0, TOKEN), Rendezvous(HOST, 0, TOKEN)
+    listening = asyncio.create_task(first.listen())
+    early = asyncio.create_task(second.meet(1, 1, {0: (ELSEWHERE, first.port)}))
+    await asyncio.sleep(0.4)
+    met = await first.meet(1, 0, {1: (HOST, second.port)}) | await early
+    listening.cancel()
+    for connection in met.values():
+        connection.close()
+    assert met.keys() == {0, 1} and len(calls) <= 2  # one more if the machine stalled

@@ -46,6 +46,7 @@ GREETING_BYTES = 32
 PADDING_BYTES = 9 << 10  # more than a jumbo frame, and less than a new connection may send at once
 HANDSHAKE_TIMEOUT_S = 2.0
 REDIAL_S = 0.05
+EARLY_CALL_S = 1.2  # for which a caller is kept, in case its meeting is about to begin here
 
 
 @dataclass
@@ -74,6 +75,7 @@ class Rendezvous:
         self._as_client = openssl.client_context(token) if is_encrypted(token) else 0
         self._as_server = openssl.server_context(token) if is_encrypted(token) else 0
         self._meeting: _Meeting | None = None
+        self._next_meeting = asyncio.Event()
         remote = Listener.at("exchange", host, port)
         self.port: int = remote.address[1]
         self._listeners = remote, *_listen_locally((host, self.port))
@@ -99,6 +101,8 @@ class Rendezvous:
     ) -> dict[int, Connection]:
         """A connection from worker `index` to each peer. Each must be asking for one in return."""
         meeting = self._meeting = _Meeting(epoch, index, addresses.keys())
+        self._next_meeting.set()
+        self._next_meeting = asyncio.Event()
         try:
             async with asyncio.TaskGroup() as calls:
                 for peer, address in addresses.items():
@@ -160,15 +164,18 @@ class Rendezvous:
             challenge += channel_binding(connection, is_client=False)
             await _ask(connection, nonce, PADDING_BYTES)
             greeting = await _ask(connection, bytes(PADDING_BYTES), GREETING_BYTES)
-            self._welcome(greeting, challenge, connection)
+            # Sixty peers that dialled again at once would take the core of a worker that restores.
+            async with asyncio.timeout(EARLY_CALL_S):
+                while not self._welcome(greeting, challenge, connection):
+                    await self._next_meeting.wait()
         except OSError as error:
             logger.debug("turned a caller away: %r", error)
             connection.close()
         finally:
             caller.release()
 
-    def _welcome(self, greeting: bytes, challenge: bytes, connection: Connection) -> None:
-        """Admit the caller to the meeting under way, or raise `ConnectionError`."""
+    def _welcome(self, greeting: bytes, challenge: bytes, connection: Connection) -> bool:
+        """Admit the caller, if it is a peer in the meeting under way."""
         if meeting := self._meeting:
             for peer in (peer for peer in meeting.peers if peer > meeting.index):
                 expected = self._greeting(meeting, peer, meeting.index, challenge)
@@ -176,8 +183,8 @@ class Rendezvous:
                     answer = self._greeting(meeting, meeting.index, peer, challenge)
                     connection.sendmsg([memoryview(answer)])
                     meeting.admit(peer, connection)
-                    return
-        raise ConnectionError("not a peer of the epoch that is meeting")
+                    return True
+        return False
 
     def _greeting(self, meeting: _Meeting, sender: int, receiver: int, challenge: bytes) -> bytes:
         # An epoch is a revision of the registry, so no two replicas ever share one.
