@@ -682,3 +682,28 @@ def test_a_real_clock_drops_old_edges_stamps_those_without_a_time_and_refuses_fa
     file.write_text("src,dst,time\n1,2,1970-01-01T11:00\n1,3,1970-01-01T11:01\n1,4,\n")
     load_with_threads(load, tmp_path / "graph")
     assert set(contents(snapshots(log, load))[1]) == {(1, 3, 1), (3, 1, 0), (1, 4, 1), (4, 1, 0)}
+
+
+def test_builders_ask_many_loaders_in_different_orders_and_the_last_row_still_wins(
+    cluster, tmp_path, monkeypatch
+):
+    def noted_fetch(self, graph, request, part):
+        asked.setdefault(request.table, {}).setdefault(graph.worker, []).append(part)
+        return fetch(self, graph, request, part)
+
+    log, _, load = cluster
+    asked, fetch, features, arcs = {}, builder.Builder._fetch, {}, Counter()
+    monkeypatch.setattr(builder.Builder, "_fetch", noted_fetch)
+    monkeypatch.setattr(builder, "_FETCHES_AT_ONCE", 1)
+    with ThreadPoolExecutor(WORKERS) as threads:
+        for number in range(WORKERS):
+            own_features, own_arcs = write_graph(folder := tmp_path / f"part-{number}", number)
+            repeated = {vertex: [number + 1.0] * 16 for vertex in range(30)}
+            table = pa.table({"id": list(repeated), "features": list(repeated.values())})
+            pq.write_table(table, folder / "vertices" / "c.parquet")
+            features, arcs = features | own_features | repeated, arcs + own_arcs
+            part = loader.Part(number, folder, False, "127.0.0.1", tmp_path, threads=1)
+            threads.submit(loader.load_part, load.access, part, timeout_s=300)
+        load.from_loaders(WORKERS, timeout_s=300)
+    assert [len({parts[0] for parts in each.values()}) > 1 for each in asked.values()] == [True] * 2
+    assert contents(snapshots(log, load)) == (features, arcs)

@@ -1,7 +1,9 @@
 """A loader's second job: building a partition from every loader's rows, as a worker holds it."""
 
 import math
+import random
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -49,6 +51,11 @@ class Builder(NamedTuple):
             return mirrors.halved(batches, self.sources.mirrored, schema)
 
         readers = max(pool.cores, min(_FETCHES_AT_ONCE, self.orders.loaders))
+        if self.orders.loaders > readers and workers > readers:
+            # Or else all builders would ask the same few loaders at once, while the others idled.
+            chance = random.Random(partition)
+            vertices = _fetched_in_any_order(vertices, chance, readers)
+            chance.shuffle(edges)
         load(graph, Source(vertices, [*edges, halved_loops]), progress, readers)
         return graph
 
@@ -78,6 +85,14 @@ class Builder(NamedTuple):
         chunk = graph.worker, request.table, request.stripe, part
         self.too_old[chunk] = sum(count for _, count in sifted)
         return [batch for batch, _ in sifted if len(batch.op)]
+
+
+def _fetched_in_any_order(chunks: list[Chunk], chance: random.Random, readers: int) -> list[Chunk]:
+    """The same chunks in the same order, since a vertex's last row wins. Each can be read once."""
+    order = chance.sample(range(len(chunks)), len(chunks))
+    with ThreadPoolExecutor(readers, "loading") as threads:
+        fetched = dict(threads.map(lambda at: (at, list(chunks[at]())), order))
+    return [partial(fetched.pop, at) for at in range(len(chunks))]
 
 
 def without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:

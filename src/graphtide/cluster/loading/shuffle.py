@@ -8,6 +8,7 @@ keep are dropped before they leave. Sockets block, so all of this belongs in thr
 
 import hmac
 import logging
+import random
 import socket
 import threading
 import time
@@ -34,6 +35,8 @@ from graphtide.snapshots.stores.blobs import StorageError
 _ANSWERS_AT_ONCE = 16
 _TRANSFER_PATIENCE_S = 30.0
 _RETRY_PAUSE_S = 0.1
+_LONGEST_PAUSE_S = 10.0
+_SILENCES_TO_GIVE_UP = 3  # if the loader is dead, its coordinator ends the load after one
 _MAX_SEGMENT_BYTES = 1 << 30
 
 logger = logging.getLogger(__name__)
@@ -110,16 +113,19 @@ def fetch(
     request: ShuffleRequest, address: Address, schema: Schema, stop_if_over: Callable[[], None]
 ) -> list[Batch]:
     """Raises `StorageError` if the loader has given no whole answer for a long time."""
-    deadline_s = time.monotonic() + SILENCE_S
+    deadline_s = time.monotonic() + _SILENCES_TO_GIVE_UP * SILENCE_S
     while True:
         stop_if_over()
+        asked_s = time.monotonic()
         try:
             return _fetch(request, address, schema)
         except (OSError, ValueError, InvalidInput, StorageError) as error:
             if time.monotonic() > deadline_s:
                 raise StorageError(f"the loader at {address[0]}:{address[1]}: {error}") from error
             logger.info("asking %s:%d again: %s", *address, error)
-        time.sleep(_RETRY_PAUSE_S)
+        # One that is slow to fail may be shaking hands with more builders than it has time for.
+        longest_s = min(2 * (time.monotonic() - asked_s), _LONGEST_PAUSE_S)
+        time.sleep(_RETRY_PAUSE_S + random.uniform(0, longest_s))
 
 
 def _fetch(request: ShuffleRequest, address: Address, schema: Schema) -> list[Batch]:
