@@ -52,12 +52,30 @@ KILLED = """
 save, parent = KernelCache.save_overload, os.getpid()
 KernelCache.save_overload = lambda *given: save(*given) if os.getpid() == parent else os._exit(9)
 """
+KILLED_ONCE = """
+save, sign = KernelCache.save_overload, cache_folder() / "killed"
+def die_once(*given):
+    return save(*given) if sign.exists() else (sign.touch(), os._exit(9))
+KernelCache.save_overload = die_once
+"""
+SHORT_OF_MEMORY = """
+from graphtide.node.compiler import parallel
+readings, run_pool = [2], parallel._run_pool
+parallel._affordable_processes = lambda _: readings.pop() if readings else 0
+def shrinking(jobs, count, gauge):
+    done = list(run_pool(jobs, count, gauge))
+    assert len(done) == {2: 1, 1: 2}[count]
+    return done
+parallel._run_pool = shrinking
+"""
 CASES = {  # with how many functions are left for the calls to compile
     "all listed": ("", 0),
     "stale entries": (STALE, 0),
     "a kernel is not listed, but its callee is": ("del wanted[0]", 1),
     "a paused compiler holds every lock": (LOCKED, 3),
     "the processes are killed": (KILLED, 3),
+    "one process is killed": (KILLED_ONCE, 0),
+    "memory runs short": (SHORT_OF_MEMORY, 0),
 }
 
 

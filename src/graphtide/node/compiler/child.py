@@ -2,11 +2,13 @@
 
 import logging
 import os
+import signal
 import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import IO
 
 import msgspec
 import psutil
@@ -40,28 +42,47 @@ class Compiler:
 
     @contextmanager
     def running(self, request: Request) -> Iterator[Callable[[], bool]]:
-        """Yields a function that tells whether it is done. Then waits, or raises `ClusterError`."""
-        command = [sys.executable, "-m", "graphtide.node.compiler", str(os.getpid())]
-        with tempfile.TemporaryFile() as given, tempfile.TemporaryFile("w+") as output:
-            given.write(msgspec.msgpack.encode(request))
-            given.seek(0)
-            self._child = child = subprocess.Popen(
-                command,
-                stdin=given,
-                stdout=output,
-                stderr=output,
-                env=os.environ | SERVER_VARIABLES,
-            )
+        """Yields a function that tells whether it is done. Then waits, or raises `ClusterError`.
+
+        The child is the first to be killed for memory. Another then goes on, with half the cores.
+        """
+        child: subprocess.Popen[bytes]
+
+        def is_done() -> bool:
+            nonlocal child, request
+            if child.poll() == -signal.SIGKILL and request.cores > 1:
+                request = msgspec.structs.replace(request, cores=request.cores // 2)
+                child = self._start(request, output)
+            return child.returncode == 0
+
+        with tempfile.TemporaryFile("w+") as output:
+            child = self._start(request, output)
             try:
-                yield lambda: child.poll() == 0
-                if child.wait() != 0:
+                yield is_done
+                if not is_done() and child.returncode == -signal.SIGKILL:
+                    child = self._start(request, output)  # the block has freed its memory
+                while child.returncode is None:
+                    child.wait()
+                    is_done()
+                if child.returncode != 0:
                     output.seek(0)
-                    cause = output.read() or f"the compiler exited with {child.returncode}"
+                    cause = output.read() + _ending(child.returncode)
                     raise ClusterError(f"the kernels did not compile:\n{cause}")
             finally:
                 self._child = None
                 child.kill()
                 child.wait()
+
+    def _start(self, request: Request, output: IO[str]) -> subprocess.Popen[bytes]:
+        command = [sys.executable, "-m", "graphtide.node.compiler", str(os.getpid())]
+        variables = os.environ | SERVER_VARIABLES
+        with tempfile.TemporaryFile() as given:
+            given.write(msgspec.msgpack.encode(request))
+            given.seek(0)
+            self._child = subprocess.Popen(
+                command, stdin=given, stdout=output, stderr=output, env=variables
+            )
+        return self._child
 
     def attempt(self, request: Request) -> None:
         """For a caller that can compile for itself, only more slowly."""
@@ -77,3 +98,9 @@ class Compiler:
             if child := self._child:
                 return [child.pid, *(each.pid for each in psutil.Process(child.pid).children())]
         return []
+
+
+def _ending(code: int) -> str:
+    if code == -signal.SIGKILL:
+        return "the compiler was killed, probably for lack of memory"
+    return f"the compiler exited with {code}"

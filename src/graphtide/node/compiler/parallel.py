@@ -13,7 +13,7 @@ import logging
 import multiprocessing
 import os
 import pkgutil
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
 from functools import partial
@@ -51,18 +51,37 @@ def compile_listed(listed: Signatures, wanted: Iterable[Signature], cores: int) 
     jobs = [job for each in sorted(wanted) if (job := _job_for(listed, each))]
     if all(job.entry.result for job in jobs):  # which are looked up only by compiling them
         return
-    memory = MemoryGauge().read()
-    affordable = max(1, (memory.limit_bytes - memory.resident_bytes) // PROCESS_BYTES)
-    count, fork = min(cores, affordable, MOST_PROCESSES), multiprocessing.get_context("fork")
+    gauge, count = MemoryGauge(), min(cores, MOST_PROCESSES)
     cpu_target.target_context.refresh()  # once, and not in each process
+    while jobs and count:
+        count = min(count, max(1, _affordable_processes(gauge)))
+        done = {job.entry for job in _run_pool(jobs, count, gauge)}
+        jobs, count = [job for job in jobs if job.entry not in done], count // 2
+
+
+def _affordable_processes(gauge: MemoryGauge) -> int:
+    memory = gauge.read()
+    return (memory.limit_bytes - memory.resident_bytes) // PROCESS_BYTES
+
+
+def _run_pool(jobs: list[_Job], count: int, gauge: MemoryGauge) -> Iterator[_Job]:
+    """Yields those that are done. It ends early if memory runs short, which frees all that it has.
+
+    Others may take memory meanwhile, as the loaders of `up` do.
+    """
+    fork = multiprocessing.get_context("fork")
     try:
         with (
             (cache_folder() / "locks").open("ab") as locks,
             ProcessPoolExecutor(count, fork, _begin, (jobs, os.getpid())) as pool,
         ):
-            _run_in_order(jobs, pool, count, locks.fileno())
+            for job in _run_in_order(jobs, pool, count, locks.fileno()):
+                yield job
+                if count > 1 and _affordable_processes(gauge) < 1:
+                    logger.info("memory is short, so fewer processes will compile")
+                    return
     except (OSError, BrokenProcessPool) as error:
-        logger.warning("kernels will be compiled one at a time: %s", error)
+        logger.warning("fewer processes will compile: %s", error)
 
 
 def _job_for(listed: Signatures, entry: Signature) -> _Job | None:
@@ -81,7 +100,7 @@ def _job_for(listed: Signatures, entry: Signature) -> _Job | None:
     return None
 
 
-def _run_in_order(jobs: list[_Job], pool: Executor, processes: int, locks: int) -> None:
+def _run_in_order(jobs: list[_Job], pool: Executor, processes: int, locks: int) -> Iterator[_Job]:
     reached = [set(reached_from(job.function)) for job in jobs]
     # A caller reaches all that its callee does, and more. So there can be no cycle.
     callees = [[other for other, its in enumerate(reached) if its < own] for own in reached]
@@ -98,7 +117,8 @@ def _run_in_order(jobs: list[_Job], pool: Executor, processes: int, locks: int) 
             running[pool.submit(_compile, number, locks)] = number
         for future in wait(running, return_when=FIRST_COMPLETED).done:
             future.result()
-            order.done(running.pop(future))
+            order.done(number := running.pop(future))
+            yield jobs[number]
 
 
 def _longest_chains(sizes: list[int], callees: list[list[int]]) -> list[int]:
