@@ -30,7 +30,7 @@ from urllib.parse import urlsplit
 
 from graphtide.log.binding import Binding
 from graphtide.log.lateness import Lateness
-from graphtide.log.nats.link import Endpoint, Handler, Link
+from graphtide.log.nats.link import HANDSHAKE_S, LONGEST_HANDSHAKE_S, Endpoint, Handler, Link
 from graphtide.log.nats.link import Message as Message
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.errors import (
@@ -396,10 +396,14 @@ class Log:
                 subscription.begin_on(new)
 
     async def _keep_linked(self, endpoint: Endpoint) -> None:
+        """Callers who all gave up equally soon would keep a server busy with those who had left."""
         host, port, _ = endpoint
+        patience_s = HANDSHAKE_S
         while True:
             try:
-                await self._use(await self._open_past_proxy(endpoint), endpoint)
+                link = await self._open_past_proxy(endpoint, patience_s)
+                patience_s = HANDSHAKE_S
+                await self._use(link, endpoint)
             except Unauthorized:
                 self._note_first_contact(Unauthorized(_TOKEN_REFUSED))
             except ClusterError as error:
@@ -409,6 +413,8 @@ class Log:
                 self._note_first_contact(Unauthorized(_TOKEN_REFUSED))
             except OSError as error:
                 logger.debug("no link to %s:%d: %r", host, port, error)
+                if isinstance(error, TimeoutError):
+                    patience_s = min(4 * patience_s, LONGEST_HANDSHAKE_S)
             self._note_tried(endpoint)
             await asyncio.sleep(_RECONNECT_PAUSE_S)
 
@@ -417,27 +423,27 @@ class Log:
         if not self._untried:
             self._all_tried.set()
 
-    async def _open_past_proxy(self, endpoint: Endpoint) -> Link:
+    async def _open_past_proxy(self, endpoint: Endpoint, patience_s: float) -> Link:
         """An admin stays with a proxy only if a firewall or a tunnel keeps it from the server."""
         if server := self._behind.get(endpoint):
             with contextlib.suppress(OSError):
-                return await self._open(server)
-        link = await self._open(endpoint)
+                return await self._open(server, patience_s)
+        link = await self._open(endpoint, patience_s)
         if self.role < Role.ADMIN or not link.server_port or link.proxy_port != endpoint.port:
             return link
         server = self._behind[endpoint] = endpoint._replace(port=link.server_port)
         with contextlib.ExitStack() as on_leaving:
             on_leaving.callback(link.abort)
             try:
-                return await self._open(server)
+                return await self._open(server, patience_s)
             except OSError as error:
                 logger.debug("staying with the proxy at %s: %r", endpoint.host, error)
             on_leaving.pop_all()
         return link
 
-    async def _open(self, endpoint: Endpoint) -> Link:
+    async def _open(self, endpoint: Endpoint, patience_s: float) -> Link:
         link = Link(*self._login, self._on_error)
-        await link.open(endpoint)
+        await link.open(endpoint, patience_s)
         if link.is_foreign:
             link.abort()
             raise ClusterError(NO_FOREIGN_SERVERS)

@@ -38,11 +38,11 @@ def on_a_thread(call: Callable[[], T]) -> asyncio.Future[T]:
 
 async def open_tcp(
     protocol: Callable[[], asyncio.BaseProtocol], address: Address, context: ssl.SSLContext | None
-) -> None:
+) -> asyncio.Transport:
     """Raises `OSError`."""
     loop, (host, port) = asyncio.get_running_loop(), address
     try:
-        await loop.create_connection(protocol, host, port, ssl=context)
+        return (await loop.create_connection(protocol, host, port, ssl=context))[0]
     except RuntimeError:  # it wanted its pool, to look the name up
         found = await on_a_thread(partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM))
         *others, last = (str(each[4][0]) for each in found)
@@ -50,6 +50,5 @@ async def open_tcp(
         connect = partial(loop.create_connection, protocol, ssl=context, server_hostname=name)
         for other in others:
             with suppress(OSError):
-                await connect(other, port)
-                return
-        await connect(last, port)
+                return (await connect(other, port))[0]
+        return (await connect(last, port))[0]

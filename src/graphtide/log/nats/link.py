@@ -25,6 +25,7 @@ from graphtide.protocol.forks import hide_from_children
 MAX_PAYLOAD_BYTES = 8 << 20  # of a message, as servers and proxies are told
 MAX_UNSENT_BYTES = 64 << 20
 HANDSHAKE_S = 2.0
+LONGEST_HANDSHAKE_S = 32.0  # behind thousands of other callers, of whom a proxy takes 400 a second
 CLUSTER_NAME = "graphtide"  # that the servers of all log nodes have
 
 _END = b"\r\n"
@@ -98,17 +99,30 @@ class Link(asyncio.Protocol):
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # of the message that `_chunks` begins
 
-    async def open(self, endpoint: Endpoint) -> None:
-        """Connect and log in. Raises `Unauthorized`, or `OSError`, which timeouts are too."""
+    async def open(self, endpoint: Endpoint, patience_s: float = HANDSHAKE_S) -> None:
+        """Connect and log in. Raises `Unauthorized`, or `OSError`, which timeouts are too.
+
+        Only a machine that has taken the connection is given `patience_s`, so that one which was
+        cut off is found soon after it returns.
+        """
         host, port, context = endpoint
         async with asyncio.timeout(HANDSHAKE_S):
-            await open_tcp(lambda: self, (host, port), context)
+            plain = await open_tcp(
+                asyncio.Protocol if context else lambda: self, (host, port), None
+            )
         try:
-            async with asyncio.timeout(HANDSHAKE_S):
+            if context:
+                hide_from_children(plain)
+                async with asyncio.timeout(patience_s):
+                    secure = await self._loop.start_tls(plain, self, context, server_hostname=host)
+                if secure is None or plain.is_closing():
+                    raise ConnectionError(self.error)
+                self.connection_made(secure)
+            async with asyncio.timeout(patience_s):
                 if not await self.ready:
                     raise (Unauthorized if self.unauthorized else ConnectionError)(self.error)
         except BaseException:
-            self.abort()
+            plain.abort()
             raise
 
     def publish(
