@@ -5,6 +5,7 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from graphtide.cluster.bootstrap import Patience, await_stores, report_nothing
 from graphtide.cluster.layout import ClusterFolder
@@ -13,6 +14,7 @@ from graphtide.cluster.ray.actors import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import Placer
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.registry import Registry
 from graphtide.metadata.stores import (
     FEW_WORKERS,
@@ -30,6 +32,7 @@ from graphtide.protocol.schema import Schema
 from graphtide.snapshots.copies import survey_snapshots
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
+from graphtide.snapshots.stores.fanout import Fanout
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports
@@ -283,3 +286,39 @@ def test_the_placer_runs_a_lost_workers_store_until_no_snapshot_needs_it(rig, tm
     eventually(lambda: not rig.run(heartbeat))
     rig.stores.kill(*FIRST)
     assert rig.can_load_all()
+
+
+def test_a_lost_whole_copy_leaves_the_log_its_room(rig, tmp_path, monkeypatch):
+    class Large(Bytes):
+        expected_bytes = SMALL_GRAPH_BYTES + 1
+
+    def without_gigabytes(stores, ring, request):
+        return Fanout(stores, ring, replace(request, expected_bytes=0))
+
+    def holders():
+        return [each for each in FIRST if any(not p.suffix for p in rig.stores.files(each, 0))]
+
+    def kept_bytes():
+        least = LogDisk(tmp_path).space().needed_bytes
+        disks = (LogDisk(tmp_path, rig.stores.folders[each]) for each in FIRST)
+        return sum(disk.space().needed_bytes - least for disk in disks)
+
+    def with_copies(count, old):
+        first = old.replicas[0]
+        return replace(old, replicas=tuple(replace(first, number=n) for n in range(count)))
+
+    async def load(registry):
+        await rig._snapshots(registry).save_first(0, partial(Large, 0, b"a graph"))
+        await found_cluster(registry.log, Schema(3), 1)
+        await change_topology(registry, partial(with_copies, 2))
+
+    monkeypatch.setattr("graphtide.snapshots.stores.client.Fanout", without_gigabytes)
+    rig.layout = Layout(0, 1)
+    for store in range(5):
+        rig.stores.start(store, machine=f"m{store}", is_beside_log=store in FIRST, lost_after_s=1)
+    rig.stores.await_registered(5)
+    rig.run(load)
+    rig.stores.kill(4)
+    eventually(lambda: len(holders()) >= 2 and kept_bytes() == 0)
+    rig.run(lambda registry: change_topology(registry, partial(with_copies, 1)))
+    eventually(lambda: kept_bytes() > 0)  # a lone copy's next snapshot needs a log node

@@ -47,7 +47,7 @@ from graphtide.protocol.conventions import merged, of_features, of_tables
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
-from graphtide.snapshots.saving import open_storage
+from graphtide.snapshots.saving import open_storage, sweep_dropped_layouts
 from graphtide.snapshots.stores.blobs import StorageError
 
 if TYPE_CHECKING:
@@ -299,7 +299,7 @@ class _Replacement:
         )
         description = await read_description(self._registry)
         storage = open_storage(self._registry, description.storage, self._token)
-        await storage.sweep(lambda blob: topology.has_dropped(blob.layout))
+        await sweep_dropped_layouts(storage, topology)
         return topology
 
     async def _vacate(self, replicas: list[Replica], topology: Topology) -> None:

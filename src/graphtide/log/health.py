@@ -6,6 +6,9 @@ So a node whose server is down is still reported on.
 Only snapshots let the log be trimmed, so writes must stop while the next ones still fit. A log node
 knows those that it has, and workers report how much larger the next will be. Well before that,
 the sequencer asks for snapshots that are not yet due.
+
+Clients store a batch before they learn that it is refused, so the log needs headroom too. That
+grows with the log: if it is the log that fills a disk, an operator has nothing to delete.
 """
 
 import asyncio
@@ -21,10 +24,12 @@ from graphtide.log.nats.streams import COPIES
 from graphtide.protocol.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
+OVERFLOW_SUFFIX = ".overflow"  # of an empty file beside a snapshot, if the next can go elsewhere
 LEAST_WORTH_TRIMMING_BYTES = 256 << 20
 REPORT_LIFE_S = 2.0
 GROWTH_LIFE_S = 30.0  # while other workers report: in an outage, the last reports stand
 
+_HEADROOM_SHARE, _MOST_HEADROOM_BYTES = 0.25, 4 << 30  # of the log's size
 _SUBJECT = "log.health"
 _GROWTH_SUBJECT = "log.growth"
 _TRIMMING_SUBJECT = "log.trimming"
@@ -106,6 +111,7 @@ class LogHealth:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
         self.backlog_bytes = 0  # of batches whose growth no worker has reported yet
+        self.log_bytes = 0  # of batches that have not been trimmed
         self._spare_bytes = math.inf  # that a quorum of disks have beyond their needs
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
         self._growth: dict[tuple[int, int], tuple[Growth, float]] = {}
@@ -120,7 +126,7 @@ class LogHealth:
     def note(self, report: HealthReport, now_s: float) -> None:
         self._disks |= {node: (disk, now_s) for node, disk in report.disks.items()}
         recent = {
-            node: self._with_growth(node, disk)
+            node: self._with_other_needs(node, disk)
             for node, (disk, at_s) in self._disks.items()
             if now_s - at_s < REPORT_LIFE_S
         }
@@ -133,11 +139,12 @@ class LogHealth:
         """Once the log has a third of its room. The rest is for what comes while they are saved."""
         return log_bytes >= max(LEAST_WORTH_TRIMMING_BYTES, self._spare_bytes / 2)
 
-    def _with_growth(self, node: str, disk: DiskSpace) -> DiskSpace:
+    def _with_other_needs(self, node: str, disk: DiskSpace) -> DiskSpace:
         """Growth counts once for each copy, since all may be on one disk."""
         sizes = [each.size_bytes for each, _ in self._growth.values() if node in each.stores]
         more_bytes = COPIES * sum(sizes) + self.backlog_bytes if sizes else 0
-        return DiskSpace(disk.free_bytes, disk.needed_bytes + more_bytes)
+        headroom_bytes = min(int(_HEADROOM_SHARE * self.log_bytes), _MOST_HEADROOM_BYTES)
+        return DiskSpace(disk.free_bytes, disk.needed_bytes + more_bytes + headroom_bytes)
 
 
 def _refusal(disks: dict[str, DiskSpace]) -> str | None:

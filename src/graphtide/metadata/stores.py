@@ -133,13 +133,25 @@ def ring_among(
     """Those that may keep a snapshot of this size, in a layout of so many workers."""
     in_use = [store for store in stores if not (store.is_lost or store.name in retired)]
     beside_log = [store for store in in_use if store.is_beside_log]
-    is_small = workers <= FEW_WORKERS and not is_large(workers, size_bytes)
-    return beside_log if is_small and len(beside_log) >= COPIES else in_use
+    return beside_log if is_small(workers, size_bytes) and len(beside_log) >= COPIES else in_use
+
+
+def is_small(workers: int, size_bytes: int) -> bool:
+    """Whether such a snapshot belongs only on the stores beside the log."""
+    return workers <= FEW_WORKERS and not is_large(workers, size_bytes)
 
 
 def is_large(workers: int, size_bytes: int) -> bool:
     """Whether the graph is, if each of so many workers has a snapshot of this size."""
     return workers * size_bytes > SMALL_GRAPH_BYTES
+
+
+def workers_suffice(stores: Sequence[Store], retired: Set[str], assignments: int) -> bool:
+    """Whether snapshots can count without the log's machines, once lost workers are replaced."""
+    machines = _real_machines(stores)
+    beside_log = {machines[store.name] for store in stores if store.is_beside_log}
+    apart = {machine for name, machine in machines.items() if name not in retired} - beside_log
+    return min(len(apart), assignments) >= SAFE_COPIES
 
 
 def copies_wanted(stores: Sequence[Store], workers: int, size_bytes: int) -> int:

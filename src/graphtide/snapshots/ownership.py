@@ -8,6 +8,8 @@ An image of the disks has the record too. So that also says where the log was ru
 believed only if one of its nodes still runs there. Otherwise its blobs may be all that the original
 has. They are left for good, and do not count as safe, so workers at once save others. That
 drops their keys from this cluster's log, so only an original can read them.
+
+A bucket may keep what it was told to delete, or refuse to. So garbage loses its key first.
 """
 
 import math
@@ -19,6 +21,7 @@ from msgspec.structs import replace
 
 from graphtide.log.places import ask_places
 from graphtide.log.registry import Entry, Registry, change_record
+from graphtide.snapshots.catalogue import as_manifest, manifest_key
 from graphtide.snapshots.stores.blobs import Blob, Delivery, PartReader, Storage, StorageError
 
 _PREFIX = "uploads."
@@ -69,6 +72,10 @@ class OwnBlobs:
             own = await self._own_blobs(await self._read(blob.layout, blob.partition))
             if blob.begun not in own:
                 return False
+            # Its saver may have died before it swept, or have spared a blob for a reader.
+            under = blob.layout, blob.partition
+            manifest = as_manifest(await self._registry.get(manifest_key(*under)))
+            await self._drop_keys(filter(manifest.is_garbage, own))
             self._last_own = blob
         return await self._bucket.is_safe(blob, stores)
 
@@ -100,8 +107,17 @@ class OwnBlobs:
             await self._registry.delete([f"{_PREFIX}{layout}." for layout in done], revision)
 
     async def _delete(self, garbage: Collection[Blob], *under: int) -> None:
+        await self._drop_keys(garbage)
         names = {blob.name for blob in garbage}  # the bucket does not know their keys
         await self._bucket.sweep(lambda blob: blob.name in names, *under)
+
+    async def _drop_keys(self, garbage: Iterable[Blob]) -> None:
+        def without_keys(old: Uploads) -> Uploads:
+            return replace(old, blobs=tuple(keyless.get(blob, blob) for blob in old.blobs))
+
+        keyless = {blob: replace(blob, key="") for blob in garbage if blob.key}
+        for under in {(blob.layout, blob.partition) for blob in keyless}:
+            await self._change(without_keys, *under)
 
     async def _record(self, blob: Blob) -> None:
         def with_blob(old: Uploads) -> Uploads:
@@ -159,4 +175,5 @@ def _as_uploads(entry: Entry | None) -> Uploads:
 
 
 def _without(blobs: Sequence[Blob], others: Collection[Blob]) -> tuple[Blob, ...]:
-    return tuple(blob for blob in blobs if blob not in others)
+    names = {blob.name for blob in others}  # either may have lost its key
+    return tuple(blob for blob in blobs if blob.name not in names)

@@ -25,7 +25,7 @@ from graphtide.metadata.description import is_own_log
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.storage import StorageConfig, Stores
 from graphtide.metadata.stores import StoreDirectory
-from graphtide.metadata.topology import Layout
+from graphtide.metadata.topology import Layout, Topology
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
@@ -361,6 +361,14 @@ class Snapshots:
             self._last_sweep = _Outcome(str(error), manifest.saved)
         else:
             self._last_sweep = _Outcome()
+
+
+async def sweep_dropped_layouts(storage: Storage, topology: Topology) -> None:
+    """What cannot be deleted only takes room, and the next call tries again."""
+    try:
+        await storage.sweep(lambda blob: topology.has_dropped(blob.layout))
+    except StorageError as error:
+        logger.warning("cannot delete old snapshots (`resize` tries again): %s", error)
 
 
 def open_storage(registry: Registry, config: StorageConfig, token: str) -> Storage:

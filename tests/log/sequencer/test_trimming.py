@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import time
 from itertools import pairwise
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from graphtide import InvalidInput, Overloaded
 from graphtide.log.connection import NoAnswer
 from graphtide.log.copies import StreamHealth
-from graphtide.log.cuts import CutReader, Trimmed
+from graphtide.log.cuts import CutReader, LogStart, Trimmed
 from graphtide.log.messages import Progress
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, SHARDS
 from graphtide.log.record_batches import Uploader
@@ -21,6 +22,8 @@ from graphtide.log.sequencer.state import RECENT_WRITES
 from graphtide.log.sequencer.trimming import STEP_BYTES, trim, trim_in_steps
 from graphtide.log.sequencer_client import probe
 from graphtide.log.writer import LogWriter
+from graphtide.node.sequencer import process
+from graphtide.node.sequencer.config import SequencerConfig
 from tests.log.helpers import SCHEMA, found_cluster, probe_patiently, read_labels, record
 from tests.log.rig import NODES, LogCluster
 
@@ -116,6 +119,37 @@ def test_a_long_stretch_is_trimmed_in_steps():
 
     asyncio.run(trim_in_steps(None, Shard(), 135))
     assert ends == [111, 121, 131, 135]
+
+
+@pytest.mark.parametrize(("present", "kept_s"), [(2, 5), (1, 100)])
+def test_an_absent_worker_keeps_each_batch_for_one_grace_period(monkeypatch, present, kept_s):
+    """A snapshot's position is the time at which it is saved."""
+
+    async def gather_holds(_log, timeout_s):
+        now.return_value += timeout_s
+        if now() > 300:
+            raise TimeoutError
+        return []
+
+    async def note_trim(_log, _state, position):
+        trims[now()] = position
+        return LogStart()
+
+    async def scenario():
+        config = SequencerConfig(node="log-0", log_urls=(), token="", trim_interval_s=5)
+        sequencer = process.Sequencer(Mock(), config, Mock())
+        sequencer._now = now
+        await sequencer._keep_trimmed(Mock(workers_at=lambda *_: present))
+
+    now, trims, topology = Mock(return_value=0), {}, Mock(assignments=lambda: range(2))
+    monkeypatch.setattr(process, "read_log_start", AsyncMock())
+    monkeypatch.setattr(process, "read_topology", AsyncMock(return_value=topology))
+    monkeypatch.setattr(process, "safe_position", AsyncMock(side_effect=now))
+    monkeypatch.setattr(process, "gather_holds", gather_holds)
+    monkeypatch.setattr(process, "trim", note_trim)
+    with pytest.raises(TimeoutError):
+        asyncio.run(scenario())
+    assert trims == {now_s: now_s - kept_s for now_s in range(kept_s, 301, 5)}
 
 
 def test_a_pair_that_is_too_old_is_an_error(tmp_path):

@@ -98,3 +98,19 @@ def test_batches_that_no_worker_has_applied_count_as_growth_until_they_are():
     assert not is_open(1000)
     admission.note_progress(Progress(0, 0, 1), 1000)
     assert is_open(1000)
+
+
+@pytest.mark.parametrize(("log_gib", "headroom_gib"), [(8, 2), (900, 4)])
+def test_a_log_that_fills_its_disks_leaves_room_for_a_burst_until_it_is_trimmed(
+    log_gib, headroom_gib
+):
+    def is_open(free_bytes):
+        admission.is_open(log_gib << 30, 0)
+        health.note(HealthReport(dict.fromkeys(NODES, DiskSpace(free_bytes))), 0)
+        return admission.is_open(log_gib << 30, 0)
+
+    admission = Admission(None, health := LogHealth())
+    admission.trimmed_bytes = 0
+    assert is_open(headroom_gib << 30) and not is_open((headroom_gib << 30) - 1)
+    admission.trimmed_bytes = log_gib << 30
+    assert is_open(1)

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from graphtide.log.health import LEFT_FOR_LOG_BYTES
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder
@@ -124,6 +125,7 @@ def test_the_room_of_an_upload_that_broke_off_is_offered_before_it_is_freed(
         ({"p0-l0-t1": 1000, "p0-l0-t2": 1000}, 0),
         ({"p0-l0-t1.deleted": 600, "p0-l0-t2": 1000}, 800),
         ({"p0-l0-t1": 1000, "p1-l0-t2.partial": 5000}, 2000),
+        ({"p0-l0-t1": 1000, "p0-l0-t1.overflow": 0, "p0-l1-t1": 10}, 20),
     ],
 )
 def test_the_log_keeps_no_room_for_a_snapshot_that_has_its_own(tmp_path, files, needed_bytes):
@@ -131,3 +133,29 @@ def test_the_log_keeps_no_room_for_a_snapshot_that_has_its_own(tmp_path, files, 
         (tmp_path / name).write_bytes(bytes(size_bytes))
     with_store, without = (LogDisk(tmp_path, each).space() for each in (tmp_path, None))
     assert with_store.needed_bytes - without.needed_bytes == needed_bytes
+
+
+def test_the_log_keeps_no_room_for_the_successor_of_an_overflow_copy(tmp_path, parts):
+    folder = Folder(tmp_path, 0)
+    folder.is_overflow = lambda *_: True
+    receive(folder, parts)
+    assert Folder(tmp_path, 0).blobs() == folder.verified() == {BLOB}
+    assert len({LogDisk(tmp_path, each).space().needed_bytes for each in (tmp_path, None)}) == 1
+    folder.delete(BLOB)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_successor_fits_after_a_burst_has_eaten_into_the_logs_reserve(
+    tmp_path, parts, monkeypatch
+):
+    folder, disk_bytes = Folder(tmp_path, LEFT_FOR_LOG_BYTES), 2 * BLOB.size_bytes
+    monkeypatch.setattr(Folder, "free_bytes", property(lambda _: disk_bytes - folder.upload_bytes))
+    with pytest.raises(StorageError, match="no room"):  # a first snapshot frees nothing
+        receive(folder, parts)
+    (tmp_path / replace(BLOB, upload_id=0).name).touch()
+    disk_bytes -= 1
+    with pytest.raises(StorageError, match="no room"):
+        receive(folder, parts)
+    disk_bytes += 1
+    receive(folder, parts)
+    assert folder.verified() == {BLOB}

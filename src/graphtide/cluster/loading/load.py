@@ -32,7 +32,7 @@ from graphtide.metadata.topology import Design, Layout, Topology, TopologyConfli
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.content import Stored
-from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.snapshots.saving import Snapshots, open_storage, sweep_dropped_layouts
 from graphtide.snapshots.stores.blobs import StorageError
 
 _MOST_LOCAL_LOADERS = 8  # each costs a second to start, and may take the memory of a partition
@@ -133,7 +133,7 @@ class Load(NamedTuple):
                     registry, lambda old: old.with_first_replicas(self.design, number)
                 )
                 storage = open_storage(registry, description.storage, self.access.token)
-                await storage.sweep(lambda blob: topology.has_dropped(blob.layout))
+                await sweep_dropped_layouts(storage, topology)
         except (TopologyConflict, StorageError) as error:
             raise ClusterError(f"cannot save the graph: {error}") from error
         self.progress(1.0)

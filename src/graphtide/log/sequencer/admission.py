@@ -146,8 +146,7 @@ class Admission:
 
     def why_full(self, stored_bytes: int) -> str | None:
         """Why nothing more may be stored, if so. `stored_bytes` counts all that ever were."""
-        trimmed = stored_bytes if self.trimmed_bytes is None else self.trimmed_bytes
-        if self._max_log_bytes is not None and stored_bytes - trimmed > self._max_log_bytes:
+        if self._max_log_bytes is not None and self._log_bytes(stored_bytes) > self._max_log_bytes:
             return "the log is full of batches that no snapshot covers"
         return self._health.refusal
 
@@ -159,6 +158,7 @@ class Admission:
             is_done = waiting == len(self._cuts)
             self._applied_bytes = self._size_bytes if is_done else self._cuts[waiting].size_bytes
         self._health.backlog_bytes = self.backlog_bytes
+        self._health.log_bytes = self._log_bytes(stored_bytes)
         if refusal := self.why_full(stored_bytes):
             self.reason = refusal
             return False
@@ -171,6 +171,9 @@ class Admission:
         is_stopped = waiting < len(self._cuts) and self._is_too_far(waiting, has_giant, now_s)
         self.pacer.flow(is_stopped, now_s)
         return not is_stopped
+
+    def _log_bytes(self, stored_bytes: int) -> int:
+        return 0 if self.trimmed_bytes is None else stored_bytes - self.trimmed_bytes
 
     def _is_too_far(self, waiting: int, has_giant: bool, now_s: float) -> bool:
         oldest = self._cuts[waiting]

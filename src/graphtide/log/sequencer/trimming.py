@@ -8,6 +8,8 @@ is safe to repeat, and safe for a deposed sequencer to take.
 
 import asyncio
 import time
+from collections import deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -20,6 +22,27 @@ from graphtide.log.sequencer.state import SequencerState
 
 STEP_BYTES = 16 << 20  # a stream stores nothing while it is trimmed, which takes over 1 ms an MB
 _REST_PER_STEP = 3.0  # times as long as the step took
+
+
+class GracePeriod:
+    """Keeps what snapshots cover for a while, for workers who are absent or behind. No I/O."""
+
+    def __init__(self, length_s: float) -> None:
+        self._length_s = length_s
+        self._waiting: deque[tuple[int, float]] = deque()  # safe positions, and when they were seen
+
+    def note(self, safe_position: int, now_s: float) -> None:
+        self._waiting.append((safe_position, now_s))
+
+    def release(self, have_all_reached: Callable[[int], bool], now_s: float) -> int | None:
+        """The latest position whose wait has ended since the last call, if any."""
+        released = None
+        while self._waiting:
+            position, since_s = self._waiting[0]
+            if now_s - since_s < self._length_s and not have_all_reached(position):
+                break
+            released, _ = self._waiting.popleft()
+        return released
 
 
 async def trim(log: Log, state: SequencerState, safe_position: int) -> LogStart:

@@ -59,7 +59,7 @@ from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.timekeeping import Timekeeper
-from graphtide.log.sequencer.trimming import trim
+from graphtide.log.sequencer.trimming import GracePeriod, trim
 from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
 from graphtide.metadata.description import end_with_cluster, upgrade_format, wait_for_description
 from graphtide.metadata.garbage import GarbageCollector
@@ -293,20 +293,26 @@ class Sequencer:
 
     async def _keep_trimmed(self, admission: Admission) -> None:
         admission.trimmed_bytes = (await read_log_start(self._log)).stored_bytes
-        holds = Holds()
+        holds, interval_s = Holds(), self._config.trim_interval_s
+        # A worker that is absent has no hold, but may soon be back.
+        grace = GracePeriod(_TRIM_PATIENCE_INTERVALS * interval_s)
+
+        def have_all_reached(position: int) -> bool:
+            return admission.workers_at(position, self._now()) >= assignments
+
         while True:
             assignments = len((await read_topology(Registry(self._log))).assignments())
+            # Before the holds, so that whoever has opened an earlier snapshot is heard.
             safe = await safe_position(Registry(self._log))
-            # A worker that is absent has no hold, but may soon be back.
-            for _ in range(_TRIM_PATIENCE_INTERVALS):
-                answers = await gather_holds(self._log, self._config.trim_interval_s)
-                is_full = admission.why_full(self._state.stored_bytes)
-                hopeless = admission.crash_looping if is_full else ()
-                holds.note((each for each in answers if each.node not in hopeless), self._now())
-                if admission.workers_at(safe, self._now()) >= assignments:
-                    break
+            grace.note(safe, self._now())
+            answers = await gather_holds(self._log, interval_s)
+            is_full = admission.why_full(self._state.stored_bytes)
+            hopeless = admission.crash_looping if is_full else ()
+            holds.note((each for each in answers if each.node not in hopeless), self._now())
+            if (released := grace.release(have_all_reached, self._now())) is None:
+                continue
             try:
-                log_start = await trim(self._log, self._state, holds.limit(safe))
+                log_start = await trim(self._log, self._state, holds.limit(min(safe, released)))
             except NoAnswer as error:
                 logger.info("trimming is put off: %s", error)
             else:

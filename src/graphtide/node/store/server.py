@@ -52,7 +52,8 @@ class StoreServer:
         if request.verb == "put":
             self._put(connection, request)
         elif request.verb == "room":
-            self._folder.expect_room(request.room_bytes)
+            borrowed_bytes = self._folder.borrowed_bytes(request.blob, request.room_bytes)
+            self._folder.expect_room(request.room_bytes, borrowed_bytes)
             wire.send(connection, Reply())
         else:
             self._get(connection, request)

@@ -9,6 +9,7 @@ stale: see `graphtide.snapshots.manifest` for why that is safe.
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn
@@ -26,10 +27,12 @@ from graphtide.metadata.stores import (
     as_retired,
     choose,
     copies_wanted,
+    is_small,
     ring_among,
     well_placed,
+    workers_suffice,
 )
-from graphtide.metadata.topology import TOPOLOGY_KEY, Layout, as_topology
+from graphtide.metadata.topology import TOPOLOGY_KEY, Layout, Replica, as_topology
 from graphtide.node.store.config import StoreConfig
 from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.catalogue import Catalogue, as_manifest, manifest_key
@@ -75,7 +78,10 @@ class Upkeep:
         # As of the last sweep:
         self._held: list[Snapshot] = []
         self._layouts: dict[int, Layout] = {}
+        self._replicas: tuple[Replica, ...] = ()
         self._retired: set[str] = set()
+        self._overflowing: dict[int, int] = {}  # the workers of each layout that may overflow here
+        folder.is_overflow = self._is_overflow
 
     async def run(self) -> NoReturn:
         """A copy may take minutes, in which newer snapshots arrive and need the room.
@@ -86,6 +92,9 @@ class Upkeep:
         await self._sweep()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat(self._sweep))
+            if self._store.is_beside_log:
+                directory = StoreDirectory(self._registry)  # or repairs would use its old lists
+                tasks.create_task(self._repeat(partial(self._mark_overflow, directory)))
             await self._repeat(self._repair_all)
 
     async def wait_for_name(self) -> None:
@@ -135,7 +144,8 @@ class Upkeep:
         described = found.get(DESCRIPTION_KEY)
         own = identities_in(described.value) if described else Identities()
         topology = as_topology(found.get(TOPOLOGY_KEY))
-        layouts = {layout.number: layout for layout in topology.without("retiring").layouts}
+        self._replicas = topology.without("retiring").replicas
+        layouts = {each.layout.number: each.layout for each in self._replicas}
         held, garbage = list[Snapshot](), list[Blob]()
         for blob, key in keys.items():
             if blob.cluster not in (own.identity, *own.former_identities):
@@ -152,6 +162,24 @@ class Upkeep:
         for blob in set(garbage) - self._folder.lent():
             if not await self._is_held(blob):
                 await asyncio.to_thread(self._folder.delete, blob)
+
+    async def _mark_overflow(self, directory: StoreDirectory) -> None:
+        """Find which copies are here only for want of workers. Replicas and stores come and go."""
+        stores, assignments = await directory.list_recent(), Counter[Layout]()
+        for replica in self._replicas:
+            assignments[replica.layout] += replica.workers
+        self._overflowing = {
+            layout.number: layout.workers
+            for layout, count in assignments.items()
+            if workers_suffice(stores, self._retired, count)
+        }
+        for each in self._held:
+            await asyncio.to_thread(self._folder.mark_if_overflow, each.blob, each.placed_as_bytes)
+
+    def _is_overflow(self, blob: Blob, size_bytes: int) -> bool:
+        """Any thread may ask."""
+        workers = self._overflowing.get(blob.layout)
+        return workers is not None and not is_small(workers, size_bytes)
 
     async def _is_held(self, blob: Blob) -> bool:
         """A large blob's reader goes through it more than once, with pauses, and on any store."""

@@ -4,6 +4,13 @@ A file that has a blob's name was complete, checked and fsynced before it got th
 that broke off is kept under another name, even across a restart, so that it can be resumed. It goes
 when it is garbage, when it has been idle for long, or when another upload needs its room.
 Deleting a file does not disturb a reader that has it open. Methods block; any thread may call them.
+
+The log keeps room for the successor of each copy, and refuses writes if it cannot. That is not so
+for an *overflow* copy, which a log node holds only for want of workers. So losing a worker stops
+no writes.
+
+Writes that were on their way may take more room than was allowed for. Only a snapshot lets the log
+give that back, so a small successor may borrow from the reserve that is left for the log.
 """
 
 import errno
@@ -18,6 +25,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Self
 
+from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX
 from graphtide.protocol.files import sync
 from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
 from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
@@ -48,6 +56,7 @@ class Folder:
     """The blobs under `path`, which leave `reserve_bytes` of its disk free."""
 
     def __init__(self, path: Path, reserve_bytes: int) -> None:
+        self.is_overflow: Callable[[Blob, int], bool] = lambda blob, size_bytes: False
         self._path = path
         self._reserve_bytes = reserve_bytes
         self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
@@ -59,7 +68,12 @@ class Folder:
         sync(path.parent)
         for file in path.glob("*.*"):
             is_resumable = (blob := Blob.parse(file.stem)) and blob.seed and blob == blob.begun
-            if file.suffix == _DELETED or (file.suffix == _PARTIAL and not is_resumable):
+            is_stray = file.suffix == OVERFLOW_SUFFIX and not file.with_suffix("").exists()
+            if (
+                is_stray
+                or file.suffix == _DELETED
+                or (file.suffix == _PARTIAL and not is_resumable)
+            ):
                 file.unlink()
 
     @property
@@ -122,6 +136,7 @@ class Folder:
         self._verified.pop(blob, None)
         self._unbroken.discard(blob.begun)
         _delete(self._path / blob.name)
+        self._overflow_mark(blob).unlink(missing_ok=True)
         _delete(self._partial(blob))
 
     def delete_idle_uploads(self, idle_s: float = _LONGEST_IDLE_S) -> None:
@@ -156,6 +171,7 @@ class Folder:
                     path.unlink(missing_ok=True)
                 raise
             if whole := intake.whole:
+                self.mark_if_overflow(whole, max(room_bytes, whole.size_bytes))
                 path.rename(self._path / whole.name)
                 sync(self._path)
                 if blob.begun in self._unbroken:  # or else it counts once it has been scrubbed
@@ -168,7 +184,7 @@ class Folder:
             raise StorageError(f"{intake.blob.name} has been overtaken, or given up")
         if (more_bytes := size_bytes - os.fstat(intake.file.fileno()).st_size) > 0:
             with self._allocating:
-                self.make_room(more_bytes)
+                self.make_room(more_bytes, self.borrowed_bytes(intake.blob, size_bytes))
                 os.posix_fallocate(intake.file.fileno(), size_bytes - more_bytes, more_bytes)
 
     def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
@@ -190,34 +206,50 @@ class Folder:
         self._verified[blob] = stamp
         return None
 
-    def make_room(self, size_bytes: int) -> None:
-        """Raises `StorageError` if the disk is too full, even without the idle uploads."""
-        if self.free_bytes - size_bytes < self._reserve_bytes:
-            self.delete_idle_uploads(idle_s=0.0)
-        self._require_room(size_bytes, self.free_bytes)
+    def mark_if_overflow(self, blob: Blob, size_bytes: int) -> None:
+        """Tell the log whether to keep room for the copy's successor."""
+        mark = self._overflow_mark(blob)
+        with suppress(OSError):  # the log then keeps that room, as it should on a full disk
+            if not self.is_overflow(blob, size_bytes):
+                mark.unlink(missing_ok=True)
+            elif not mark.exists():
+                mark.touch()
 
-    def expect_room(self, size_bytes: int) -> None:
+    def borrowed_bytes(self, blob: Blob, size_bytes: int) -> int:
+        """Of the reserve. A copy that replaces one here need leave only as much as it takes."""
+        is_successor = any(
+            (each.cluster, each.layout, each.partition)
+            == (blob.cluster, blob.layout, blob.partition)
+            for each in self.blobs()
+        )
+        return is_successor * min(self._reserve_bytes, max(0, LEFT_FOR_LOG_BYTES - size_bytes))
+
+    def make_room(self, size_bytes: int, borrowed_bytes: int = 0) -> None:
+        """Raises `StorageError` if the disk is too full, even without the idle uploads."""
+        left_bytes = self._reserve_bytes - borrowed_bytes
+        if self.free_bytes - size_bytes < left_bytes:
+            self.delete_idle_uploads(idle_s=0.0)
+        _require_room(size_bytes, self.free_bytes, left_bytes)
+
+    def expect_room(self, size_bytes: int, borrowed_bytes: int = 0) -> None:
         """Raises what `make_room` would, but at once: freeing gigabytes takes many seconds."""
-        if (free_bytes := self.free_bytes) - size_bytes >= self._reserve_bytes:
+        left_bytes = self._reserve_bytes - borrowed_bytes
+        if (free_bytes := self.free_bytes) - size_bytes >= left_bytes:
             return
         for path in (*self._path.glob(f"*{_DELETED}"), *self._path.glob(f"*{_PARTIAL}")):
             with suppress(FileNotFoundError), path.open("rb") as file:
                 if path.suffix == _DELETED or _lock(file, fcntl.LOCK_SH):
                     free_bytes += os.fstat(file.fileno()).st_size
-        self._require_room(size_bytes, free_bytes)
-
-    def _require_room(self, size_bytes: int, free_bytes: int) -> None:
-        if free_bytes - size_bytes < self._reserve_bytes:
-            raise StorageError(
-                f"the disk has no room for {size_bytes:,} bytes: {free_bytes:,} are free, "
-                f"and snapshots leave {self._reserve_bytes:,} for the log"
-            )
+        _require_room(size_bytes, free_bytes, left_bytes)
 
     def _stamp(self, blob: Blob) -> _Stamp | None:
         try:
             return _Stamp.of((self._path / blob.name).stat())
         except OSError:
             return None
+
+    def _overflow_mark(self, blob: Blob) -> Path:
+        return self._path / (blob.name + OVERFLOW_SUFFIX)
 
     def _partial(self, blob: Blob) -> Path:
         return self._path / (blob.begun.name + _PARTIAL)
@@ -256,6 +288,14 @@ def read_parts(
             rest(took_s, at_least_s=len(chunk) / rate - took_s)
         drop_from_cache(file, span)
         yield part
+
+
+def _require_room(size_bytes: int, free_bytes: int, left_bytes: int) -> None:
+    if free_bytes - size_bytes < left_bytes:
+        raise StorageError(
+            f"the disk has no room for {size_bytes:,} bytes: {free_bytes:,} are free, "
+            f"and snapshots leave {left_bytes:,} for the log"
+        )
 
 
 def _is_named(file: BinaryIO, path: Path) -> bool:

@@ -18,7 +18,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
-from graphtide.log.health import LEFT_FOR_LOG_BYTES, DiskSpace
+from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, DiskSpace
 from graphtide.log.messages import checksum
 from graphtide.log.nats.server import files
 from graphtide.log.nats.server.accounts import ACCOUNT
@@ -166,12 +166,14 @@ def _room_for_next_snapshot(folder: Path) -> int:
     """As much as the largest takes, less the room of its partition's other files.
 
     Those are either the next snapshot, which has claimed its room already, or about to be deleted.
+    An overflow copy needs none: workers' stores can take the next one.
     """
     taken, largest = Counter[str](), Counter[str]()
-    for name, size_bytes in _file_sizes(folder):
+    sizes = dict(_file_sizes(folder))
+    for name, size_bytes in sizes.items():
         partition = name.partition("-t")[0]
         taken[partition] += size_bytes
-        if not Path(name).suffix:
+        if not Path(name).suffix and name + OVERFLOW_SUFFIX not in sizes:
             largest[partition] = max(largest[partition], size_bytes)
     return max([0, *(2 * size_bytes - taken[each] for each, size_bytes in largest.items())])
 
