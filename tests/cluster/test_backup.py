@@ -23,6 +23,7 @@ from graphtide.log.writer import LogWriter
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.metadata.topology import Design, Layout, Topology, change_topology
 from graphtide.model.files import stand_in
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import token_fingerprint
@@ -47,8 +48,23 @@ def many_files(monkeypatch):
     monkeypatch.setattr(backup, "_SNAPSHOT_BYTES_FOR_A_WRITER", 1)
 
 
+@pytest.fixture(params=["at once", "a batch at a time"])
+def rounds(request, monkeypatch):
+    def write_each(spill, runs):
+        for batch in (each for run in runs for each in run):
+            write(spill, [Batches.of([batch])])
+
+    write = capture.Spill.write_from_log
+    if request.param != "at once":
+        monkeypatch.setattr(capture.Spill, "write_from_log", write_each)
+        monkeypatch.setattr(capture, "_LEAST_ROUND_BYTES", 0)
+        monkeypatch.setattr(capture, "_ROUND_SHARE", 0)
+
+
 @pytest.mark.parametrize("schema", [Schema(3), TYPED], ids=["plain", "typed"])
-def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema, many_files):
+def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(
+    tmp_path, schema, many_files, rounds
+):
     random = np.random.default_rng(5)
     ids = random.integers(2**63, size=100)
     drawn = [updates for updates in churn(random, ids, schema.width, 60) if len(updates.op)]

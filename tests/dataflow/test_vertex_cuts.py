@@ -120,6 +120,21 @@ def test_a_vertex_may_leave_only_once_it_is_small_and_has_long_been_quiet():
         assert judge.unwanted.tolist() == expected
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="its id stays in the registry until it has long been quiet",
+)
+def test_a_removed_vertex_may_leave_at_once():
+    replica = Replica(MODEL, 2, 0)
+    write(replica, Op.ADD_EDGE, IDS[1:], 0)
+    split(replica, [0])
+    write(replica, Op.REMOVE_VERTEX, 0, 0)
+    for _ in range(3):
+        write(replica, Op.REMOVE_EDGE, 2**62, 2**62)
+    assert replica.workers[0].vertex_cuts.unwanted.tolist() == [0]
+
+
 def test_a_leaving_vertex_that_is_busy_again_is_asked_to_stay():
     replica = Replica(MODEL, 2, 0, Tuning(giant_length=1600))
     leaving = SplitList(np.array([0, 1])).with_leaving(np.array([0, 1]))

@@ -17,8 +17,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from graphtide.cluster.loading.spill import Spill
-from graphtide.dataflow.exchange.routing import Routed
-from graphtide.graph.contents import Edges, Features, contents_of
+from graphtide.graph.contents import Edges, Features, contents_of, pieces_of
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import kind_in
@@ -48,6 +47,8 @@ _POLL_S = 0.02
 _RETRY_PAUSE_S = 0.2
 _COPIED_AT_ONCE = 8 << 20  # bytes
 _MOST_THREADS = 8
+_LEAST_ROUND_BYTES = 64 << 20  # of records, that are applied to a snapshot at once
+_ROUND_SHARE = 1 / 8  # of the snapshot's size, if that is more: each round copies all of it
 
 logger = logging.getLogger(__name__)
 
@@ -63,20 +64,47 @@ class Captured(NamedTuple):
     """One partition: its snapshot, and the records that follow."""
 
     image: Image
-    later: Routed
+    spill: Spill
+    partition: int
     empty: Callable[[], Partition]
     clock: int  # after those records
+    folder: Path  # for scratch files
 
     def contents(self, progress: Callable[[float], None]) -> Iterator[Features | Edges]:
-        """As `contents_of`, without the edges that have expired."""
-        graph = self.empty()
-        for part in contents_of(self.image, graph, self.later, progress):
+        """As `contents_of`, without the edges that have expired.
+
+        A long stretch of the log is applied in rounds, so that memory does not follow its length.
+        """
+
+        def span_from(start: int) -> range:
+            size_bytes = int(_ROUND_SHARE * image.content.size_bytes)
+            return self.spill.span_from(start, self.partition, max(_LEAST_ROUND_BYTES, size_bytes))
+
+        def note(done: float) -> None:
+            progress((span.start + done * len(span)) / end if end else done)
+
+        def after_span(graph: Partition) -> Iterator[Features | Edges]:
+            later = self.spill.read_in_order(self.partition, self.image.position, span)
+            return contents_of(image, graph, later, note)
+
+        image, end = self.image, self.spill.log_bytes
+        span = span_from(0)
+        while span.stop < end:
+            image = self._on_disk(after_span(self.empty()))
+            span = span_from(span.stop)
+        for part in after_span(graph := self.empty()):
             if isinstance(part, Features) or not graph.expiry:
                 yield part
                 continue
             lifetimes = graph.lifetimes.take(uncompiled(kind_in)(part.tags))
             if (lasts := times_in(part.attributes) + lifetimes > self.clock).any():
                 yield part.select(lasts)
+
+    def _on_disk(self, contents: Iterator[Features | Edges]) -> Image:
+        with tempfile.NamedTemporaryFile(dir=self.folder) as file:
+            file.writelines(pieces_of(contents, self.image.summary))
+            file.flush()
+            return Image.open(InFile(Path(file.name)))._replace(listed=self.image.listed)
 
 
 class Capture(NamedTuple):
@@ -140,8 +168,7 @@ class Capture(NamedTuple):
         shape = (self.layout.workers, partition, self.description.partitioner)
         schema = self.layout.schema_of(self.description.schema)
         empty = partial(Partition, schema, *shape, pool=Pool(_threads()))
-        later = self.spill.read_in_order(partition, after=image.position)
-        return Captured(image, later, empty, clock)
+        return Captured(image, self.spill, partition, empty, clock, self.folder)
 
     async def _watch_layout(self) -> None:
         async for topology in watch_topology(Registry(self.log)):

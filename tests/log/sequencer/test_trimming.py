@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from itertools import pairwise
 from unittest.mock import AsyncMock, Mock
@@ -11,10 +12,11 @@ import pytest
 from graphtide import InvalidInput, Overloaded
 from graphtide.log.connection import NoAnswer
 from graphtide.log.copies import StreamHealth
-from graphtide.log.cuts import CutReader, LogStart, Trimmed
+from graphtide.log.cuts import CutReader, LogStart, Trimmed, read_log_start
 from graphtide.log.messages import Progress
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, SHARDS
 from graphtide.log.record_batches import Uploader
+from graphtide.log.registry import Registry
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
 from graphtide.log.sequencer.checkpoints import load_state, save_state
 from graphtide.log.sequencer.leader import STORED_LIFE_S
@@ -22,10 +24,13 @@ from graphtide.log.sequencer.state import RECENT_WRITES
 from graphtide.log.sequencer.trimming import STEP_BYTES, trim, trim_in_steps
 from graphtide.log.sequencer_client import probe
 from graphtide.log.writer import LogWriter
+from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.node.sequencer import process
 from graphtide.node.sequencer.config import SequencerConfig
+from graphtide.snapshots.catalogue import Catalogue
 from tests.log.helpers import SCHEMA, found_cluster, probe_patiently, read_labels, record
 from tests.log.rig import NODES, LogCluster
+from tests.snapshots.test_catalogue import save
 
 
 def run(tmp_path, scenario):
@@ -150,6 +155,32 @@ def test_an_absent_worker_keeps_each_batch_for_one_grace_period(monkeypatch, pre
     with pytest.raises(TimeoutError):
         asyncio.run(scenario())
     assert trims == {now_s: now_s - kept_s for now_s in range(kept_s, 301, 5)}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only another command withdraws its replicas"
+)
+def test_a_resize_that_was_killed_before_it_had_workers_does_not_hold_the_log(tmp_path):
+    async def is_trimmed_behind_a_new_snapshot(log, patience_s):
+        position = await LogWriter(log).write(record(0), None, None, 60)
+        await save(Catalogue(Registry(log), Layout(0, 1)), 0, position)
+        deadline_s = time.monotonic() + patience_s
+        while (await read_log_start(log)).position < position:
+            if time.monotonic() > deadline_s:
+                return False
+            await asyncio.sleep(0.05)
+        return True
+
+    async def scenario():
+        async with asyncio.timeout(240), cluster.connected() as log:
+            await found_cluster(log, SCHEMA)
+            await is_trimmed_behind_a_new_snapshot(log, math.inf)
+            larger = Design(1, 2, "no-model", 4)
+            await change_topology(Registry(log), lambda old: old.with_successors(larger))
+            assert await is_trimmed_behind_a_new_snapshot(log, 3)  # three grace periods
+
+    with LogCluster(tmp_path, trim_interval_s=0.05) as cluster:
+        asyncio.run(scenario())
 
 
 def test_a_pair_that_is_too_old_is_an_error(tmp_path):

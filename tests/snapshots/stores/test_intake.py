@@ -1,7 +1,9 @@
 """Uploads to a folder that are cut off, by a crash or by a power cut."""
 
 import os
+import shutil
 from contextlib import suppress
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -159,3 +161,20 @@ def test_a_successor_fits_after_a_burst_has_eaten_into_the_logs_reserve(
     disk_bytes += 1
     receive(folder, parts)
     assert folder.verified() == {BLOB}
+
+
+@pytest.mark.xfail(strict=True, raises=StorageError, reason="its room is counted, but not held")
+def test_a_successor_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, parts, monkeypatch):
+    def used_bytes():
+        return sum(path.stat().st_size for path in tmp_path.iterdir())
+
+    folder, disk = Folder(tmp_path, LEFT_FOR_LOG_BYTES), LogDisk(tmp_path, tmp_path)
+    (tmp_path / replace(BLOB, upload_id=0).name).write_bytes(bytes(BLOB.size_bytes))
+    disk.keep_reserve()
+    size_bytes = used_bytes()  # record batches have the rest of the disk
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda _: SimpleNamespace(free=size_bytes - used_bytes())
+    )
+    disk.release_reserve()
+    receive(folder, parts)
+    assert BLOB in folder.verified()

@@ -5,6 +5,7 @@ A bucket's segments are in the order of their writing. The file has no name, so 
 soon as its process is, however that ends.
 """
 
+import bisect
 import os
 from collections.abc import Iterable, Iterator
 from typing import IO, TypeVar
@@ -21,6 +22,7 @@ from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Batch
 
 _JOINED_BYTES = 16 << 20  # routed at once, so that even 1,000 buckets get segments of some size
+_WHOLE = range(1 << 62)
 
 _Columns = TypeVar("_Columns", Batch, Routed)
 
@@ -35,6 +37,7 @@ class Spill:
         self._widths = widths
         self._partitioner = partitioner
         self._segments: list[list[tuple[int, int]]] = [[] for _ in range(buckets)]  # offset, size
+        self._ends = [0]  # the offsets that lie between two positions of the log
 
     def write(self, batches: Iterable[Batch]) -> None:
         """Route the batches of a graph that is being loaded, and keep the records."""
@@ -54,19 +57,34 @@ class Spill:
             self._append(Routed(removals, others.features[:0]), self._segments)
             at = batches.positions.searchsorted(positions)
             self._keep(others, positions, batches.clocks[at] if self._widths.has_times else 0)
+            self._ends.append(self._file.tell())
 
-    def read(self, buckets: Iterable[int]) -> Iterator[Routed]:
+    @property
+    def log_bytes(self) -> int:
+        """Where the last span ends."""
+        return self._ends[-1]
+
+    def span_from(self, start: int, bucket: int, size_bytes: int) -> range:
+        """The next part of the file: whole batches, with about so much for the bucket."""
+        for offset, size in self._segments[bucket]:
+            if offset >= start and (size_bytes := size_bytes - size) < 0:
+                return range(start, self._ends[bisect.bisect_right(self._ends, offset)])
+        return range(start, self.log_bytes)
+
+    def read(self, buckets: Iterable[int], span: range = _WHOLE) -> Iterator[Routed]:
         """The buckets' segments. Whoever hands one to a kernel must first see that it is sound."""
         for offset, size in (each for bucket in buckets for each in self._segments[bucket]):
+            if offset not in span:
+                continue
             content = np.empty(size, np.uint8)
             if os.preadv(self._file.fileno(), [content.data], offset) != size:
                 raise OSError("the scratch file has been cut short")
             yield _views(content, self._widths)
 
-    def read_in_order(self, bucket: int, after: int) -> Routed:
+    def read_in_order(self, bucket: int, after: int, span: range = _WHOLE) -> Routed:
         """All of a bucket's records beyond a position, in the order of the log."""
-        nothing = Routed.empty(self._widths)
-        records, features = map(np.concatenate, zip(nothing, *self.read([bucket]), strict=True))
+        nothing, segments = Routed.empty(self._widths), self.read([bucket], span)
+        records, features = map(np.concatenate, zip(nothing, *segments, strict=True))
         return merge(records, features, after, self._widths)
 
     def _keep(self, batch: Batch, positions: Int64s | int, clocks: Int64s | int) -> None:
