@@ -89,6 +89,7 @@ class OwnBlobs:
     async def _sweep_partition(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         own = await self._own_blobs(await self._read(*under))
         garbage = set(filter(is_garbage, own))
+        await self._drop_keys(garbage)
         await self._delete(garbage, *under)
         if forgotten := garbage.difference(own[-_LATEST_KEPT:]):
             await self._change(
@@ -99,6 +100,10 @@ class OwnBlobs:
         entries = await self._registry.entries(_PREFIX)
         records = [_as_uploads(entry) for entry in entries.values()]
         garbage = {b for each in records for b in await self._own_blobs(each) if is_garbage(b)}
+        if any(blob.key for blob in garbage):
+            await self._drop_keys(garbage)
+            await self._sweep_layouts(is_garbage)  # since the records have new revisions
+            return
         await self._delete(garbage)
         blobs = [blob for each in records for blob in each.blobs]
         in_use = {blob.layout for blob in blobs if not is_garbage(blob)}
@@ -107,7 +112,6 @@ class OwnBlobs:
             await self._registry.delete([f"{_PREFIX}{layout}." for layout in done], revision)
 
     async def _delete(self, garbage: Collection[Blob], *under: int) -> None:
-        await self._drop_keys(garbage)
         names = {blob.name for blob in garbage}  # the bucket does not know their keys
         await self._bucket.sweep(lambda blob: blob.name in names, *under)
 

@@ -7,6 +7,7 @@ keeps its cache of the snapshot up to date, whichever replica has saved that.
 
 import asyncio
 import logging
+import math
 import time
 from contextlib import nullcontext
 from pathlib import Path
@@ -25,6 +26,7 @@ LEAST_LOOK_INTERVAL_S = 2.0
 
 _LOOKS_PER_S = 25  # of all the workers of a large replica together
 _SIGHTING_LIFE_LOOKS = 4
+_REQUEST_LIFE_S = 12.0  # the log repeats one every 5 s
 _LONGEST_PAUSE_S = 30.0  # between tries to replace one snapshot, each of which copies the graph
 _SPARE_KEEPS_CACHE_S = 60.0  # a worker that has restarted is a spare until it has its place again
 
@@ -54,7 +56,12 @@ class CopyWatch:
         self._interval_s = max(LEAST_LOOK_INTERVAL_S, snapshots.layout.workers / _LOOKS_PER_S)
         self._endangered: Snapshot | None = None
         self._pause_s = self._next_try_s = 0.0
-        self._requested = 0
+        self._requested, self._requested_s = 0, -math.inf
+
+    @property
+    def is_log_filling(self) -> bool:
+        """Whether the log has lately asked for room."""
+        return time.monotonic() - self._requested_s < _REQUEST_LIFE_S
 
     async def run(self, has_bucket: bool) -> NoReturn:
         with (
@@ -91,7 +98,7 @@ class CopyWatch:
         return position
 
     def _note_request(self, position: int) -> None:
-        self._requested = position
+        self._requested, self._requested_s = position, time.monotonic()
 
     async def _look(self) -> None:
         self.newest = newest = await self._snapshots.newest(self._partition)

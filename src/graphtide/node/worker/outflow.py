@@ -41,7 +41,8 @@ class Outflow:
         self.began, self.expected_bytes = began, expected_bytes
         self.summary: Summary | None = None  # once all pieces have been put
         self.queued_bytes = self._changed_bytes = 0
-        self._queue_bytes, self._bytes_per_s = queue_bytes, bytes_per_s
+        self.bytes_per_s = bytes_per_s  # any thread may change it
+        self._queue_bytes = queue_bytes
         self._most_changed_bytes = most_changed_bytes
         self._queue: deque[_Queued] = deque()
         self._has_news = threading.Condition()
@@ -65,7 +66,7 @@ class Outflow:
     def put(self, piece: memoryview) -> None:
         kind, now_s = kind_of(piece), time.monotonic()
         changed_bytes = len(piece) * (kind in (Kind.CHANGED_EDGES, Kind.CHANGED_FEATURES))
-        paced_s = (len(piece) - changed_bytes) / self._bytes_per_s
+        paced_s = (len(piece) - changed_bytes) / self.bytes_per_s
         self._due_s = max(self._due_s, now_s - _LONGEST_BURST_S) + paced_s
         with self._has_news:
             has_room = self._has_news.wait_for(

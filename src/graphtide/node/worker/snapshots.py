@@ -5,7 +5,7 @@ replaying them would make a recovery slow. The log is trimmed behind the oldest 
 snapshot, so this bounds its size too. But records never bring snapshots so close together that
 saving takes more than its share of the disks and cores: beyond that rate, a replay gets longer.
 Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
-One is due at once when the log asks for it, since its disks are filling.
+One is due at once when the log asks for it, since its disks are filling, and is then hurried.
 Any replica's snapshot of a partition counts for all of them. One that has too few copies is
 replaced at once, even if nothing has been written since. So is one that an outvoted replica may
 have saved. One that was saved during writes may hold what those removed, so it is replaced in its
@@ -17,8 +17,8 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from typing import NamedTuple, Self
 
@@ -78,10 +78,14 @@ class Pace(NamedTuple):
             return cls(config.snapshot_interval_s or 60.0, bytes_per_s, cores)
         return cls(config.snapshot_interval_s or 180.0, 3e6 * cores, cores)
 
-    def bytes_per_s(self, size_bytes: int) -> float:
-        """Fast enough to be done in a third of the interval, unless it is very large."""
+    def bytes_per_s(self, size_bytes: int, growth_bytes_per_s: float = 0.0) -> float:
+        """Fast enough to be done in a third of the interval, unless it is very large.
+
+        A save must also overtake the graph's growth, which is only an estimate.
+        """
         wanted = max(self.least_bytes_per_s, 3 * size_bytes / self.interval_s)
-        return min(wanted, max(AMPLE_BYTES_PER_S, size_bytes / LONGEST_SAVE_S))
+        most = max(AMPLE_BYTES_PER_S, size_bytes / LONGEST_SAVE_S)
+        return min(wanted, most) + 2 * growth_bytes_per_s
 
 
 class Schedule:
@@ -158,7 +162,7 @@ class Snapshotter:
         # A replica of a new size takes over only when it has snapshots of its own.
         while (newest := await self._snapshots.newest(worker.index)) is None:
             if not worker.recovering:
-                await self._save()
+                await self._save(gives_way=True)
             await asyncio.sleep(FIRST_CHECK_INTERVAL_S)
         self._schedule.size_bytes = newest.blob.size_bytes
         lags_s: deque[float] = deque(maxlen=LAGS_KEPT)
@@ -210,11 +214,10 @@ class Snapshotter:
             return
         if gives_way and await self._snapshots.is_being_saved(worker.index):
             return
-        size_bytes = self._schedule.size_bytes = snapshot_bytes(worker.graph)
-        bytes_per_s = self._schedule.pace.bytes_per_s(size_bytes)
+        self._schedule.size_bytes = snapshot_bytes(worker.graph)
         began_s = time.monotonic()
         try:
-            with self._flowing(max(bytes_per_s, URGENT_BYTES_PER_S * bool(endangered))) as outflow:
+            with self._paced(URGENT_BYTES_PER_S * bool(endangered)) as outflow:
                 is_saved = await self._snapshots.save(
                     worker.index,
                     outflow,
@@ -231,6 +234,31 @@ class Snapshotter:
             self.saved, self._newest_known, self._pause_s = self.saved + 1, outflow.began, 0.0
             took_s = time.monotonic() - began_s
             logger.info("saved a snapshot at position %d in %.1f s", outflow.position, took_s)
+
+    @contextmanager
+    def _paced(self, least_bytes_per_s: float) -> Iterator[Outflow]:
+        """The pace follows the graph and the log, or the log might fill before the save ends."""
+
+        def bytes_per_s() -> float:
+            grown_bytes = max(0, snapshot_bytes(worker.graph) - first_bytes)
+            growth = grown_bytes / max(CHECK_INTERVAL_S, time.monotonic() - began_s)
+            least = AMPLE_BYTES_PER_S if self._copies.is_log_filling else least_bytes_per_s
+            return max(least, self._schedule.pace.bytes_per_s(first_bytes, growth))
+
+        async def keep_adjusting() -> None:
+            while True:
+                await asyncio.sleep(CHECK_INTERVAL_S)
+                outflow.bytes_per_s = bytes_per_s()
+
+        worker = self._driver.worker
+        first_bytes, began_s = snapshot_bytes(worker.graph), time.monotonic()
+        with self._flowing(bytes_per_s()) as outflow:
+            adjusting = asyncio.create_task(keep_adjusting())
+            try:
+                yield outflow
+            finally:
+                if not adjusting.cancel():
+                    adjusting.result()
 
     def _flowing(self, bytes_per_s: float) -> closing[Outflow]:
         worker = self._driver.worker
