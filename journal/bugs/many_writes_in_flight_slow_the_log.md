@@ -1,4 +1,4 @@
-# With 1,200 writes in flight, less was saved, and refusals came late
+# With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)
 
 **How it showed.** Forty clients in one process kept 30 writes of 20,000 rows each in flight, on full cores. In three runs, 58, 38 and 111% as much was
 saved as with 16 in flight, and a refusal took up to 11 s. At `4293658` it was 62%. Nothing was lost or doubled.
@@ -32,7 +32,28 @@ The clients use 6 of 42 core-seconds, and their event loop stalls for up to 1.2 
 Not tried: counting answered requests towards the 5 s, and pacing writes at the workers' rate in place of stopping them.
 
 **Second fix.** Both of those: see [pacing writes](../pacing-writes.md). In six runs of the test's load, the flood saved 74 to 99% as much, and the slowest refusal took 4.0 to 5.1 s.
-The test is no longer expected to fail. Its margin is thin, since the flood's clients take 5 of the 30 core-seconds where the others take 2.
+The test lost its expected failure, and then failed often on a shared machine: with 62 and 67%, and once with a refusal after 7.2 s.
+
+**Where it goes.** Of 30 core-seconds, the flood's clients took 5.9 where the others take 1.9. They make about 6,000 calls in place of 750, and each is checked and copied before it can wait.
+The log nodes' own processes take 1 more. That leaves about 82% for the rest. On top of that, the pace swings by half from second to second, and the usual count alone ranged from 464 to 687 as the machine's other load changed.
+The slowest refusals that we traced had waited 4.4 s at the gate, in the queue and at the gate again. They were then stored, paced and withdrawn, and their appends did not count towards the 5 s.
+
+**Third fix.** We did not measure these apart on a cluster.
+
+| change | by itself |
+|---|---|
+| Held writes sleep, and one task asks the sequencer for all. Each used to wake 10 or 20 times a second. | 1,000 held writes take under 5,000 callbacks, from 23,191 |
+| `check` makes fewer copies, and additions are counted only when room may be short | `check` and `encode` of 20,000 rows take 0.5 ms, from 0.9 |
+| An answered append counts towards the 5 s, and a write with under 1 s left no longer waits for a share | on a clock that jumps, a refusal after under 5.2 s, from 5.5 |
+
+| with each request traced | the flood saved | slowest refusal, s | its clients' CPU, s |
+|---|---|---|---|
+| before, 6 runs | 81 to 117% | 4.2 to 6.0 | 5.6 to 6.1 |
+| after, 6 runs by turns with those | 91 to 106% | 3.7 to 5.1 | 5.2 to 5.6 |
+| after, 12 more, beside other tests | 73 to 153% | 3.5 to 4.7 | |
+
+**Still open.** Refusals now have a margin, but no gain in throughput is shown, and 73% is too near the limit. So the test is expected to fail again, though not always. Its limits, load and cores are the same.
+Refusing a write before it is copied was not tried: callers that retry would call five times as often. `tests/log/test_waiting_writes.py` has the tests of the third fix.
 
 **Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
 is refused after 5 s of rests, like those that are queued behind it.
