@@ -24,3 +24,13 @@ own process at random, for up to 0.2 s at a time.
 | On crowded cores, `status` did not name a log node's silence, but said that its copy was not current. | The test. It kept the process that watches the server paused. The server can print only one line ahead of that process, by design, so an election stopped it until the pause ended. `status` was right, and the other two nodes took writes meanwhile. | It pauses that process for one look at a time, and only while all is well. Every look must say that the log lacks its copies. |
 | On crowded cores, `status` had a warning about a replica just after `up` had withdrawn one. | The test. Its search for the word also finds the warning of a straggler, and by reading, a worker that has just started can rightly be called starved of CPU. | That one warning may appear, and must pass. Any other fails the test at once. |
 | The lists' memory was one page larger after 30 rounds of churn than after 10, in 112 of 300 trials. | The test. Since [the compact cells](compact-cells.md), new attributes and a secret hash decide which sizes of leaf a round needs, so the most that any round has needed creeps up. In three runs of 3,000 rounds it reached 1.19 MB, from 1.06, and no block was left after any round. | Its edges repeat every ten rounds, so the same equality must hold. It also requires that no block is left after a round. |
+
+## The three whose cause was not known
+
+We repeated each on crowded cores, and none showed again.
+
+| | repeats | |
+|---|---|---|
+| the miscounted copies | 19, over three tests | Reading found [a third way](bugs/scrub_judges_a_replaced_copy.md), in the system. |
+| the hung worker | 300 | Nothing new. Any other busy thread of a worker still excuses a hang before it has loaded. |
+| the compacted topic | 2 | A starved log's failed elections are [an open bug](bugs/failed_election_on_starved_cores.md), with an expected failure. |

@@ -201,6 +201,8 @@ class Folder:
             if error.errno != errno.EIO:  # running out of descriptors says nothing of the copy
                 raise
             return str(error)
+        if self._stamp(blob) != stamp:  # what was read is no longer the copy
+            return None
         if not is_sound:
             return "its checksum is wrong"
         self._verified[blob] = stamp
