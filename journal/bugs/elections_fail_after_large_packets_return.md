@@ -44,4 +44,4 @@ as if each took the other for gone. In the first case one node called, at the pl
 
 **Fix.** None. Longer waits between calls would slow the repeat of every failed election, and we could not show that they would have helped.
 
-**Test.** None, since we cannot repeat it. If it happens again, record each server's `RAFTZ` report and its sync times while the stream has no leader.
+**Test.** The case of slow disks has [a cause and tests of its own](known_k24_slow_disks_stop_elections.md). The first has none, since we cannot repeat it. If it happens again, record each server's `RAFTZ` report and its sync times while the stream has no leader.
