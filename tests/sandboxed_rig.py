@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import psutil
 
 from graphtide.cluster import bootstrap, fleet
@@ -22,6 +23,8 @@ from graphtide.cluster.local.ports import reserve_ports
 from graphtide.cluster.settings import GATEWAY
 from graphtide.cluster.status import ClusterStatus, Roster
 from graphtide.protocol.access import Access
+from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.tls import is_encrypted
 from graphtide_lab.faults import disks
 from graphtide_lab.faults.network import Network
 from graphtide_lab.workloads.checked.witnessed import WIDTH, WitnessedWorkload
@@ -52,7 +55,9 @@ class Rig:
             for node in nodes:
                 disks.mount_small_disk(self.folder.data(node))
         with reserve_ports(self.folder.config_file, options.node_count) as ports:
-            save_config(replace(options, watchdog=False).lay_out(ports), self.folder.config_file)
+            config = replace(options, watchdog=False).lay_out(ports)
+            token = new_admin_token(is_encrypted(config.token))  # a fleet takes none of a folder
+            save_config(msgspec.structs.replace(config, token=token), self.folder.config_file)
 
     @property
     def config(self) -> ClusterConfig:
