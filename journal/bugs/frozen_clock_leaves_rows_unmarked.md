@@ -79,6 +79,6 @@ Take a worker that has yet to apply a batch which was acknowledged 0.5 s ago. In
 and then the same happens. Every message that the client gets is the same in both, and it has no earlier one to compare. So whatever it does in the healthy history, it does in the other,
 where that row must not be given unmarked. It can only wait for the batch, mark the row, or fail. We wait, and mark if the timeout is too short.
 
-**What is left** is the assumption: a reader that is frozen too sees a world in which no time has passed. A gateway is such a reader for its callers.
+**What is left** is the assumption: a reader that is frozen too sees a world in which no time has passed. A gateway [asks another machine](known_k13_frozen_gateway_and_worker.md), if there is one.
 
 **Test.** `tests/client/test_frozen_clocks.py`, `tests/client/test_unproven.py` and `tests/log/sequencer/test_recent.py`.

@@ -15,4 +15,5 @@ An overdue question is put off on time, so its caller is back before the next tu
 **Cost.** One timer for each such question.
 
 **The limit.** A read is not interrupted, so a small one still waits for the dear one in hand and for the rest that it earned: four times its cost.
+In the first scenario, on crowded cores, none of 15 small calls failed, and their median was 428 ms against 2 ms alone.
 A caller with many connections has as many turns, since all readers have the same token.

@@ -6,6 +6,7 @@ import tracemalloc
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -17,6 +18,7 @@ from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import DataEndpoints
 from graphtide.gateway.messages import ARROW, JSON, MAX_JSON_IDS
 from graphtide.gateway.positions import SharedPositions
+from graphtide.log.wall_clocks import ask_clocks
 from graphtide.protocol.errors import Unavailable
 from tests.client.fakes import until
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
@@ -197,3 +199,33 @@ def test_the_largest_reads_hold_up_no_other_as_they_wait(
                 await asyncio.wait([waiting])
 
     asyncio.run(pass_one_that_waits())
+
+
+@pytest.mark.xfail(strict=True, reason="log nodes tell the time only if edges expire by it")
+def test_rows_are_marked_and_features_refused_once_other_machines_have_run_on(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    frozen_ms = [0]
+
+    def from_elsewhere(reading):
+        now_ms = reading.monotonic_ms + frozen_ms[0]
+        return msgspec.structs.replace(reading, machine="elsewhere", monotonic_ms=now_ms)
+
+    def ask(log, take, *times):
+        return ask_clocks(log, lambda reading: take(from_elsewhere(reading)), *times)
+
+    async def scenario() -> None:
+        async with open_backend(rig) as backend:
+            await until(lambda: len(backend._outside_clock._clocks) == 3)
+            async with asyncio.timeout(PATIENCE_S):
+                while (await backend.read(IDS, 0, None, PATIENCE_S))[0].stale.any():
+                    pass
+            frozen_ms[0] += 60_000
+            assert (await backend.read(IDS, 0, None, PATIENCE_S))[0].stale.all()
+            frozen_ms[0] += 60_000
+            client = await backend.client(PATIENCE_S)
+            with pytest.raises(Unavailable, match="was just frozen"):
+                await backend.fresh(client.features([1], timeout=PATIENCE_S), PATIENCE_S)
+
+    monkeypatch.setattr("graphtide.gateway.backend.ask_clocks", ask)
+    asyncio.run(scenario())

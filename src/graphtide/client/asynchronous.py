@@ -89,7 +89,7 @@ class _Session:
         self.follower = follower
         self.backlog = Backlog()
         self.is_replaced = log.is_replaced
-        self._log = log
+        self.log = log
         self.writer = LogWriter(log)
         self._writes = 0
         self._not_writing = asyncio.Event()
@@ -108,7 +108,7 @@ class _Session:
             with self._writing(len(record)):
                 return await self.writer.write(record, writer, sequence, timeout_s, began_s)
         except OutcomeUnknown as error:
-            error.reason = self._log.error_since(began_s)
+            error.reason = self.log.error_since(began_s)
             raise
 
     async def advance_clock(self, time_ms: int, timeout_s: float) -> int:
@@ -134,7 +134,7 @@ class _Session:
         try:
             await self._not_writing.wait()
         finally:
-            await self._log.close()
+            await self.log.close()
 
 
 class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[FeaturesResult]]):
@@ -219,6 +219,15 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
     def min_positions(self) -> MinPositions:
         """For gateways: what `seen` encodes. It is another object after a resize or a rollout."""
         return self._session.follower.reader.min_positions
+
+    @property
+    def log(self) -> Log:
+        """For gateways: its connection to the log."""
+        return self._session.log
+
+    def has_worker_under(self, kernel: str) -> bool:
+        """For gateways: whether a worker runs on the machine that has this boot id."""
+        return kernel in self._session.follower.worker_kernels
 
     def stop_lingering(self) -> None:
         """For gateways: let no read wait for others, unless a server asks for a pause.

@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import Awaitable
 from dataclasses import replace
+from functools import partial
 from typing import TypeVar
 
 import numpy as np
@@ -19,9 +20,12 @@ from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.slices import Slices
 from graphtide.gateway.channel import Hold, nearby
+from graphtide.gateway.outside_clock import OutsideClock
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.read_room import Budgets, Rooms
 from graphtide.gateway.sharing import Shared
+from graphtide.log.wall_clocks import ask_clocks
+from graphtide.node.linux import boot_id
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.events import happens_within
@@ -59,6 +63,7 @@ class Backend:
         self._positions = positions or SharedPositions(1)
         self._access = access
         self._client: AsyncClient
+        self._outside_clock: OutsideClock
         self._connected = asyncio.Event()
         self._readiness = Shared(self._try_a_read, READY_WITHIN_S)
 
@@ -80,11 +85,17 @@ class Backend:
             try:
                 self._client = await connect_async(self._access.urls, token=self._access.token)
                 self._client.stop_lingering()
+                ask = partial(ask_clocks, self._client.log)
+                self._outside_clock = OutsideClock(boot_id(), self._client.has_worker_under, ask)
                 self._connected.set()
             except (Unavailable, NotUpgraded) as error:
                 logger.info("still connecting: %s", error)
         async with self._client:
-            await self._client.end_with_cluster()
+            comparing = asyncio.create_task(self._outside_clock.run())
+            try:
+                await asyncio.gather(comparing, self._client.end_with_cluster())
+            finally:
+                comparing.cancel()
 
     def end_writes_within(self, grace_s: float) -> None:
         if self._connected.is_set():
@@ -96,7 +107,15 @@ class Backend:
             raise Unavailable("this gateway has not reached the cluster yet, and did nothing")
         return self._client
 
-    async def in_order(self, reading: Awaitable[T]) -> T:
+    async def fresh(self, asking: Awaitable[T], timeout_s: float) -> T:
+        """Await the client's `edges` or `features`, which cannot be marked."""
+        deadline_s = time.monotonic() + timeout_s
+        result, is_sure = await self._outside_clock.vouch_for(self._in_order(asking), deadline_s)
+        if not is_sure:
+            raise Unavailable("this gateway's machine was just frozen, or is cut off from the log")
+        return result
+
+    async def _in_order(self, reading: Awaitable[T]) -> T:
         """Await a read of the client's, which then goes behind no earlier one of any process."""
         self._positions.adopt(self._client.min_positions)
         result = await reading
@@ -124,9 +143,12 @@ class Backend:
         wanted = min_positions.of(ranges)
         while True:
             left_s = max(0.0, deadline_s - time.monotonic())
-            result = await self.in_order(
+            reading = self._in_order(
                 client.read(ids, type=type, at_least=at_least, timeout=left_s, assuming=assuming)
             )
+            result, is_sure = await self._outside_clock.vouch_for(reading, deadline_s)
+            if not is_sure:
+                result.stale[:] = True
             if seen is None or not (is_behind := result.positions < wanted).any():
                 min_positions.lift_each(ranges, result.positions)
                 return result, min_positions.encode(cluster)

@@ -117,7 +117,9 @@ class DataEndpoints:
         asking = client.edges(
             vertex, asked, query.limit, at_least=query.at_least, timeout=deadline.left_s
         )
-        found = await requests.while_connected(request, self._backend.in_order(asking))
+        found = await requests.while_connected(
+            request, self._backend.fresh(asking, deadline.left_s)
+        )
         ends = (map(str, each.tolist()) for each in (found.src, found.dst))
         attributes = (row.tolist() or None for row in found.attributes)
         times = as_texts(found.time) or repeat(None)
@@ -135,7 +137,9 @@ class DataEndpoints:
         asking = client.features(
             ids, _vertex_type(query), at_least=query.at_least, timeout=deadline.left_s
         )
-        rows, positions = await requests.while_connected(request, self._backend.in_order(asking))
+        rows, positions = await requests.while_connected(
+            request, self._backend.fresh(asking, deadline.left_s)
+        )
         return json_response(Features(list(map(str, positions.tolist())), as_numbers(rows)))
 
     async def log(self, _: Request) -> Response:

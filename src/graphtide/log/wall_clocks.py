@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -37,16 +39,23 @@ def _read_own(node: str, incarnation: str) -> Reading:
     return Reading(node, incarnation, int(1000 * clocks_s[0]), int(1000 * clocks_s[1]))
 
 
+async def ask_clocks(
+    log: Log, take: Callable[[Reading], bool], timeout_s: float, repeat_after_s: float = math.inf
+) -> None:
+    """`take` the log nodes' answers until it says enough, or the time is up."""
+    decode = msgspec.msgpack.Decoder(Reading).decode
+    await canvass(log, [_SUBJECT], lambda body: take(decode(body)), timeout_s, repeat_after_s)
+
+
 async def read_clocks(log: Log) -> list[Reading]:
     """Of the log nodes that answer soon."""
     readings: dict[str, Reading] = {}
     now = asyncio.get_running_loop().time
     asked_s = now()
 
-    def take(body: bytes) -> bool:
+    def take(reading: Reading) -> bool:
         if now() - asked_s > _PATIENCE_S:  # this process was paused
             return True
-        reading = msgspec.msgpack.decode(body, type=Reading)
         readings[reading.node] = reading
         if len(readings) == 2 and last_call.when() is None:
             last_call.reschedule(now() + _LAST_PATIENCE_S)
@@ -54,7 +63,7 @@ async def read_clocks(log: Log) -> list[Reading]:
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(None) as last_call:
-            await canvass(log, [_SUBJECT], take, _PATIENCE_S)
+            await ask_clocks(log, take, _PATIENCE_S)
     return list(readings.values())
 
 

@@ -23,10 +23,11 @@ class Member(msgspec.Struct, frozen=True):
     cores: int = 1
     replaced_for: str = ""  # what was wrong with the last holder, if that was a straggler
     replaced_node: str = ""  # and that straggler's node
+    kernel: str = ""  # its boot id, which the containers of one machine share
 
     @property
     def host(self) -> str:
-        """All that is known of which machine it is on."""
+        """The address of its machine."""
         return self.read_address[0]
 
 

@@ -41,6 +41,7 @@ class ReadDirectory:
 
     def __init__(self, registry: Registry, partitioner: Partitioner) -> None:
         self.placement = UNKNOWN_PLACEMENT
+        self.worker_kernels: set[str] = set()
         self.recent = RecentPositions(partial(recent_positions, registry.log))
         self._registry = Registry(registry.log)  # its own, since it sets `watchers`
         self._partitioner = partitioner
@@ -77,6 +78,7 @@ class ReadDirectory:
             self.workers = {
                 assignment: each.read_address for assignment, each in membership.members.items()
             }
+            self.worker_kernels = {each.kernel for each in membership.members.values()}
             cores = min((each.cores for each in membership.members.values()), default=1)
             self.placement = self.placement._replace(worker_cores=cores)
             self._heard("members")

@@ -59,6 +59,10 @@ class ReplicaSetFollower:
             directory.close()
             raise
 
+    @property
+    def worker_kernels(self) -> set[str]:
+        return self._directory.worker_kernels
+
     def forked(self, directory: ReadDirectory) -> "ReplicaSetFollower":
         """A follower for a forked child, on its own loop. It starts from all that this one knows.
 

@@ -42,6 +42,7 @@ from graphtide.model.files import as_accepted, load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
+from graphtide.node.linux import boot_id
 from graphtide.node.listener import CONNECTIONS
 from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.memory import MemoryGauge, resident_bytes
@@ -155,7 +156,7 @@ class WorkerProcess:
         addresses = (config.host, rendezvous.port), read_address
         last = seen.members.get(assignment.key)
         replaced = (cause, last.node) if last and (cause := self._requests.last_cause(last)) else ()
-        member = Member(
+        member = partial(Member, kernel=boot_id())(
             config.node, self._incarnation, *addresses, read_index_port, config.cores, *replaced
         )
         ownership = Ownership(self._registry, assignment, member, workers)
