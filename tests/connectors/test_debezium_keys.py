@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import msgspec
 import pytest
+import xxhash
 
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.mapping import MappingEntry
@@ -162,3 +163,63 @@ def test_a_zombie_on_another_machine_leaves_the_copy_alone(make: Make) -> None:
         with pytest.raises(Overtaken):
             zombie.flush()
     assert list(scene.copy.read(0, 2)) == [(b"1", b"[[1,3]]")]
+
+
+@pytest.mark.parametrize(
+    "past", ["", "lost disk", "upgrade", "upgrade, lost disk", "upgrade, crash"]
+)
+def test_a_row_with_only_a_vertex_is_missed_once_its_tombstone_is_gone(
+    make: Make, past: str
+) -> None:
+    put(scene := make(FOLLOWS, USERS), 1, 2, after={"a": None, "b": 2, "x": 2})
+    put(scene, 2, 3)
+    scene.follow()
+    if "upgrade" in past:
+        scene.cluster.bookmarks["t/0"] = with_the_sum_of_edges_alone(scene)
+        as_format_10_left_it(scene)
+    if "crash" in past:  # after the file was upgraded, and before the bookmark was
+        bookmarks = dict(scene.cluster.bookmarks)
+        scene.follow()
+        scene.cluster.bookmarks.update(bookmarks)
+        put(scene, 2, 3, "u")
+        scene.topic.compact(0)
+    if "lost disk" in past:
+        scene.lose_disk()
+    scene.follow()
+    scene.topic.publish({"pk": 1}, None)
+    scene.topic.purge(0)
+    assert "compaction has removed" in stop_of(scene)
+
+
+def with_the_sum_of_edges_alone(scene: Scene) -> bytes:
+    with closing(sqlite3.connect(*scene.files(), isolation_level=None)) as file:
+        file.execute("DELETE FROM edges WHERE edges = ?", [b"[]"])
+        [row] = file.execute("SELECT * FROM edges WHERE edges <> x''")
+    bookmark = msgspec.msgpack.decode(scene.cluster.bookmarks["t/0"])
+    bookmark[5][7] = xxhash.xxh3_128_digest(b"\0".join(row))
+    return msgspec.msgpack.encode(bookmark)
+
+
+def test_a_row_with_only_a_vertex_may_gain_an_edge_or_go_while_it_is_compacted(make: Make) -> None:
+    scene = make(FOLLOWS, USERS)
+    for pk in 1, 2:
+        put(scene, pk, 2, after={"a": None, "b": 2, "x": 2})
+    scene.follow()
+    for pk, dst in (1, 3), (1, 4), (2, None):
+        put(scene, pk, dst, "u")
+    scene.topic.compact(0)
+    scene.follow()
+    assert (dsts(scene), scene.cluster.features) == ([4], {1: [4]})
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/debezium_made_up_key_passes_once_its_delete_is_compacted.md",
+)
+def test_a_made_up_key_stops_it_though_only_its_tombstone_is_left(make: Make) -> None:
+    put(scene := make(FOLLOWS), 1, 2, source=POSTGRES)
+    put(scene, 0, None, before={"pk": 0, "login": "first"}, source=POSTGRES)
+    scene.topic.publish({"pk": 0}, None)
+    scene.topic.compact(0)
+    assert "whose key has a 0" in stop_of(scene)

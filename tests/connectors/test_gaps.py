@@ -109,3 +109,31 @@ def test_accepting_what_a_record_shows_does_not_excuse_its_loss(make: Make) -> N
     words = stop_of(scene)
     scene.topic.trim(0, 2)
     assert "retention has deleted it" in stop_of(scene, accept_loss=words)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
+)
+def test_compaction_is_harmless_though_retention_has_taken_a_row_that_was_read(make: Make) -> None:
+    put(scene := make(FOLLOWS), 1, 2)
+    scene.follow()
+    scene.topic.trim(0, 1)
+    for dst in 3, 4:
+        put(scene, 2, dst)
+    scene.topic.compact(0)
+    scene.follow()
+    assert dsts(scene) == [2, 4]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
+)
+def test_a_delete_may_be_repeated_after_its_rows_records_have_gone_unread(make: Make) -> None:
+    put(scene := make(FOLLOWS), 1, 2)
+    scene.topic.publish({"pk": 1}, None)
+    put(scene, 2, 3)
+    scene.topic.purge(0)
+    scene.follow()
+    put(scene, 1, None)
+    scene.follow()
+    assert dsts(scene) == [3]

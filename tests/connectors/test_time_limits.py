@@ -13,8 +13,10 @@ from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.catalogue import ShapeChecksums
 from graphtide.connectors.postgres.memo import SlotMemo
 from graphtide.connectors.postgres.sums import LANES
-from graphtide.connectors.streams import OffsetBookmark, TimeLimit
+from graphtide.connectors.rows import BatchBuilder, RowMapper
+from graphtide.connectors.streams import OffsetBookmark, SourceError, TimeLimit
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
+from graphtide.protocol.errors import InvalidInput
 from tests.connectors.envelopes import Make, dsts, put
 from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
@@ -83,3 +85,31 @@ def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
         offset = long, short
         bookmark = OffsetBookmark(1, long, long, offset, offset, memo, memo, TimeLimit(long, long))
         assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
+)
+def test_a_whole_topic_rebuilds_the_state_though_a_row_was_too_far_ahead(make: Make) -> None:
+    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
+    scene.keep_dead_letters()
+    scene.copy.id = 0
+    for pk, latest_time in (1, 10), (2, 20):
+        scene.cluster.latest_time = latest_time
+        scene.lose_disk()
+        put(scene, pk, 2, after={"a": 1, "b": pk, "at": 15})
+        scene.follow()
+    assert dsts(scene) == [2]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/postgres_row_once_dated_ahead_takes_anothers_edge.md",
+)
+def test_the_delete_of_a_tables_row_that_was_too_far_ahead_removes_no_edge() -> None:
+    mapper, row = RowMapper([replace(PLAIN, table="t")]), {"a": 1, "b": 2, "at": 15}
+    with pytest.raises(InvalidInput):
+        mapper.change(None, row, BatchBuilder(TIMED, lambda time: time <= 10))
+    mapper.change(row, None, later := BatchBuilder(TIMED, lambda time: time <= 20))
+    assert later.length() == (0, 0)

@@ -137,3 +137,18 @@ def test_a_start_while_the_only_machines_clock_is_ahead_moves_nothing():
     nodes.errors_ms["x"] = YEAR_MS
     nodes.start(*"abc")
     assert nodes.keep_real_time()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/corrected_clock_stays_wrong_and_drops_edges.md",
+)
+@ERRORS
+def test_the_only_machines_clock_is_followed_once_it_has_been_put_right(error_ms):
+    nodes = Nodes("xxx")
+    nodes.errors_ms["x"] = error_ms
+    nodes.leads_ms(10)
+    nodes.errors_ms["x"] = 0
+    nodes.elapsed_ms += 2 * YEAR_MS
+    assert nodes.keep_real_time()

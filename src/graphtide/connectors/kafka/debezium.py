@@ -10,6 +10,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
+from graphtide.connectors.kafka.keyed_state import ONLY_VERTICES
 from graphtide.connectors.kafka.keys import may_be_made_up, units_of
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
@@ -133,9 +134,10 @@ class DebeziumDecoder:
     ) -> tuple[bytes | None, list[InvalidInput]]:
         """Take a key from its old edges to a row's valid ones. Returns those, and what is wrong.
 
-        A key's edges are a JSON list, with each entry's values or null. None stands for no edges.
+        A key's edges are a JSON list, with each entry's values or null. Without edges it is
+        `ONLY_VERTICES` if the row has a vertex, and otherwise None.
         """
-        olds = msgspec.json.decode(old) if old else [None] * len(self._edges)
+        olds = msgspec.json.decode(old or ONLY_VERTICES) or [None] * len(self._edges)
         news, problems = [], []
         for mapper, before in zip(self._edges, olds, strict=True):
             columns = mapper.columns
@@ -151,7 +153,9 @@ class DebeziumDecoder:
                 problems.append(error)
                 values = None
             news.append(values if values and _has_ends(mapper, row) else None)
-        return msgspec.json.encode(news) if any(news) else None, problems
+        if any(news):
+            return msgspec.json.encode(news), problems
+        return ONLY_VERTICES if self._vertices and row is not None else None, problems
 
     def _read_key(self, key: bytes | None) -> tuple[bytes, int, int | None]:
         schema = b""

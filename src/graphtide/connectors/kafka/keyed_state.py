@@ -2,7 +2,8 @@
 
 The file is trusted only if its sum, of a hash of each key with its edges, is the bookmark's. So a
 lost, old, foreign or damaged file can cost time or stop the connector, but gives no wrong edge.
-A key that has no edges, or none any more, is kept too, and adds nothing to the sum.
+A key that has no edges, or none any more, is kept too, and adds nothing to the sum, unless its
+row has a vertex.
 
 A batch's changes are saved before it is sent, with what undoes them. So whether or not the cluster
 applied that batch, the file is at most one step from the bookmark, and needs no record read again.
@@ -29,6 +30,7 @@ from graphtide.connectors.streams import SourceError
 Keyed = tuple[bytes, bytes | None]  # a key and its edges. None if it has never had a record.
 
 NO_EDGES = b""
+ONLY_VERTICES = b"[]"  # a row that has no edges, but whose delete still matters
 SUM_BYTES = 16
 LOCK_WAIT_S = 5.0
 SYNCHRONOUS = "FULL"
@@ -65,7 +67,7 @@ class Rebuild(NamedTuple):
 
 
 class KeyedState:
-    """Call `restore` first. Any call may raise `SourceError`, or `Overtaken`."""
+    """Only `unlearn` may precede `restore`. Any call may raise `SourceError`, or `Overtaken`."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -118,11 +120,20 @@ class KeyedState:
             self._file.execute("ROLLBACK TO found")
             return False
 
-    def learn(self, keys: Iterable[bytes]) -> None:
-        """Keep these too, if it has no edges for them."""
+    def learn(self, changes: Iterable[Keyed]) -> bytes:
+        """Take these for the keys that it has no edges for. Returns the new sum."""
         with self._transaction():
-            for key in keys:
-                self._file.execute("INSERT OR IGNORE INTO edges VALUES (?, ?)", [key, NO_EDGES])
+            self._overwrite(
+                (key, new if new == ONLY_VERTICES else NO_EDGES)
+                for key, new in changes
+                if self.get(key) in (None, NO_EDGES, ONLY_VERTICES)
+            )
+        return self._total.to_bytes(SUM_BYTES)
+
+    def unlearn(self) -> None:
+        """Undo what `learn` has added to the sum, since no bookmark has that."""
+        with self._transaction():
+            self._file.execute("DELETE FROM edges WHERE edges = ?", [ONLY_VERTICES])
 
     def rows(self) -> Iterator[Keyed]:
         """All that are saved."""

@@ -7,7 +7,14 @@ from confluent_kafka import Message
 
 from graphtide.connectors.kafka.changes import DebeziumChanges
 from graphtide.connectors.kafka.group import ConsumerGroup
-from graphtide.connectors.kafka.keyed_state import KeyChange, Keyed, KeyedState, Rebuild
+from graphtide.connectors.kafka.keyed_state import (
+    NO_EDGES,
+    ONLY_VERTICES,
+    KeyChange,
+    Keyed,
+    KeyedState,
+    Rebuild,
+)
 from graphtide.connectors.kafka.memo import EVERYWHERE, PartitionMemo
 from graphtide.connectors.kafka.topics import Key
 from graphtide.connectors.rows import BatchBuilder
@@ -29,6 +36,9 @@ class StateRecovery:
         ways.append(Rebuild(partial(self._from_topic, destination.accepts_time)))
         if destination.schema.has_times:  # up to log format 10, a refused time counted as added
             ways.append(Rebuild(partial(self._from_topic, lambda _: True)))
+        if is_of_format_10 := memo.lacks_keys_until is None and self._end > 0:
+            state.unlearn()
+            ways = [Rebuild(partial(_edges_only, way)) for way in ways]
         if not state.restore(self._end, memo.total, ways, self._group.keep_alive):
             raise SourceError(
                 f"{state.path} does not hold the edges that Debezium has given the graph from "
@@ -36,8 +46,8 @@ class StateRecovery:
                 "longer has the records to rebuild it. Put that file back, or give --state the "
                 "folder that has it. Otherwise follow the topic into an empty cluster"
             )
-        if memo.lacks_keys_until is None and self._end:
-            state.learn(key for key, _ in self._from_topic(lambda _: True, 0))
+        if is_of_format_10:
+            memo = memo._replace(total=state.learn(self._from_topic(lambda _: True, 0)))
         if copy_id not in (0, memo.copy):
             rows = (KeyChange(key, 0, edges, edges) for key, edges in state.rows())
             copy_id *= self._copy.write(self._key[1], rows)
@@ -61,3 +71,9 @@ class StateRecovery:
             self._lacks_keys_until = EVERYWHERE
         else:
             self._lacks_keys_until = topics.end(self._key) if missing else 0
+
+
+def _edges_only(way: Rebuild, start: int) -> Iterator[Keyed]:
+    """Up to log format 10, a row without edges was not in the sum."""
+    for key, edges in way.changes_from(start):
+        yield key, NO_EDGES if edges == ONLY_VERTICES else edges
