@@ -23,4 +23,4 @@ so it does the same, and in the first it must expire a month of edges with no op
 
 **Test.** `tests/log/sequencer/test_timekeeping.py`, which has the expected failure too, and `test_a_jump_of_the_clock_that_all_log_nodes_share_moves_nothing`.
 
-**Cost.** If the only machine's clock jumps rightly, the log's stays behind until `down` and `up`. `status` and `graphtide_wrong_clocks` show that. Edges that take the default time meanwhile are dated early by as much.
+**Cost.** If the only machine's clock jumps rightly, the log's stays behind until `down` and `up`. `status` and `graphtide_wrong_clocks` show that. That [lost edges](corrected_clock_stays_wrong_and_drops_edges.md), so the only machine's jump back is now followed, and writes are refused after all while it is over a minute ahead.

@@ -157,7 +157,13 @@ def test_a_jump_of_the_clock_that_all_log_nodes_share_moves_nothing(sequencers):
             write = LogWriter(log).write
             first = await write(edges(None), None, None, 60)
             sequencers.errors_ms = dict.fromkeys(NODES, 40 * DAY_MS)
-            await asyncio.sleep(1.5)
+            while len((await sequencer_status(log)).clock_errors_ms) < 2:
+                pass
+            with pytest.raises(Overloaded, match="clock has jumped"):
+                await write(edges(None), None, None, 60)
+            sequencers.errors_ms = dict.fromkeys(NODES, 0)
+            while not (await sequencer_status(log)).accepts_writes:
+                pass
             began_ms = now_ms()
             last = await write(edges(None), None, None, 60)
             clocks, _ = await replay(log, first, last)

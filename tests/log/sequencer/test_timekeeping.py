@@ -1,5 +1,7 @@
 """One wrong clock among three moves nothing, whichever node has it."""
 
+from itertools import product
+
 import pytest
 
 from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
@@ -89,8 +91,9 @@ class Nodes:
         return keeper.with_count(Reading(node, incarnation, wall_ms, uptime_ms, machine))
 
 
-@ERRORS
-@pytest.mark.parametrize("machines", ["xxx", "xxy", "xyz"])
+@pytest.mark.parametrize(
+    ("machines", "error_ms"), [("xxx", YEAR_MS), *product(["xxy", "xyz"], [YEAR_MS, -YEAR_MS])]
+)
 def test_one_machines_jump_moves_nothing_even_as_its_sequencers_restart(machines, error_ms):
     nodes = Nodes(machines)
     assert nodes.keep_real_time()
@@ -104,6 +107,32 @@ def test_one_machines_jump_moves_nothing_even_as_its_sequencers_restart(machines
     assert len(nodes.running["a"][1].errors_ms) == machines.count("x")
     nodes.errors_ms["x"] = 0
     assert nodes.keep_real_time() and not nodes.running["a"][1].errors_ms
+
+
+def test_the_only_machines_clock_is_followed_back_and_then_forward_again():
+    nodes = Nodes("xxx")
+    assert nodes.keep_real_time()
+    nodes.errors_ms["x"] = -YEAR_MS
+    assert max(nodes.leads_ms(10)) < 0
+    nodes.errors_ms["x"] = 0
+    assert nodes.keep_real_time()
+
+
+def test_a_clock_that_began_ahead_is_followed_once_it_is_set_right():
+    nodes = Nodes("xxx")
+    nodes.errors_ms["x"] = 20_000
+    assert not nodes.keep_real_time()
+    nodes.errors_ms["x"] = 0
+    assert nodes.keep_real_time()
+
+
+@pytest.mark.parametrize(("machines", "do_wait"), [("xxx", True), ("xxy", False), ("xyz", False)])
+def test_writes_wait_while_the_only_machines_clock_is_far_ahead(machines, do_wait):
+    nodes, found = Nodes(machines), []
+    for nodes.errors_ms["x"] in 0, 7_200_000, 0:
+        assert nodes.keep_real_time()
+        found.append(nodes.running["c"][1].is_lost(nodes.elapsed_ms / 1000))
+    assert found == [False, do_wait, False]
 
 
 def test_small_jumps_of_one_machine_do_not_add_up():
@@ -139,12 +168,14 @@ def test_a_start_while_the_only_machines_clock_is_ahead_moves_nothing():
     assert nodes.keep_real_time()
 
 
-@pytest.mark.xfail(
+NEEDS_A_RESTART = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="journal/bugs/corrected_clock_stays_wrong_and_drops_edges.md",
 )
-@ERRORS
+
+
+@pytest.mark.parametrize("error_ms", [YEAR_MS, pytest.param(-YEAR_MS, marks=NEEDS_A_RESTART)])
 def test_the_only_machines_clock_is_followed_once_it_has_been_put_right(error_ms):
     nodes = Nodes("xxx")
     nodes.errors_ms["x"] = error_ms

@@ -11,6 +11,9 @@ behind can then agree with the other. The one that is ahead still finds no secon
 Nodes on one machine have one wall clock, and cannot vouch for each other. So each node counts the
 time by its monotonic clock, and follows a jump of its wall clock only as far as another machine's
 has gone. A sequencer that restarts takes up the count of the others on its machine.
+
+With no other machine, a jump may be the error or its correction, so the earlier time holds. If the
+later one is far ahead, writes wait: were it right, their edges would be dated too early.
 """
 
 import math
@@ -23,10 +26,14 @@ from graphtide.protocol.schema import MAX_TIME, NO_TIME, ClockMode
 from graphtide.protocol.times import MOST_AHEAD_MS
 
 WRONG_BY_MS = 1000  # a node's wall clock is reported from this error on
-NO_AGREEMENT = "the sequencer cannot hear the clocks of two log nodes"
+NO_AGREEMENT = (
+    "the sequencer cannot hear the clocks of two log nodes, or their machine's clock has jumped "
+    "ahead: set that back, or restart them all if it is right"
+)
 
 _AGREEMENT_LIFE_S = 1.25  # then writes wait, since edges would be given a time that is too old
 _MOST_COUNTED_S = 0.5  # since an agreement, by the sequencer's own monotonic clock
+_MOST_DOUBTED_MS = 60_000  # by which all wall clocks may be ahead, before writes wait
 _MOST_CORRECTED_MS = 1  # of a count, in one agreement, so that small jumps cannot add up quickly
 
 
@@ -48,9 +55,11 @@ class Timekeeper:
         self.mode: ClockMode | None = None  # None until it is known that edges have times
         self.errors_ms: dict[str, int] = {}  # by how much each wrong node is ahead
         self._start_ms = self._agreed_ms = NO_TIME
+        self._is_doubted = False
         self._asked_s = self._answered_s = -math.inf  # that time was reached between these
         self._origins: dict[str, tuple[str, int]] = {}  # when each monotonic clock showed 0
         self._counts: dict[str, tuple[str, int]] = {}  # likewise, but by each node's own count
+        self._machines: dict[str, str] = {}  # of each node that has ever answered
 
     def start(self, mode: ClockMode, start_ms: int) -> None:
         """The graph has been loaded, with the clock at this time."""
@@ -60,6 +69,7 @@ class Timekeeper:
         """The answers to one question, each from another node."""
         if len(readings) < 2:
             return
+        self._machines |= {each.node: each.machine for each in readings}
         steady = [self._without_jump(each, readings) for each in readings]
         walls_ms = sorted(each.wall_ms for each in steady)
         agreed_ms = walls_ms[-2]
@@ -69,6 +79,7 @@ class Timekeeper:
         for each in readings:
             self._origins[each.node] = each.incarnation, agreed_ms - each.monotonic_ms
         errors_ms = {each.node: each.wall_ms - agreed_ms for each in readings}
+        self._is_doubted = min(errors_ms.values()) > _MOST_DOUBTED_MS
         self.errors_ms = {node: by for node, by in errors_ms.items() if abs(by) >= WRONG_BY_MS}
 
     def with_count(self, own: Reading) -> Reading:
@@ -78,8 +89,9 @@ class Timekeeper:
         return replace(own, counted_ms=origin_ms + own.monotonic_ms if is_known else None)
 
     def is_lost(self, now_s: float) -> bool:
-        """Whether the clock is real, and may be more than a second slow."""
-        return self.mode == "real" and now_s - self._asked_s > _AGREEMENT_LIFE_S
+        """Whether the clock is real, and may be too slow to date an edge by."""
+        is_old = now_s - self._asked_s > _AGREEMENT_LIFE_S
+        return self.mode == "real" and (is_old or self._is_doubted)
 
     def least_ms(self, now_s: float) -> int:
         """What the clock should show by now, unless it is already later."""
@@ -101,7 +113,9 @@ class Timekeeper:
             counted_ms += _within(wall_ms - counted_ms, [-_MOST_CORRECTED_MS, _MOST_CORRECTED_MS])
         else:
             elsewhere_ms = [each.wall_ms for each in readings if each.machine != reading.machine]
-            wall_ms = counted_ms = _within(wall_ms, [counted_ms, *elsewhere_ms])
+            counted_ms = _within(wall_ms, [counted_ms, *elsewhere_ms])
+            is_alone = set(self._machines.values()) == {reading.machine}
+            wall_ms = min(wall_ms, counted_ms) if is_alone else counted_ms
         self._counts[reading.node] = reading.incarnation, counted_ms - reading.monotonic_ms
         return replace(reading, wall_ms=wall_ms)
 
