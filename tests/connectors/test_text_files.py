@@ -79,6 +79,9 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"\t2\n3\t4\n", "row 0: src is null"),
         (b"# edges\n" + LINES, "JSON lines below a title or a comment"),
         (b"0,1\n30,31\n", "could be a header or data. .*--no-header"),
+        (b"op,src\nremove_vertex,1\nop,src\nremove_vertex,2\n", "row 1: op must be one of"),
+        (b'x,id,features\n"a\nb",1,1 2\nx,id,features\nc,2,3 4\n', "row 1: id .* not 'id'"),
+        (b"1 2 # the first\n3 4\n5 6\n", "line 1 could be a title or a row"),
         (b"name,src,dst\na,1,2\nTotal,1,2\n", "totals"),
         (b"src;dst\n40;41\n42;43\n82;84\n", "totals"),
         (b"# each line is dst and then src\n2 1\n", "comments leave in doubt"),
@@ -110,6 +113,7 @@ def test_a_refusal_names_its_cause(tmp_path: Path, content: bytes, reason: str) 
         (b"0\t1\t2\tpaper\n1\t3\t4\tbook\n", "1", "2..3"),
         (b"1,2\n3,4\n", "#", "*"),
         (b"is_active,id,f1,f2\nno,0,1,2\nno,1,3,4\nThe end,,,\n", "id", "f*"),
+        (b"key,f1,f2,a,b,c,d\n0,1,2,female,false,fr,free\n1,3,4,,,,\n", "key", "f*"),
         (b"id,f1,fold,f2\n0,True,9,2\n1,3,9,4\n", "id", "f*"),
         (b'{"id": 0, "v": [1, 2], "is_active": false}\n{"id": 1, "v": [3, 4]}\n', "id", "v"),
     ],
@@ -156,6 +160,28 @@ def test_no_row_is_passed_over_where_rows_number_the_vertices(
 ) -> None:
     with pytest.raises(InvalidInput, match=reason):
         read(tmp_path / "0.csv", content, NUMBERED)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"1\t2\tgood, cheap, fast, nice\n3\t4\tok\n5\t6\tbad\n",
+        b"1 2 {'weight': 3}\n3 4 {}\n5 6 {}\n",
+        b"1,2,a\n3\t4\tb\n5\t6\tc\n",
+    ],
+)
+def test_a_first_row_of_another_shape_is_no_title(tmp_path: Path, content: bytes) -> None:
+    with pytest.raises(InvalidInput, match="line 1 could be a title or a row"):
+        read(tmp_path / "0.csv", content, ColumnChoices({"src": ["1"], "dst": ["2"]}))
+
+
+def test_a_columns_number_is_not_taken_for_pandas_name_of_the_next(tmp_path: Path) -> None:
+    path, choices = tmp_path / "0.csv", ColumnChoices({"src": ["1"], "dst": ["2"]}, has_header=True)
+    with pytest.raises(InvalidInput, match="1 may be a column's name or its number"):
+        read(path, b"0,1,2\n5,6,7\n", choices)
+    assert read(path, None, choices._replace(ignored=["0"])).src.tolist() == [6]
+    by_name = choices._replace(sources={"src": ["0"], "dst": ["1"]})
+    assert read(path, None, by_name).src.tolist() == [5]
 
 
 def test_a_decimal_comma_does_not_make_two_features(tmp_path: Path) -> None:

@@ -164,6 +164,7 @@ def test_edges_without_a_time_are_refused_if_another_column_may_be_it(
         "createdAt": ["2020-01-31T12:00:00Z"],
         "EventTime": [1_580_472_000],
         "created": [1.58e12],
+        "ds": [20200131],
         "t": [36],
     }
     for name, cells in unused.items():

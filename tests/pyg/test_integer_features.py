@@ -193,3 +193,22 @@ def test_an_x_that_0_4_0_stored_alone_is_x():
     checked_model(Path("model"), Path("graph"), None)
     # 0.4.0 restores a backup only if its files have the words of its model.
     assert ("features", "3 of a table") in backup._schema_of_files(old, Path()).conventions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row is stored, not looked up")
+def test_a_category_in_x_chooses_its_row_whatever_row_is_stored_beside_it():
+    """A rollout stores the row of the training graph's category, beside the x that was written."""
+    model, data = Model(lambda m, x: [x[:, 1:].float(), m.table(x[:, 0])]), example()
+    with graphtide.serve(model, data) as client:
+        client.set_features(IDS, np.hstack([data.x + 1, model.rows[data.x[:, 0]]]))
+        expected = model(data.x + 1, data.edge_index).detach()
+        np.testing.assert_allclose(client.read(IDS).embeddings, expected, rtol=0, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="all of x has the feature limit")
+def test_a_column_that_the_model_leaves_out_may_be_beyond_the_limit():
+    model, data = Model(lambda m, x: [x[:, 1:].float()]), example()
+    data.x[:, 0] = 94110
+    with graphtide.serve(model, data) as client:
+        expected = model(data.x, data.edge_index).detach()
+        np.testing.assert_allclose(client.read(IDS).embeddings, expected, rtol=0, atol=1e-5)

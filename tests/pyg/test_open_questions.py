@@ -93,6 +93,15 @@ def test_a_kind_that_the_example_lacks_is_undirected_only_if_the_graph_is():
         translate(model, data)
 
 
+def test_is_undirected_may_be_told_the_number_of_vertices():
+    def forward(m, x, edge_index):
+        return m.conv(x, edge_index) if is_undirected(edge_index, num_nodes=x.size(0)) else x
+
+    translate(model_with(forward), graph(), direction="both")
+    with pytest.raises(graphtide.InvalidInput, match="by is_undirected"):
+        translate(model_with(forward), graph())
+
+
 def test_two_kinds_that_the_example_lacks_need_not_be_equally_many():
     with pytest.raises(graphtide.InvalidInput, match="compares a size"):
         translate(*by_kinds(lambda fifth, sixth: fifth.size(1) == sixth.size(1)))

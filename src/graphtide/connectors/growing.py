@@ -14,7 +14,7 @@ import psutil
 
 from graphtide.connectors.files import InputBuffer
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import MAX_TYPED_ID, Schema
+from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, Schema
 from graphtide.protocol.text_tables import ended_bytes
 from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges
 
@@ -45,18 +45,23 @@ def undoing(half: Batch) -> list[Batch]:
 
 
 def leaves_a_trace(half: Batch, whole: Batch) -> bool:
-    """Whether the graph is still wrong after that, and then the whole line's update."""
+    """Whether the graph may still be wrong after that, and then the whole line's update."""
     is_set_again = half.op[0] == whole.op[0] == Op.SET_FEATURES and half.src[0] == whole.src[0]
-    return not (undoing(half) or is_set_again)
+    return NO_TIME in half.time if undoing(half) else not is_set_again
 
 
 def trace_of(half: Batch, schema: Schema) -> str:
     """What the user must be told then."""
     src, dst = (ids[0] & (MAX_TYPED_ID if schema.is_typed else MAX_ID) for ids in half[1:3])
     ids = f"src {src}" + f" and dst {dst}" * bool(are_edges(half.op)[0])
+    outcome = (
+        "It had no time, so the oldest such edge is removed in its place: check any that are left"
+        if undoing(half)
+        else "That cannot be taken back: write again what it removed or replaced"
+    )
     return (
         f"it was applied when only half of it had been written, as {Op(half.op[0]).name.lower()} "
-        f"with {ids}. That cannot be taken back: write again what it removed or replaced"
+        f"with {ids}. {outcome}"
     )
 
 

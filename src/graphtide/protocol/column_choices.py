@@ -78,6 +78,16 @@ class ColumnChoices(NamedTuple):
         """How many of a line's cells are names of fields, or were chosen."""
         return len({x for each in (*FIELDS, *self._chosen_names()) for x in _matches(each, cells)})
 
+    def require_names_meant(self, header: Sequence[str]) -> None:
+        """Raises `InvalidInput`. Columns are numbered from 1, but pandas names them from 0."""
+        ends = {end for each in self.sources.values() for x in each for end in x.split("..")}
+        numbers = sorted(filter(str.isdecimal, ends))
+        if numbers and "0" in map(_folded, header) and "0" not in (*numbers, *self.ignored):
+            raise InvalidInput(
+                f"its header counts from 0, so {numbers[0]} may be a column's name or its number "
+                "from 1. Use the header's names, and either choose or ignore the column 0"
+            )
+
     def chosen(self, names: Sequence[str]) -> dict[str, list[str]]:
         """The columns for each field that has a choice. Raises `InvalidInput`."""
         found: dict[str, list[str]] = {}

@@ -9,6 +9,7 @@ import csv
 import re
 from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 from itertools import accumulate, islice, takewhile
 from typing import NamedTuple
 
@@ -77,12 +78,15 @@ def layout_of(head: bytes, choices: ColumnChoices) -> TextLayout:
         raise InvalidInput("it has neither a header nor a row: export it again")
     if any(texts[each.first].startswith('{"') for each in lines[:2]):
         raise InvalidInput("it has JSON lines below a title or a comment: remove that")
-    header = _named_header(lines, choices)
+    header = _named_header(lines, texts, choices)
     at = lines.index(header) if header else _first_of_the_table(lines)
     first, rows = lines[at], lines[at + 1 :]
+    has_header = bool(header) or _is_header(first, rows, texts, choices)
     for title in lines[:at]:
-        _require_title(title, first)
-    if header or _is_header(first, rows, texts, choices):
+        _require_title(title, texts, None if has_header else first)
+    if has_header:
+        if not header:
+            choices.require_names_meant(first.cells)
         names = [""] * _has_row_names(first, rows, texts) + first.cells
         is_quoted = first.separator == SPACES and any(each.separator == " " for each in rows)
         has_rows = bool(rows) or len(head) == HEAD_BYTES
@@ -113,15 +117,7 @@ def _lines(texts: list[str]) -> Iterator[_Line]:
 
 def _split(texts: list[str], number: int) -> _Line:
     """By the separator that gives the most cells, or else by spaces."""
-
-    def by(separator: str) -> _Line:
-        rows = csv.reader(islice(texts, number, None), delimiter=separator, strict=True)
-        try:
-            return _Line(next(rows, []), separator, number, number + rows.line_num)
-        except csv.Error:  # a quote is stray, or this is not the separator
-            loosely = csv.reader([text.rstrip("\r\n")], delimiter=separator)
-            return _Line(next(loosely, []), separator, number, number + 1)
-
+    by = partial(_split_by, texts, number)
     text = texts[number]
     try:
         line = max(map(by, _SEPARATORS), key=lambda each: len(each.cells))
@@ -131,7 +127,18 @@ def _split(texts: list[str], number: int) -> _Line:
         raise InvalidInput(f"it is not a table of text: {error}") from error
     words = text.split()
     is_list = line.separator == "\t" and words[1:] and all(map(_NUMBER.fullmatch, words))
-    return _Line(words, SPACES, number, number + 1) if len(line.cells) < 2 or is_list else line
+    return by(SPACES) if len(line.cells) < 2 or is_list else line
+
+
+def _split_by(texts: list[str], number: int, separator: str) -> _Line:
+    if separator == SPACES:
+        return _Line(texts[number].split(), SPACES, number, number + 1)
+    rows = csv.reader(islice(texts, number, None), delimiter=separator, strict=True)
+    try:
+        return _Line(next(rows, []), separator, number, number + rows.line_num)
+    except csv.Error:  # a quote is stray, or this is not the separator
+        loosely = csv.reader([texts[number].rstrip("\r\n")], delimiter=separator)
+        return _Line(next(loosely, []), separator, number, number + 1)
 
 
 def _is_value(cell: str) -> bool:
@@ -139,8 +146,11 @@ def _is_value(cell: str) -> bool:
     return not _WORD.search(cell) or any(re.match(each, cell) for each in patterns)
 
 
-def _named_header(lines: list[_Line], choices: ColumnChoices) -> _Line | None:
-    """A title may have the word "id" in it too, so the line that is most like a header wins."""
+def _named_header(lines: list[_Line], texts: list[str], choices: ColumnChoices) -> _Line | None:
+    """A title may have the word "id" in it too, so the line that is most like a header wins.
+
+    None is looked for below the first row, though a row or a repeated header may be as like one.
+    """
 
     def fits(at: int) -> bool:
         return all(each.shape == lines[at].shape for each in lines[at + 1 : at + 2])
@@ -152,9 +162,17 @@ def _named_header(lines: list[_Line], choices: ColumnChoices) -> _Line | None:
     def likeness(at: int) -> tuple[int, bool, int, int]:
         return choices.count_known(lines[at].cells), fits(at), -lines[at].values, at
 
-    above_rows = takewhile(lambda each: not 1 < each.values == len(each.filled), lines)
-    named = [at for at, line in enumerate(above_rows) if choices.names_a_key(line.cells)]
-    named = [at for at in named if not is_prose(at)]
+    def is_row_of(header: _Line, line: _Line) -> bool:
+        cells = _split_by(texts, line.first, header.separator).cells
+        pairs = zip(header.cells, cells, strict=False)
+        return choices.count_known([name for name, x in pairs if x.strip() and _is_value(x)]) > 0
+
+    named = list[int]()
+    for at, line in enumerate(lines):
+        if 1 < line.values == len(line.filled) or (named and is_row_of(lines[named[-1]], line)):
+            break
+        if choices.names_a_key(line.cells) and not is_prose(at):
+            named.append(at)
     return lines[max(named, key=likeness)] if named else None
 
 
@@ -168,13 +186,25 @@ def _first_of_the_table(lines: list[_Line]) -> int:
     return 0
 
 
-def _require_title(line: _Line, first: _Line) -> None:
+def _require_title(line: _Line, texts: list[str], row: _Line | None) -> None:
+    """`row` is the first of a table that has no header to show where it begins."""
     is_prose = line.separator == SPACES and line.numbers < len(line.filled) - 1
-    if line.shape[0] == first.shape[0] and line.numbers > 1 and not is_prose:
+    is_like_a_row = row and _is_like(row, _split_by(texts, line.first, row.separator))
+    if (line.numbers > 1 and not is_prose) or is_like_a_row:
         raise InvalidInput(
             f"its line {line.first + 1} could be a title or a row. If it is a title, remove it or "
-            "begin it with #"
+            "begin it with #. If it is a row, put a header above it"
         )
+
+
+def _is_like(row: _Line, line: _Line) -> bool:
+    """Both are split alike. Any title splits at spaces, so there only the first number counts."""
+    if row.separator != SPACES:
+        return len(line.cells) > 1 and line.values > 0
+    pairs = zip(row.cells, line.cells, strict=False)
+    return next(
+        (bool(_NUMBER.fullmatch(own)) for its, own in pairs if _NUMBER.fullmatch(its)), False
+    )
 
 
 def _is_header(first: _Line, rows: list[_Line], texts: list[str], choices: ColumnChoices) -> bool:

@@ -12,7 +12,7 @@ from graphtide.protocol.time_texts import LIKE_A_DATE
 
 _MOMENTS = {"t", "ts", "timestamp", "date", "datetime", "at", "year"}  # as a name's last word
 # These may name a duration or a count too, as may a participle such as `created`.
-_MOMENTS_IF_LARGE = {"dt", "day", "epoch", "unix", "utc", "when", "on", "since", *_MOMENTS}
+_MOMENTS_IF_LARGE = {"dt", "ds", "day", "epoch", "unix", "utc", "when", "on", "since", *_MOMENTS}
 _ANY_NUMBER = r"^\s*-?\d"
 _LARGE_NUMBER = r"^\s*(\d{8,}(\.\d*)?|\d(\.\d+)?e\+(0?[7-9]|1\d))\s*$"  # from 19700101 on
 

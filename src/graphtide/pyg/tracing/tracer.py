@@ -368,7 +368,8 @@ class Tracer(TorchFunctionMode):
         with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
             result = self._follow_rows(function, handler, *given)
         are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
-        if (step.is_of_constants or step.counts) and are_numbers and not _is_harmless(name):
+        tells_counts = step.counts and name != "is_undirected"  # which only sorts by `num_nodes`
+        if (step.is_of_constants or tells_counts) and are_numbers and not _is_harmless(name):
             self.sizes.counts.forbid(READS)
         for tensor, reason in self.sizes.after(step, result, is_pygs, self._has_cut_receivers()):
             self._refuse(tensor, reason)
