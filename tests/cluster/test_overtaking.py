@@ -19,7 +19,7 @@ from graphtide.cluster.local.options import Options
 from graphtide.cluster.locks import exclusive
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
 from graphtide.log.registry import Registry
-from graphtide.metadata.topology import Design, Topology, change_topology
+from graphtide.metadata.topology import Design, Topology, change_topology, current_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
@@ -85,6 +85,32 @@ def test_a_resize_that_is_withdrawn_stops_waiting_for_copies(log, monkeypatch, w
         replace_replicas(
             Access(list(log.urls), TOKEN), wish, Spares(), Patience(30, withdraw_when_it_waits)
         )
+
+
+@pytest.mark.parametrize("is_interrupted", [True, False])
+def test_replicas_that_a_later_command_has_adopted_are_left_to_it(log, is_interrupted):
+    adopted = []
+
+    def adopt(registry: Registry):
+        later = replacement._Replacement(registry.log, TOKEN, Spares(), replacement._Progress("2"))
+        return later._head_for(Wish(workers=2))
+
+    class Overtaken(Spares):
+        def fit(self, topology):
+            if not adopted:
+                adopted.append(run(log, adopt))
+                if is_interrupted:
+                    raise ClusterError("interrupted")
+
+    with pytest.raises(ClusterError, match="interrupted" if is_interrupted else "has taken over"):
+        replace_replicas(
+            Access(list(log.urls), TOKEN),
+            Wish(workers=2),
+            Overtaken(),
+            Patience(30, report_nothing),
+        )
+    assert adopted[0].in_state("joining")
+    assert [run(log, current_topology)] == adopted
 
 
 @pytest.fixture

@@ -247,18 +247,19 @@ class TestOneCluster:
         succeed(start("backup", "--dir", root / "cluster", root / "earlier backup"))
         assert history.write_and_check() == old.name
 
+    @pytest.mark.parametrize("before", ["save", "fence"])
     def test_a_row_that_is_written_meanwhile_withdraws_the_new_model(
-        self, root, trainings, history, monkeypatch
+        self, root, trainings, history, monkeypatch, before
     ):
-        (old, new, _), save = trainings, NewTables.save
+        (old, new, _), step = trainings, getattr(NewTables, before)
         history.x[3] += 1
         features = np.hstack([history.x, old.rows])[3:4]
 
-        async def save_and_write(*arguments):
-            await save(*arguments)
+        async def write_first(*arguments):
             await asyncio.to_thread(history.client.set_features, IDS[3:4], features)
+            await step(*arguments)
 
-        monkeypatch.setattr(NewTables, "save", save_and_write)
+        monkeypatch.setattr(NewTables, before, write_first)
         with pytest.raises(ClusterError, match=f"vertex {IDS[3]} were set .* old model goes on"):
             local.replace(root / "cluster", Wish(model=new.model.read_bytes(), graph=new.graph))
         assert history.write_and_check() == old.name

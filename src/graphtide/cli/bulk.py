@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 import signal
 import time
 from functools import cache, partial
@@ -17,6 +18,7 @@ from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
 from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.tokens import Role
 
 if TYPE_CHECKING:
@@ -56,6 +58,10 @@ State = Annotated[
         show_default="graphtide-state, beside the mapping",
     ),
 ]
+Tables = Annotated[
+    str | None,
+    typer.Option(help="With --follow: the embedding tables that rows are of, after a rollout."),
+]
 Columns = Annotated[
     list[str] | None,
     typer.Option(
@@ -90,6 +96,7 @@ def ingest(
     dead_letter: DeadLetter = None,
     metrics: Metrics = None,
     state: State = None,
+    tables: Tables = None,
     batch_rows: Annotated[int, typer.Option(min=1, help="Most updates in a batch.")] = 20_000,
     rate: Annotated[float | None, typer.Option(min=1, help="Most updates a second.")] = None,
     config: shared.ConfigFile = None,
@@ -104,8 +111,10 @@ def ingest(
         raise typer.BadParameter("give either some files or --follow")
     if follow and writer:
         raise typer.BadParameter("with --follow, the name is the mapping's topic or slot")
-    if files and (dead_letter or metrics or state):
-        raise typer.BadParameter("--dead-letter, --metrics and --state go with --follow")
+    if files and (dead_letter or metrics or state or tables):
+        raise typer.BadParameter("--tables, --dead-letter, --metrics and --state go with --follow")
+    if tables and not re.fullmatch(NAME_PATTERN, tables):
+        raise typer.BadParameter(f"--tables takes {NAME_LENGTH} hexadecimal digits")
     if follow and (columns or ignored or header is not None):
         raise typer.BadParameter("with --follow, the mapping says which columns mean what")
     choices = column_choices(columns or [], ignored or [], header)
@@ -113,7 +122,7 @@ def ingest(
         raise typer.BadParameter("rows are numbered from 0 in each file, so give only one")
     cluster = shared.access(folder, log, token)
     if follow:
-        _follow(cluster, follow, batch_rows, rate, dead_letter, metrics, state)
+        _follow(cluster, follow, batch_rows, rate, dead_letter, metrics, state, tables)
     elif files:
         _ingest_files(cluster, files, choices, writer, batch_rows, rate)
 
@@ -146,6 +155,7 @@ def _follow(
     dead_letter: Path | None,
     metrics: str | None,
     state: Path | None,
+    tables: str | None,
 ) -> None:
     from graphtide.connectors.follow import STATE, FollowOptions, follow
     from graphtide.connectors.mapping import read_mapping
@@ -153,7 +163,9 @@ def _follow(
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("graphtide.connectors").setLevel(logging.INFO)
     address = parsing.addresses(metrics, METRICS_PORT)[0] if metrics else None
-    options = FollowOptions(batch_rows, rate, dead_letter, address, state or mapping.parent / STATE)
+    options = FollowOptions(
+        batch_rows, rate, dead_letter, address, state or mapping.parent / STATE, tables
+    )
     with interrupted_by(signal.SIGINT):  # other commands leave that to asyncio
         follow(shared.connected(cluster, Role.WRITE), read_mapping(mapping), options)
 

@@ -41,6 +41,8 @@ from graphtide.protocol.errors import (
     Unavailable,
 )
 from graphtide.protocol.forks import abandon, this_process
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import KnownTables, tables_name
 from graphtide.protocol.times import refuse_far_ahead
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Batch, encode, require_little_padding
@@ -102,11 +104,12 @@ class _Session:
         sequence: int | None,
         timeout_s: float,
         began_s: float | None,
+        tables: KnownTables,
     ) -> int:
         began_s = self.loop.time() if began_s is None else began_s
         try:
             with self._writing(len(record)):
-                return await self.writer.write(record, writer, sequence, timeout_s, began_s)
+                return await self.writer.write(record, writer, sequence, timeout_s, began_s, tables)
         except OutcomeUnknown as error:
             error.reason = self.log.error_since(began_s)
             raise
@@ -145,7 +148,8 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
     """
 
     def __init__(self, access: Access, description: Description, session: _Session) -> None:
-        self.schema = description.schema
+        self._described = self._schema = description.schema
+        self._schema_is_of: ReplicaSet | None = None
         self.partitioner = description.partitioner
         self.cluster_identity = description.identity
         self._has_manual_clock = description.clock == "manual"
@@ -153,6 +157,17 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         self._role = role_claimed(access.token)
         self._session = session
         self._closed = False
+        self._tables = KnownTables(self.schema)  # a rollout does not change the rows that it holds
+        self._first_tables = KnownTables(self.schema, tables_name(description.schema))
+
+    @property
+    def schema(self) -> Schema:  # type: ignore[override]
+        """What the cluster accepts, with the `keep` and the tables of the model that serves."""
+        if (serving := self._session.follower.reader.replica_set) is not self._schema_is_of:
+            schema = self._described.with_conventions(serving.conventions)
+            self._schema = schema._replace(keep=serving.keep or schema.keep)
+            self._schema_is_of = serving
+        return self._schema
 
     @property
     def embedding_width(self) -> int:
@@ -240,6 +255,10 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         """For gateways that stop: unlike a cancelled write, one that times out can be repeated."""
         self._session.writer.end_calls_by(self._session.loop.time() + grace_s)
 
+    def tables_called(self, name: str | None) -> KnownTables:
+        """For gateways. A caller who names none may have been writing since the cluster began."""
+        return KnownTables(self.schema, name) if name else self._first_tables
+
     def forward(
         self,
         batch: Batch,
@@ -247,16 +266,17 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         sequence: int | None,
         timeout_s: float,
         began_s: float | None,
+        tables: KnownTables,
     ) -> Call[int]:
         """For gateways: `write` for a caller who began at `began_s`, by the event loop's clock."""
         self._require_writing()
         require_little_padding(batch, self.schema)
-        return self._save(encode(batch), writer, sequence, timeout_s, began_s)
+        return self._save(encode(batch), writer, sequence, timeout_s, began_s, tables)
 
     def _write(
         self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
     ) -> Call[int]:
-        return self.forward(batch, writer, sequence, timeout_s, None)
+        return self.forward(batch, writer, sequence, timeout_s, None, self._tables)
 
     def _advance_clock(self, time_ms: int, timeout_s: float) -> Call[int]:
         async def advance() -> int:
@@ -276,8 +296,9 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         sequence: int | None,
         timeout_s: float,
         began_s: float | None,
+        tables: KnownTables,
     ) -> int:
-        return await self._own_session().write(record, writer, sequence, timeout_s, began_s)
+        return await self._own_session().write(record, writer, sequence, timeout_s, began_s, tables)
 
     async def _read(self, query: Query) -> ReadResult:
         session = self._own_session()

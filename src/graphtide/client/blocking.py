@@ -23,6 +23,7 @@ from graphtide.client.shielding import ThreadOutcome
 from graphtide.client.target import Target
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.forks import Process, this_process
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
 
 if sys.platform == "win32":  # for which there is no uvloop
@@ -54,8 +55,12 @@ class Client(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         except BaseException:
             self._thread.stop()
             raise
-        self.schema = self._client.schema
         self.cluster_identity = self._client.cluster_identity
+
+    @property
+    def schema(self) -> Schema:  # type: ignore[override]
+        """What the cluster accepts, with the `keep` and the tables of the model that serves."""
+        return self._client.schema
 
     @property
     def embedding_width(self) -> int:

@@ -19,6 +19,6 @@ def as_updates(given: Updates | ArrowTable, schema: Schema) -> Updates:
     """Anything that is not a table is passed on, for `check` to judge."""
     if not hasattr(given, "__arrow_c_stream__"):
         return given
-    from graphtide.protocol.arrow import updates_from_table
+    from graphtide.protocol.arrow import written_updates
 
-    return updates_from_table(given, schema)
+    return written_updates(given, schema)

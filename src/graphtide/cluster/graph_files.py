@@ -44,10 +44,10 @@ from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import (
     Conventions,
     merged,
-    migrated_conventions,
     require_agreement,
 )
 from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.recorded_conventions import CONVENTIONS_KEY, recorded_in
 from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.type_names import type_folders
@@ -63,7 +63,6 @@ from graphtide.protocol.updates import (
 
 _NAMING = {"vertices": "type", "edges": "kind"}  # the column that a type's folder stands for
 _UNUSED = {"vertices": ("src", "dst", "kind", "attributes"), "edges": ("id",)}
-_CONVENTIONS = b"graphtide.conventions"  # a key of a file's metadata
 _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "
     "model= and options"
@@ -120,7 +119,7 @@ def column_uses(pieces: list[FilePiece]) -> list[str]:
 
 def is_literal(columns: pa.Schema) -> bool:
     """As `FilePiece.is_literal`, of a file with these columns."""
-    return _CONVENTIONS in (columns.metadata or {}) or "op" in columns.names
+    return CONVENTIONS_KEY in (columns.metadata or {}) or "op" in columns.names
 
 
 def conventions_of(pieces: list[FilePiece]) -> Conventions:
@@ -128,13 +127,13 @@ def conventions_of(pieces: list[FilePiece]) -> Conventions:
     recorded = []
     for path, choices in {piece.path: piece.choices for piece in pieces}.items():
         with _open(path, choices) as file:
-            recorded.append(_recorded_in(file.columns))
+            recorded.append(recorded_in(file.columns))
     return merged(*recorded)
 
 
 def require_conventions(model: Conventions, columns: pa.Schema) -> None:
     """Raises `InvalidInput` if a file with these columns was saved to be read in another way."""
-    require_agreement(model, _recorded_in(columns), _REMEDY)
+    require_agreement(model, recorded_in(columns), _REMEDY)
 
 
 def share_of(items: Sequence[T], sizes: list[int], part: int, parts: int) -> list[T]:
@@ -205,7 +204,7 @@ def write_batch(folder: Path, name: str, batch: Batch, schema: Schema, list_id: 
             (folder / table / within).mkdir(exist_ok=True)
             path = folder / table / within / f"{name}.parquet"
             group_rows = min(_PIECE_ROWS, max(1, 16 * _BATCH_NUMBERS // (1 + schema.width)))
-            recorded = {_CONVENTIONS: msgspec.json.encode(schema.conventions)}
+            recorded = {CONVENTIONS_KEY: msgspec.json.encode(schema.conventions)}
             rows = rows.replace_schema_metadata(recorded)
             with pq.ParquetWriter(path, rows.schema, write_page_checksum=True) as writer:
                 writer.write_table(rows, group_rows)
@@ -294,14 +293,6 @@ def _split(path: Path, table: str, file: TableFile, schema: Schema) -> Iterator[
                 path, table, number, groups, first_row, rows, literal, use=str(file.use)
             )
             first_group, first_row, rows = end, first_row + rows, 0
-
-
-def _recorded_in(columns: pa.Schema) -> Conventions:
-    try:
-        recorded = (columns.metadata or {}).get(_CONVENTIONS, b"[]")
-        return migrated_conventions(msgspec.json.decode(recorded, type=Conventions))
-    except msgspec.DecodeError as error:
-        raise InvalidInput(f"its metadata {_CONVENTIONS.decode()} is damaged: {error}") from None
 
 
 def _width(table: str, number: int, schema: Schema) -> int:

@@ -9,9 +9,11 @@ No replica leaves the topology, either way, while a snapshot that counts has a c
 
 import asyncio
 import math
+import secrets
 import time
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
@@ -105,7 +107,7 @@ def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patienc
     Raises `InvalidInput` for a model that does not fit, or `ClusterError`. If that happens before
     the handover, or this is interrupted, the new replicas are withdrawn.
     """
-    progress = _Progress()
+    progress = _Progress(secrets.token_hex(8))
 
     def carry_out(step: Callable[[_Replacement], Awaitable[T]]) -> Awaitable[T]:
         return _carry_out(access, nodes, progress, step)
@@ -125,6 +127,7 @@ def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patienc
 
 @dataclass
 class _Progress:
+    command: str = ""  # as in `Topology`
     activity: str = "asking the log"
     successors: list[Replica] = field(default_factory=list)  # until they have taken over
     of_tables: float | None = None  # the fraction of making their snapshots, if they have tables
@@ -166,25 +169,37 @@ class _Replacement:
         self._resizes_first = False  # so the replicas that join still have the old model
 
     async def run(self, wish: Wish) -> Replica:
-        while (topology := await self._head_for(wish)) is None:
-            self._tell("looking again at replicas that have changed")
         try:
+            while (topology := await self._head_for(wish)) is None:
+                self._tell("looking again at replicas that have changed")
             if topology.in_state("joining"):
                 await self._hand_over(topology)
             serving = (await self._retire()).serving[0]
-            await self._require_no_rows_written(
-                "The new model serves. Once nobody writes the old table's rows, run this again"
-            )
         finally:
-            if self._tables:
-                self._tables.close()
+            self._drop_tables()
         return await self.run(wish) if self._resizes_first else serving
 
     async def withdraw(self) -> None:
-        ours, topology = self._progress.successors[0], await current_topology(self._registry)
-        if ours in topology.replicas:
+        if self._owns(topology := await current_topology(self._registry)):
             await self._vacate(self._progress.successors, topology)
-        await self._change(lambda old: old.without("joining") if ours in old.replicas else old)
+        await self._change(lambda old: old.without("joining") if self._owns(old) else old)
+
+    def _owns(self, topology: Topology) -> bool:
+        """Whether the joining replicas are this command's. A later one may have adopted them."""
+        is_ours = topology.command == self._progress.command
+        return is_ours and topology.in_state("joining") == self._progress.successors
+
+    def _as_owner(self, topology: Topology) -> Topology:
+        if self._owns(topology):
+            return topology
+        if topology.replica(self._progress.successors[0].number):
+            raise ClusterError("a later command has taken over the new replicas, and goes on")
+        raise ClusterError("another operator has withdrawn the new replicas")
+
+    def _drop_tables(self) -> None:
+        if self._tables:
+            self._tables.close()
+        self._tables = None
 
     async def _head_for(self, wish: Wish) -> Topology | None:
         """Add the replicas that are wished for. None if the topology changed before that."""
@@ -197,7 +212,7 @@ class _Replacement:
             return None
         if (joining := seen.in_state("joining")) and Design.of(joining) != design:
             await self._vacate(joining, seen)
-        wanted = seen.heading_for(design)
+        wanted = seen.heading_for(design).owned_by(self._progress.command)
         topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
         return topology if topology == wanted else None
 
@@ -205,7 +220,8 @@ class _Replacement:
         from graphtide.cluster.table_rollout import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
-        self._tables, self._resizes_first = None, False
+        self._drop_tables()
+        self._resizes_first = False
         serving = Design.of(topology.serving)
         design = serving._replace(
             workers=wish.workers or serving.workers,
@@ -227,20 +243,20 @@ class _Replacement:
         # The description names the tables that were loaded, which a rollout may have replaced.
         loaded = schema.conventions if topology.serving[0].number == 0 else ()
         held = merged(loaded, old.schema.conventions)
-        rows, needed = None, model.schema.conventions
+        tables, needed = NewTables(self._log, self._token, description), model.schema.conventions
         if wish.graph is None:
             require_same_tables(needed, held, _OTHER_TABLES)
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
         else:
-            rows = await asyncio.to_thread(
-                TableRows, wish.graph, model.schema, held, is_checked=wish.is_checked
+            await tables.read(
+                partial(TableRows, wish.graph, model.schema, held, is_checked=wish.is_checked)
             )
-        if rows or (model.schema.removals and not schema.removals):
+        if wish.graph or (model.schema.removals and not schema.removals):
             if design.workers != serving.workers:  # the graph is copied partition by partition
                 self._resizes_first = True
                 return design
-            self._tables = NewTables(self._log, self._token, description, rows)
+            self._tables = tables
             design = design._replace(
                 tables=topology.next_layout,  # not that of any that are joining, so they withdraw
                 digests=of_tables(needed),
@@ -252,6 +268,7 @@ class _Replacement:
             output_width=model.output_width,
             type_widths=model.schema.type_widths,
             title=read_program(wish.model).name,
+            keep=() if model.schema.keep == schema.keep else model.schema.keep,
         )
 
     async def _change(self, change: Callable[[Topology], Topology]) -> Topology:
@@ -270,20 +287,12 @@ class _Replacement:
         await close_plan(self._registry, topology)
         holders = await self._holders(successors)
         await StoreDirectory(self._registry).set_retired(holders, retired=False)
-        await _await_copies(self._log, successors[0].layout, set(), self._tell, successors)
+        await _await_copies(self._log, successors[0].layout, set(), self._tell, self._as_owner)
         await self._await_room(successors)
-        await self._require_no_rows_written(
-            "The old model goes on serving. Stop whatever writes such rows, and try again"
-        )
-        await self._change(lambda old: old.handed_over(successors))
+        if self._tables:
+            await self._tables.fence(successors[0].layout)
+        await self._change(lambda old: self._as_owner(old).handed_over(successors))
         self._progress.successors = []
-
-    async def _require_no_rows_written(self, outcome: str) -> None:
-        if self._tables and (vertex := await self._tables.first_write()):
-            raise ClusterError(
-                f"the features of {vertex} were set during the rollout, with a row of a table "
-                f"that can belong to only one of the models. {outcome}"
-            )
 
     async def _retire(self) -> Topology:
         topology = await current_topology(self._registry)
@@ -359,7 +368,7 @@ class _Replacement:
             (each.number, partition) for each in replicas for partition in range(each.workers)
         }
         while True:
-            await _require_wanted(self._registry, replicas[0].layout, replicas)
+            self._as_owner(await current_topology(self._registry))
             statuses = await gather_status(self._log, None, _ANSWER_TIMEOUT_S / 2)
             members = (await read_membership(self._registry)).members
             holders = {members[key].incarnation for key in assignments & members.keys()}
@@ -394,20 +403,18 @@ async def empty_stores(log: Log, leaving: set[str], layout: Layout, tell: Tell) 
     await _await_copies(log, layout, leaving, tell)
 
 
-async def _require_wanted(registry: Registry, layout: Layout, joining: Collection[Replica]) -> None:
-    """Raise if another command has done away with what this one is waiting for."""
-    topology = await current_topology(registry)
-    if not set(joining) <= set(topology.replicas):
-        raise ClusterError("another operator has withdrawn the new replicas")
-    if topology.has_dropped(layout.number):
-        raise ClusterError("another operator has resized the cluster meanwhile")
-
-
 async def _await_copies(
-    log: Log, layout: Layout, leaving: set[str], tell: Tell, joining: Collection[Replica] = ()
+    log: Log,
+    layout: Layout,
+    leaving: set[str],
+    tell: Tell,
+    require_wanted: Callable[[Topology], object] = lambda _: None,
 ) -> None:
+    """Raises if another command does away with what this one is waiting for."""
     while True:
-        await _require_wanted(Registry(log), layout, joining)
+        require_wanted(topology := await current_topology(Registry(log)))
+        if topology.has_dropped(layout.number):
+            raise ClusterError("another operator has resized the cluster meanwhile")
         lacking = await count_unsafe(log, layout, leaving, _ANSWER_TIMEOUT_S)
         if not lacking:
             return

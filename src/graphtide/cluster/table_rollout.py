@@ -6,7 +6,9 @@ layout. So the old replicas only ever hold the old rows and the new ones the new
 and the usual handover changes the model and its tables at once.
 
 A row that is written to the log after that position reaches both models, and can be right for only
-one. So the log is followed, and the rollout fails if there is such a write.
+one. One that is written before it would be overwritten. So the log is followed from the command's
+start, and the rollout fails if there is such a write. Its last look comes after a fence, behind
+which the sequencer takes over: see `graphtide.log.sequencer.tables`.
 See journal/rolling-out-tables.md.
 
 Replicas whose removals find other edges than the old ones' begin from such a copy too.
@@ -15,7 +17,7 @@ Replicas whose removals find other edges than the old ones' begin from such a co
 import asyncio
 import secrets
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -40,8 +42,9 @@ from graphtide.graph.vertex_cut import Outdated
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
 from graphtide.log.feed import LogFeed
+from graphtide.log.messages import FenceTables
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer_client import newest_position
+from graphtide.log.sequencer_client import ask_until_answered, newest_position
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout
@@ -101,10 +104,11 @@ class TableRows:
             yield from read_piece(piece, self._schema)
 
     def replacing(
-        self, contents: Iterable[Features | Edges], given: Routed
+        self, contents: Iterable[Features | Edges], given: Routed, removed: Collection[int] = ()
     ) -> Iterator[Features | Edges]:
         """The same graph, in which vertices have these rows of tables, and their other features.
 
+        Those that were `removed`, and have had no features since, get none.
         Raises `InvalidInput` if any vertex would be left with a row of another training.
         """
         widths, ids = self._widths, featured_ids(given.records)
@@ -134,7 +138,8 @@ class TableRows:
 
         for part in contents:
             yield with_new_rows(part) if isinstance(part, Features) else part
-        missing, size = new.ids[~is_held], 1 + _NUMBERS_AT_ONCE // widths.widest
+        missing = new.ids[~is_held & ~np.isin(new.ids, np.fromiter(removed, np.int64))]
+        size = 1 + _NUMBERS_AT_ONCE // widths.widest
         for first in range(0, len(missing), size):
             some = missing[first : first + size]
             yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
@@ -191,31 +196,42 @@ class _Rewritten:
         rows: TableRows | None,
         captured: Captured,
         given: Routed,
+        removed: Collection[int],
         summary: Summary,
         progress: Callable[[float], None],
     ) -> None:
         self.began = self.position = summary.position
         self.expected_bytes = captured.image.content.size_bytes
         contents = captured.contents(progress)
-        self._pieces = pieces_of(rows.replacing(contents, given) if rows else contents, summary)
+        self._pieces = pieces_of(
+            rows.replacing(contents, given, removed) if rows else contents, summary
+        )
 
     def __iter__(self) -> Iterator[memoryview]:
         return self._pieces
 
 
 class NewTables:
-    """Call `save`, then `first_write` whenever it matters, and at last `close`.
+    """Call `read`, `save` and `fence`, and at last `close`.
 
-    Without `rows`, the graph is copied as it is.
+    Without `read`, the graph is copied as it is.
     """
 
-    def __init__(
-        self, log: Log, token: str, description: Description, rows: TableRows | None
-    ) -> None:
-        self._log, self._token, self._description, self._rows = log, token, description, rows
+    def __init__(self, log: Log, token: str, description: Description) -> None:
+        self._log, self._token, self._description = log, token, description
+        self._rows: TableRows | None = None
+        self._removed: set[int] | None = set()  # vertices, until the graph has been captured
         self._position = 0  # up to which the log has been looked through
         self._first_write: str | None = None
         self._following: asyncio.Task[NoReturn] | None = None
+
+    async def read(self, read_rows: Callable[[], TableRows]) -> None:
+        """Check the folder, which can take minutes. The log is followed from before that."""
+        self._position = await newest_position(self._log)
+        hold = Hold(self._position, reader=f"rollout {secrets.token_hex(8)}")
+        with holding_log(self._log, lambda: hold):
+            self._rows = await asyncio.to_thread(read_rows)
+        self._following = asyncio.create_task(self._follow(self._rows, hold.reader))
 
     async def save(self, old: Layout, new: Layout, tell: Callable[[str, float], None]) -> None:
         """Make the snapshots of a layout that has joined, and so keeps the log.
@@ -241,20 +257,26 @@ class NewTables:
         except OSError as error:
             raise ClusterError(f"cannot copy the graph to {scratch.parent}: {error}") from error
 
-    async def first_write(self) -> str | None:
-        """The first vertex whose row has been written, from the capture until this call."""
-        if self._rows is None:
-            return None
-        assert self._following is not None
-        newest = await newest_position(self._log)
-        while self._position < newest:
-            if (await asyncio.wait([self._following], timeout=_POLL_S))[0]:
-                raise ClusterError(f"cannot follow the log: {self._following.exception()}")
-        return self._first_write
+    async def fence(self, new: Layout) -> None:
+        """Let no more rows be written while it is joining. Raises `ClusterError` if any was."""
+        if self._rows:
+            answer = await ask_until_answered(self._log, FenceTables(new.number))
+            await self._require_no_rows_up_to(answer.outcomes[0].position)
 
     def close(self) -> None:
         if self._following:
             self._following.cancel()
+
+    async def _require_no_rows_up_to(self, position: int) -> None:
+        while self._following and self._position < position:
+            if (await asyncio.wait([self._following], timeout=_POLL_S))[0]:
+                raise ClusterError(f"cannot follow the log: {self._following.exception()}")
+        if self._first_write:
+            raise ClusterError(
+                f"the features of {self._first_write} were set during the rollout, with a row of a "
+                "table that can belong to only one of the models. The old model goes on serving. "
+                "Stop whatever writes such rows, and try again"
+            )
 
     async def _save(
         self, capture: Capture, spill: Spill, new: Layout, tell: Callable[[str, float], None]
@@ -266,9 +288,8 @@ class NewTables:
         position, clock, listed = await capture.copy(
             self._token, lambda done: tell("copying the graph", _COPYING_FRACTION * done)
         )
-        self._position = position
-        if self._rows:
-            self._following = asyncio.create_task(self._follow(self._rows, position))
+        await self._require_no_rows_up_to(position)
+        removed, self._removed = self._removed or set(), None  # later ones are in the log anyway
 
         def note(partition: int, done: float) -> None:
             step = f"giving partition {partition} of {new.workers} the new tables"
@@ -289,15 +310,14 @@ class NewTables:
             if not has_all_for(summary, await read_split_list(registry)):
                 raise Outdated("a large vertex is being moved between workers")
             given = await asyncio.to_thread(spill.read_in_order, partition, after=-1)
-            rewriting = (self._rows, captured, given, summary, partial(note, partition))
+            rewriting = (self._rows, captured, given, removed, summary, partial(note, partition))
             await snapshots.save_first(partition, partial(_Rewritten, *rewriting))
             if (await snapshots.newest_position(partition) or position) < position:
                 raise ClusterError("another operator is rolling out the same model")
 
-    async def _follow(self, rows: TableRows, start: int) -> NoReturn:
+    async def _follow(self, rows: TableRows, reader: str) -> NoReturn:
         feed = LogFeed(self._log, self._description.schema, index=0, log_readers=1)
-        feed.seek(start)
-        reader = f"rollout {secrets.token_hex(8)}"
+        feed.seek(self._position)
         with holding_log(self._log, lambda: Hold(self._position, reader=reader)):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(feed.run())
@@ -306,4 +326,6 @@ class NewTables:
                     offered = feed.offer().position
                     for _, batch in chain.from_iterable(feed.take(offered)):
                         self._first_write = self._first_write or rows.written_by(batch)
+                        if self._removed is not None:
+                            self._removed.update(batch.src[batch.op == Op.REMOVE_VERTEX].tolist())
                     self._position = offered

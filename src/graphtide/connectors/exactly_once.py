@@ -20,6 +20,7 @@ from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overloaded
 from graphtide.protocol.schema import NO_TIME
+from graphtide.protocol.table_names import KnownTables
 from graphtide.protocol.updates import count_additions
 
 ATTEMPT_S = 10.0
@@ -53,13 +54,16 @@ class TooLarge(Error):
 class Sender:
     """Shared by a process's sources. Waits for a busy or unreachable cluster without limit."""
 
-    def __init__(self, log: Log, batch_rows: int, rows_per_s: float | None) -> None:
+    def __init__(
+        self, log: Log, tables: KnownTables, batch_rows: int, rows_per_s: float | None
+    ) -> None:
         self.log = log
         self.position = 0  # the highest that was acknowledged
         self.latest_time = NO_TIME  # that the cluster is known to accept for an edge
         paced_rows = int(rows_per_s * PACED_BATCH_S) + 1 if rows_per_s else batch_rows
         self.batch_rows = min(batch_rows, paced_rows)
         self._writer = LogWriter(log, keeps_bookmarks=True)
+        self._tables = tables
         self._rows_per_s = rows_per_s
         self._due_s = 0.0
 
@@ -109,7 +113,9 @@ class Sender:
         """Raises `TooLarge` only if the caller `can_shrink` the batch."""
         while True:
             try:
-                position = await self._writer.write(record, writer, sequence, ATTEMPT_S)
+                position = await self._writer.write(
+                    record, writer, sequence, ATTEMPT_S, None, self._tables
+                )
             except (Overloaded, OutcomeUnknown) as error:
                 logger.warning("repeating a batch: %s", error)
                 if isinstance(error, OutcomeUnknown):

@@ -33,8 +33,9 @@ from graphtide.protocol.arrow import (
     updates_from_table,
 )
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices, ColumnUse
-from graphtide.protocol.conventions import lasting, of_tables
+from graphtide.protocol.conventions import Conventions, lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.forks import cached_property
 from graphtide.protocol.json_updates import EDGE_OPS, OPS, JsonTime, Update, updates_from_objects
 from graphtide.protocol.parquet import (
     MAGIC,
@@ -42,6 +43,7 @@ from graphtide.protocol.parquet import (
     capped_growth,
 )
 from graphtide.protocol.polling import readable
+from graphtide.protocol.recorded_conventions import require_served_tables
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.times import as_times
@@ -287,8 +289,8 @@ class _Table:
                 self.folder.require_agreement(batch, schema)
             except InvalidRow as bad:
                 raise InvalidRow(self._removed + bad.row, bad.reason) from bad
-            if batch.features.size:
-                self._require_same_tables(schema)
+            if batch.features.size and of_tables(schema.conventions):
+                require_served_tables(self.file.columns, schema, self._of_backup)
             return batch
 
     def complaint(self, update: int, reason: str) -> InvalidInput:
@@ -301,14 +303,14 @@ class _Table:
         self.folder.require_same_times(name, times, needed)
         return times
 
-    def _require_same_tables(self, schema: Schema) -> None:
-        try:
-            require_conventions(of_tables(schema.conventions), self.file.columns)
-        except InvalidInput as error:
-            raise InvalidInput(
-                "it was saved with other embedding tables than those of the model that serves. "
-                "Give the folder and its model to `graphtide rollout`"
-            ) from error
+    @cached_property
+    def _of_backup(self) -> Conventions:
+        """Those of the model beside it. The files of the oldest backups record no tables."""
+        from graphtide.cluster import backup  # slow, and needed only where there are tables
+
+        parents = Path(self.name).resolve().parents
+        roots = [each.parent for each in parents if each.name == "vertices"]
+        return backup.conventions_of(roots[0]) if roots and self.name != _PIPE_NAME else ()
 
     def drop(self, rows: int) -> None:
         self._held = self._held[rows:]

@@ -22,12 +22,14 @@ from prometheus_client.registry import Collector
 
 from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import Overtaken, Sender
+from graphtide.connectors.ingest import with_served_tables
 from graphtide.connectors.mapping import Mapping, check_mapping
 from graphtide.connectors.streams import Destination, SourceError
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.table_names import KnownTables, tables_name
 
 RETRY_PAUSE_S = 0.5
 STATE = "graphtide-state"
@@ -52,6 +54,7 @@ class FollowOptions:
     dead_letters: Path | None = None
     metrics: tuple[str, int] | None = None  # the address to serve them at
     state: Path = Path(STATE)  # the folder for what Debezium's edges need
+    tables: str | None = None  # the name of those that the source's rows are of, if not the first
 
 
 def follow(
@@ -83,7 +86,10 @@ def open_destination(
     async def connect(dead_letters: DeadLetters | None) -> Destination:
         log = await connected.enter_async_context(connection)
         description = await read_description(Registry(log))
-        sender = Sender(log, options.batch_rows, options.rows_per_s)
+        # Not those that serve: a connector is restarted unattended, and its source keeps old rows.
+        name = options.tables or tables_name(description.schema)
+        tables = KnownTables(await with_served_tables(log, description.schema), name)
+        sender = Sender(log, tables, options.batch_rows, options.rows_per_s)
         founding = description.founding  # which the oldest clusters did not record
         is_loaded = founding is None or (founding.graph, founding.loaders) != (None, None)
         return Destination(

@@ -35,9 +35,9 @@ from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
 from graphtide.metadata.topology import read_topology
-from graphtide.protocol.conventions import of_tables
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import KnownTables
 from graphtide.protocol.times import NO_TIME, too_far_ahead
 from graphtide.protocol.updates import Batch, Op, concatenated, encode, most_updates, take
 
@@ -161,7 +161,9 @@ class Ingester:
         self.log = log
         self.schema = schema
         self.tally = Tally()
-        self._sender = Sender(log, min(batch_rows, most_updates(schema)), rows_per_s)
+        self._sender = Sender(
+            log, KnownTables(schema), min(batch_rows, most_updates(schema)), rows_per_s
+        )
         self._batch_rows = self._sender.batch_rows
         self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
 
@@ -176,8 +178,6 @@ class Ingester:
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
-            if of_tables(self.schema.conventions):  # a rollout may have replaced them
-                reading.schema = self.schema = await with_served_tables(self.log, self.schema)
             part = await self._within_room(reading, last, rows)
             reading.refuse_mirrored(part.batch)
             await self._require_near_times(source, part)

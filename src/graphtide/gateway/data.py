@@ -43,7 +43,7 @@ from graphtide.gateway.messages import (
 from graphtide.gateway.read_room import Reservation
 from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
-from graphtide.protocol.arrow import embedding_column, integers, updates_from_table
+from graphtide.protocol.arrow import embedding_column, integers, written_updates
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.json_updates import Decimal, Update, id_column, updates_from_objects
 from graphtide.protocol.schema import Schema
@@ -153,7 +153,10 @@ class DataEndpoints:
         client = await self._backend.client(deadline.left_s)
         async with self._write_bodies.receive(request, deadline) as body:
             batch = check(_updates(body, is_arrow, client.schema), client.schema)
-            saving = client.forward(batch, writer, sequence, deadline.left_s, deadline.arrived_s)
+            tables = client.tables_called(None if query.tables is msgspec.UNSET else query.tables)
+            saving = client.forward(
+                batch, writer, sequence, deadline.left_s, deadline.arrived_s, tables
+            )
             return await requests.while_connected(request, saving, watch_after_s=0)
 
     async def _receive_read(
@@ -231,7 +234,7 @@ def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
 
 def _updates(body: bytes, is_arrow: bool, schema: Schema) -> Updates:
     if is_arrow:
-        return updates_from_table(arrow_streams.decode(body, MAX_UPDATES, schema.has_times), schema)
+        return written_updates(arrow_streams.decode(body, MAX_UPDATES, schema.has_times), schema)
     if (first := _UPDATES_KEY.search(body)) and _UPDATES_KEY.search(body, first.end()):
         raise InvalidInput("it has `updates` twice, and only the last would be read: join them")
     return updates_from_objects(requests.json(body, WriteRequest, MAX_JSON_VALUES).updates, schema)

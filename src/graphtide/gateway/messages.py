@@ -10,6 +10,7 @@ import msgspec
 from graphtide.log.messages import MAX_SEQUENCE, MAX_WRITER_LENGTH
 from graphtide.protocol.json_updates import Decimal, Int64, JsonTime, Kind, Update
 from graphtide.protocol.questions import MAX_ASSUMED
+from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.updates import MAX_ID
 
 JSON = "application/json"
@@ -48,6 +49,16 @@ class WriteQuery(msgspec.Struct, forbid_unknown_fields=True):
     ) = msgspec.UNSET
     sequence: (
         Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE), _about("Rises, and may have gaps.")]
+        | msgspec.UnsetType
+    ) = msgspec.UNSET
+    tables: (
+        Annotated[
+            str,
+            msgspec.Meta(pattern=NAME_PATTERN, max_length=NAME_LENGTH),
+            _about(
+                "Which embedding tables its rows are of, once a rollout has replaced the first."
+            ),
+        ]
         | msgspec.UnsetType
     ) = msgspec.UNSET
     timeout: Timeout = 30.0

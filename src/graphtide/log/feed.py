@@ -191,6 +191,7 @@ class LogFeed:
         self.taken_bytes = 0  # in all
         self.wanted_bytes = math.inf  # an offer goes little beyond that
         self.most_recent_bytes = 0  # any thread may set it
+        self.tables = math.inf  # a worker's `Layout.tables`. It is offered no rows of later ones
         # How many log readers share `REPLAY_BYTES`, as of a `seek`.
         self.count_replaying: Callable[[], int] = lambda: log_readers
         self._report_skipped = report_skipped
@@ -336,6 +337,8 @@ class LogFeed:
         async for cut in cuts:
             if cut.start > position:
                 raise RuntimeError(f"cut {cut.index} does not follow position {position}")
+            if cut.oldest_tables > self.tables:
+                await self._loop.create_future()  # until the worker hears that its replica is gone
             if cut.mark and cut.start == position:
                 with self._changed:
                     stretch.audits.append(Audit(cut.start + 1, cut.mark.stripe, cut.mark.stripes))

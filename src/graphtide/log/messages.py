@@ -15,6 +15,7 @@ import xxhash
 
 from graphtide.protocol.formats import LOG_FORMAT, with_log_format, without_log_format
 from graphtide.protocol.schema import MAX_TIME, MIN_TIME, NO_TIME
+from graphtide.protocol.table_names import NAME_LENGTH
 
 # These name the format, so a client that stays connected through an upgrade is no longer heard.
 WRITERS_SUBJECT = f"sequencer.{LOG_FORMAT}.writers"
@@ -92,6 +93,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The log's clock was at least this when the call began. None if no other call has its identity.
     began_ms: Count | None = None
     is_bookmarked: bool = False  # only such a batch may use a name that has a bookmark
+    tables: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH)] = ""  # whose rows it has, if any
 
 
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -179,9 +181,15 @@ class Advance(msgspec.Struct, frozen=True, array_like=True, tag=22):
     time_ms: Annotated[int, msgspec.Meta(ge=MIN_TIME, le=MAX_TIME)]
 
 
+class FenceTables(msgspec.Struct, frozen=True, array_like=True, tag=23):
+    """Accept no more rows of embedding tables until this layout has taken over, or is withdrawn."""
+
+    layout: Count
+
+
 Request = (
     Commit | Withdraw | Enquiry | Probe | Recap | Mark | Forget | MoveBookmark | AddSources
-    | Inherit | Advance
+    | Inherit | Advance | FenceTables
 )  # fmt: skip
 
 
@@ -199,6 +207,8 @@ class Verdict(IntEnum):
     PACED = 8  # its record batch has a place in the queue for the workers' time
     GIANT = 9  # it reaches so many arcs that it must wait for its turn among such batches
     AHEAD = 10  # it adds an edge whose time is too far beyond a real clock
+    OTHER_TABLES = 11  # it has rows of other embedding tables than those that serve
+    SWITCHING = 12  # it has rows of tables, and must wait until a rollout has switched those
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -208,6 +218,7 @@ class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
     position: int = 0  # of the write or the mark; for an enquiry or a probe, the newest
     bookmark: bytes = b""  # after a request to move it
     pause_ms: int = 0  # after which a claim that waits for its turn is to be made again
+    tables: str = ""  # those that serve, if it named others
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -286,6 +297,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     inherited: Inherit | None = None  # before all else
     time_ms: int = NO_TIME  # at each of its positions, or at `start` if it has none
     has_tick: bool = False  # a position that only moves the clock. With a mark, it is the mark's
+    fence: int = 0  # the highest layout of any `FenceTables` so far
+    oldest_tables: int = 0  # replicas with a lower `Layout.tables` are gone, and must not apply it
 
     @property
     def first_batch(self) -> int:
@@ -335,9 +348,8 @@ def subject_for(request: Request) -> str:
         return READERS_SUBJECT
     if isinstance(request, MoveBookmark) and request.is_import:
         return NODES_SUBJECT
-    return (
-        NODES_SUBJECT if isinstance(request, Probe | Mark | Forget | Inherit) else WRITERS_SUBJECT
-    )
+    is_of_nodes = isinstance(request, Probe | Mark | Forget | Inherit | FenceTables)
+    return NODES_SUBJECT if is_of_nodes else WRITERS_SUBJECT
 
 
 def encode_request(request: Request) -> bytes:

@@ -57,6 +57,7 @@ from graphtide.protocol.errors import (
     Unconfirmed,
 )
 from graphtide.protocol.forks import cached_property
+from graphtide.protocol.table_names import KnownTables, other_tables
 from graphtide.protocol.times import too_far_ahead
 from graphtide.protocol.updates import count_additions, most_additions, times_in
 
@@ -73,7 +74,11 @@ _GIANTS_AHEAD = (
     f"batches that reach over {GIANT_ARCS:,} arcs are accepted one at a time, as the workers "
     "finish them, and this one's turn did not come within its timeout"
 )
-_HELD = (Verdict.WAIT, Verdict.PACED)
+_SWITCHING = (
+    "it has rows of embedding tables, which wait while a rollout switches those. If that command "
+    "was killed, run it again, or `graphtide resize`"
+)
+_HELD = (Verdict.WAIT, Verdict.PACED, Verdict.SWITCHING)
 _ENQUIRY_INTERVAL_S = 0.05
 _TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
@@ -333,6 +338,7 @@ class _Session:
 @dataclass
 class _Write:
     record: bytes
+    tables: str  # as in `Claim`
     is_streamed: bool
     is_automatic: bool
     identity: Identity | None  # an automatic one is chosen just before the first commit
@@ -387,6 +393,7 @@ class LogWriter:
         sequence: int | None,
         timeout_s: float,
         began_s: float | None = None,
+        tables: KnownTables | None = None,
     ) -> int:
         """Save an encoded batch, and return its position.
 
@@ -398,6 +405,7 @@ class LogWriter:
         deadline_s, began_s = now() + timeout_s, now() if began_s is None else began_s
         write = _Write(
             record,
+            tables=tables.named_by(record) if tables else "",
             is_streamed=self._cadence.begin(now(), self._gate.hold_s > 0),
             is_automatic=named is None,
             identity=named,
@@ -491,6 +499,8 @@ class LogWriter:
                 write.reason = BEHIND
             elif outcome.verdict is Verdict.GIANT:
                 await self._pause_as_giant(write, wait, outcome.pause_ms / 1000)
+            elif outcome.verdict is Verdict.SWITCHING:
+                await self._pause_for_tables(write, outcome.pause_ms / 1000)
             elif outcome.verdict is Verdict.MISSING:
                 stored = None
             elif outcome.verdict is Verdict.DONE:
@@ -504,10 +514,8 @@ class LogWriter:
                     f"the writer's name {claim.identity.writer!r} belongs to `graphtide ingest`, "
                     "whose batches would be taken for repeats of these: use another name"
                 )
-            elif outcome.verdict is Verdict.NO_ROOM:
-                return await self._refuse(write, Overloaded(TOO_MANY_NAMES))
-            elif outcome.verdict is Verdict.AHEAD:
-                return await self._refuse(write, too_far_ahead(times_in(write.record)))
+            elif error := _refusal(outcome, write.record):
+                return await self._refuse(write, error)
             elif outcome.verdict is Verdict.WITHDRAWN:
                 if write.has_met_a_refusal:
                     return await self._refuse(write, Overloaded(_ALREADY_REFUSED))
@@ -521,11 +529,16 @@ class LogWriter:
         write.refuse_at_s, wait.left_s = math.inf, MAX_WAIT_S
         await asyncio.sleep(min(pause_s, write.last_call_s - asyncio.get_running_loop().time()))
 
+    async def _pause_for_tables(self, write: _Write, pause_s: float) -> None:
+        self._gate.give_back_share(write)
+        write.reason = _SWITCHING
+        await asyncio.sleep(min(pause_s, write.last_call_s - asyncio.get_running_loop().time()))
+
     def _claim(self, write: _Write, slot: int) -> Claim:
         write.began_ms = max(write.began_ms, self._gate.clock.earliest_ms(write.began_s))
         write.identity = write.identity or self._new_identity()
         began_ms = None if write.is_automatic else max(write.began_ms, write.unrefused_ms)
-        return Claim(slot, write.identity, began_ms, self._keeps_bookmarks)
+        return Claim(slot, write.identity, began_ms, self._keeps_bookmarks, write.tables)
 
     async def _refuse(self, write: _Write, error: Error | None = None) -> int:
         """Refuse the write, unless it turns out to have been applied."""
@@ -560,6 +573,15 @@ class LogWriter:
                 "whether it was applied before; it has not been applied now"
             )
         write.identity = None
+
+
+def _refusal(outcome: Outcome, record: bytes) -> Error | None:
+    """The error for a verdict that no waiting would change."""
+    if outcome.verdict is Verdict.NO_ROOM:
+        return Overloaded(TOO_MANY_NAMES)
+    if outcome.verdict is Verdict.AHEAD:
+        return too_far_ahead(times_in(record))
+    return other_tables(outcome.tables) if outcome.verdict is Verdict.OTHER_TABLES else None
 
 
 def identity_of(writer: str | None, sequence: int | None) -> Identity | None:

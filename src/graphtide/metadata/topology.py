@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.protocol.conventions import Conventions
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import KeepRule, Schema
 
 _PREFIX = "lineup."
 TOPOLOGY_KEY = f"{_PREFIX}current"
@@ -50,6 +50,7 @@ class Design(NamedTuple):
     tables: int = 0  # as in `Layout`
     digests: Conventions = ()  # likewise
     conventions: Conventions = ()  # likewise
+    keep: tuple[KeepRule, ...] = ()  # as in `Replica`
 
     @classmethod
     def of(cls, replicas: "list[Replica]") -> Self:
@@ -57,7 +58,7 @@ class Design(NamedTuple):
         first = replicas[0]
         described = first.model, first.output_width, first.cores, first.type_widths, first.title
         brought = first.layout.tables, first.layout.digests, first.layout.conventions
-        return cls(len(replicas), first.workers, *described, *brought)
+        return cls(len(replicas), first.workers, *described, *brought, first.keep)
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -85,6 +86,7 @@ class Replica(msgspec.Struct, frozen=True):
     cores: int | None = 1  # that `up` or Ray gives each worker; None divides the machine
     type_widths: tuple[int, ...] = ()  # how many of a row's columns each type of vertex has
     title: str = ""  # the name of the model's class, for people
+    keep: tuple[KeepRule, ...] = ()  # the model's, if it is not that of the cluster's description
 
     @property
     def workers(self) -> int:
@@ -97,6 +99,7 @@ class Topology(msgspec.Struct, frozen=True):
     replicas: tuple[Replica, ...] = ()
     next_replica: int = 0
     next_layout: int = 0
+    command: str = ""  # the only one that may hand over to the joining replicas, or give them up
 
     @property
     def serving(self) -> list[Replica]:
@@ -158,6 +161,10 @@ class Topology(msgspec.Struct, frozen=True):
         settled = self.without("joining")
         return settled if Design.of(self.serving) == design else settled.with_successors(design)
 
+    def owned_by(self, command: str) -> Self:
+        """Make any joining replicas this command's, even if an earlier one has added them."""
+        return replace(self, command=command) if self.in_state("joining") else self
+
     def with_successors(self, design: Design) -> Self:
         """Add replicas that are to catch up, and then take over."""
         if len(self.serving) != len(self.replicas):
@@ -178,15 +185,16 @@ class Topology(msgspec.Struct, frozen=True):
             raise TopologyConflict("the new replicas have been withdrawn")
         following: dict[State, State] = {"joining": "serving", "serving": "retiring"}
         replicas = (replace(each, state=following[each.state]) for each in self.replicas)
-        return replace(self, replicas=tuple(replicas))
+        return replace(self, replicas=tuple(replicas), command="")
 
     def without(self, state: Literal["joining", "retiring"]) -> Self:
         """Forget these replicas, and with them any layout that only they used."""
-        return replace(self, replicas=tuple(each for each in self.replicas if each.state != state))
+        kept = tuple(each for each in self.replicas if each.state != state)
+        return replace(self, replicas=kept, command="" if state == "joining" else self.command)
 
     def _with_replicas(self, design: Design, layout: Layout, state: State) -> Self:
         numbers = range(self.next_replica, self.next_replica + design.replicas)
-        details = design.cores, design.type_widths, design.title
+        details = design.cores, design.type_widths, design.title, design.keep
         new = (
             Replica(each, layout, design.model, design.output_width, state, *details)
             for each in numbers

@@ -21,6 +21,7 @@ from graphtide.protocol.column_choices import FIELDS
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.frames import as_table
+from graphtide.protocol.recorded_conventions import require_served_tables
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR
@@ -53,6 +54,14 @@ _OP_NAMES = [op.name.lower() for op in Op]
 def noticed_columns(has_times: bool) -> tuple[str, ...]:
     """Those that are used, or that look meant to be."""
     return (*COLUMNS, *_MISNAMED, *(("time", *_MISNAMED_TIMES) if has_times else ()))
+
+
+def written_updates(given: Any, schema: Schema) -> Updates:
+    """As `updates_from_table`, for a caller's table, which may come from a saved graph."""
+    updates, columns = updates_from_table(given, schema), getattr(given, "schema", None)
+    if isinstance(columns, pa.Schema) and np.any(np.equal(updates.op, Op.SET_FEATURES)):
+        require_served_tables(columns, schema)
+    return updates
 
 
 def updates_from_table(given: Any, schema: Schema) -> Updates:

@@ -363,6 +363,11 @@ def count_additions(record: bytes) -> int:
     return sum(map(ops.count, ADDITIONS))
 
 
+def sets_features(record: bytes) -> bool:
+    """Whether any update of an encoded batch does. It checks nothing either."""
+    return Op.SET_FEATURES in _ops_in(record)
+
+
 def vertices_set_or_removed(*records: bytes) -> list[int]:
     """The ids that encoded batches give new features, or remove. It checks nothing either."""
     ops, start = list(map(_ops_in, records)), _HEADER.size

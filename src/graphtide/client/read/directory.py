@@ -122,6 +122,7 @@ async def _keep_running(watch: Callable[[], Awaitable[None]]) -> None:
 def _replica_set(replicas: list[Replica], partitioner: Partitioner) -> ReplicaSet:
     first = replicas[0]
     numbers = tuple(replica.number for replica in replicas)
+    details = first.type_widths, first.keep, first.layout.conventions + first.layout.digests
     return ReplicaSet(
-        numbers, first.workers, first.model, first.output_width, partitioner, first.type_widths
+        numbers, first.workers, first.model, first.output_width, partitioner, *details
     )

@@ -8,8 +8,10 @@ import numpy as np
 
 from graphtide.client.read.slices import Slices, slices_for
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.forks import cached_property
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.schema import KeepRule
 
 MISSING = -1  # the position of a row that has not come
 
@@ -23,6 +25,8 @@ class ReplicaSet(NamedTuple):
     width: int
     partitioner: Partitioner
     type_widths: tuple[int, ...] = ()  # as in `Replica`
+    keep: tuple[KeepRule, ...] = ()  # likewise
+    conventions: Conventions = ()  # all that their layout has, its digests included
 
     @property
     def slices(self) -> Slices:

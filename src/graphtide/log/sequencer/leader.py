@@ -33,6 +33,7 @@ from graphtide.log.messages import (
     Commit,
     Cut,
     Enquiry,
+    FenceTables,
     Forget,
     Identity,
     Inherit,
@@ -56,6 +57,7 @@ from graphtide.log.sequencer.pacing import QUEUE_S
 from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
+from graphtide.log.sequencer.tables import TableGuard
 from graphtide.log.sequencer.timekeeping import NO_AGREEMENT, Timekeeper
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 from graphtide.protocol.times import NO_TIME, TICK_MS
@@ -129,7 +131,7 @@ class _Uncommitted:
         return self._next_offset
 
 
-_Decidable = Commit | Withdraw | Enquiry | Probe | Recap | Forget | MoveBookmark
+_Decidable = Commit | Withdraw | Enquiry | Probe | Recap | Forget | MoveBookmark | FenceTables
 
 
 class _Queued(NamedTuple):
@@ -153,6 +155,7 @@ class _Draft:
     end: int
     room: int  # for additions
     latest_time_ms: int  # as in `Answer`
+    fence: int  # as in `Cut`
     additions: int = 0
     positions: dict[Identity, int] = field(default_factory=dict)
     writers: set[str] = field(default_factory=set)  # of the runs
@@ -196,6 +199,7 @@ class Leader:
         now_s: float,
         audit_stripes: int = ROUTINE_STRIPES,
         timekeeper: Timekeeper | None = None,
+        tables: TableGuard | None = None,
     ) -> None:
         self.has_all_bookmarks = False  # once any that the registry had have been imported
         self._name = name
@@ -203,6 +207,7 @@ class Leader:
         self._state = state
         self._admission = admission
         self._timekeeper = timekeeper or Timekeeper()
+        self._tables = tables or TableGuard()
         self._audit_interval_s, self._audit_stripes = audit_interval_s, audit_stripes
         self._clock_origin_s = now_s - state.clock_ms / 1000
         self._shards = [_Uncommitted(offset) for offset in state.unused_offsets()]
@@ -293,7 +298,8 @@ class Leader:
         tick_replies, time_ms = self._next_time(now_s)
         has_tick = bool(tick_replies)
         latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
-        draft = _Draft(is_open, state.position + (mark is not None or has_tick), room, latest_ms)
+        end = state.position + (mark is not None or has_tick)
+        draft = _Draft(is_open, end, room, latest_ms, state.fence)
         decided = self._decide_queued(draft, now_s)
         for reply in filter(None, (mark_reply, *tick_replies)):
             decided.append(_Decision(reply, [Outcome(Verdict.DONE, state.position + 1)]))
@@ -324,6 +330,8 @@ class Leader:
             inherited=draft.inherited,
             time_ms=time_ms if draft.end > state.position else state.time_ms,
             has_tick=has_tick,
+            fence=draft.fence,
+            oldest_tables=self._tables.oldest_tables,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
@@ -448,6 +456,9 @@ class Leader:
             return self._commit(request, draft, now_s)
         if isinstance(request, MoveBookmark):
             return [self._move_bookmark(request, draft)]
+        if isinstance(request, FenceTables):
+            draft.fence = max(draft.fence, request.layout)
+            return [Outcome(Verdict.DONE, draft.end)]
         if isinstance(request, Forget):
             return [self._forget(request, draft)]
         if isinstance(request, Withdraw):
@@ -478,7 +489,10 @@ class Leader:
         for claims in [commit.claims] if is_one else ([each] for each in commit.claims):
             claim, identity = claims[0], claims[0].identity
             additions = sum([unclaimed.get(each.slot, 0) for each in claims])
-            if outcome := self._judge_identity(claim, commit.seen_ms, draft):
+            if outcome := (
+                self._judge_identity(claim, commit.seen_ms, draft)
+                or self._tables.judge(claim.tables, draft.fence)
+            ):
                 outcomes += [outcome] * len(claims)
             elif not draft.is_open or draft.additions + additions > draft.room:
                 outcomes += [Outcome(Verdict.WAIT)] * len(claims)
@@ -509,8 +523,10 @@ class Leader:
         name, start = first.identity.writer, first.identity.sequence
         sequences = range(start, start + len(stored.additions))
         identities = list(map(Identity, repeat(name), sequences))
+        tables = [each.tables for each in claims]
         return (
-            claims == list(map(Claim, count(), identities))
+            claims == list(map(Claim, count(), identities, repeat(None), repeat(False), tables))
+            and not any(self._tables.judge(each, draft.fence) for each in set(tables))
             and not stored.giants
             and draft.additions + sum(stored.additions) <= draft.room
             and self._state.knows_none_of(name, sequences)

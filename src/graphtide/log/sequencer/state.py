@@ -143,6 +143,7 @@ class SequencerState(msgspec.Struct):
     all_withdrawn_ms: int = 0  # the time of the newest that was dropped, for its age or for room
     inherited_by: int = -1  # the number of the last load that has handed over a backup's writers
     time_ms: int = NO_TIME  # the edges' clock at `position`
+    fence: int = 0  # as in the last cut
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -247,7 +248,7 @@ class SequencerState(msgspec.Struct):
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS
         self.position, self.clock_ms, self.time_ms = cut.end, cut.clock_ms, cut.time_ms
         self.trim_offsets, self.stored_bytes = cut.trim_offsets, cut.stored_bytes
-        self.backlog_bytes, self.room = cut.backlog_bytes, cut.room
+        self.backlog_bytes, self.room, self.fence = cut.backlog_bytes, cut.room, cut.fence
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
         self.cut_bytes += len(cut.inherited.writers) if cut.inherited else 0

@@ -58,19 +58,22 @@ from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
+from graphtide.log.sequencer.tables import ServedTables, TableGuard
 from graphtide.log.sequencer.timekeeping import Timekeeper
 from graphtide.log.sequencer.trimming import GracePeriod, trim
 from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
 from graphtide.metadata.description import end_with_cluster, upgrade_format, wait_for_description
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
-from graphtide.metadata.topology import read_topology, watch_topology
+from graphtide.metadata.topology import Topology, read_topology, watch_topology
 from graphtide.node.linux import boot_id
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.updates import count_additions, times_in
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
@@ -100,6 +103,7 @@ class Sequencer:
         self._health = LogHealth()
         self._outline = GraphOutline()
         self._timekeeper = Timekeeper()
+        self._tables = TableGuard()
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
         self._cut_s = self._alarm_s = -math.inf  # when it last learned of one
@@ -110,6 +114,7 @@ class Sequencer:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._keep_time())
+                tasks.create_task(self._watch_tables())
                 await self._alternate()
         except* RolledBack as proofs:
             await raise_alarm(self._log, f"the sequencer of {self._config.node}", proofs)
@@ -124,6 +129,12 @@ class Sequencer:
                 readings = await read_clocks(self._log)
                 self._timekeeper.note(readings, asked_s, self._now() - asked_s)
                 await asyncio.sleep(ASKING_INTERVAL_S)
+
+    async def _watch_tables(self) -> None:
+        """Also as a standby, so that no write waits for the topology after a takeover."""
+        schema = (await wait_for_description(Registry(self._log))).schema
+        async for topology in watch_topology(Registry(self._log)):
+            self._tables.served = served_tables(topology, schema)
 
     async def _alternate(self) -> None:
         with (
@@ -175,6 +186,7 @@ class Sequencer:
             self._now(),
             config.audit_stripes,
             self._timekeeper,
+            self._tables,
         )
         # What is asked while the first cut waits for an election is then answered at once.
         with self._listening(leader):
@@ -339,6 +351,20 @@ class Sequencer:
     async def _count_restarts(self, admission: Admission) -> None:
         async for membership in watch_membership(Registry(self._log)):
             admission.note_members(membership.members)
+
+
+def served_tables(topology: Topology, described: Schema) -> ServedTables:
+    layouts = {each.state: each.layout for each in topology.replicas}
+    names = {state: tables_name(each.schema_of(described)) for state, each in layouts.items()}
+    newest = topology.newest[0].layout
+    return ServedTables(
+        first=tables_name(described),
+        serving=names["serving"],
+        retiring=names.get("retiring"),
+        joining_layout=None if newest == layouts["serving"] else newest.number,
+        next_layout=topology.next_layout,
+        oldest_tables=min(each.tables for each in layouts.values()),
+    )
 
 
 async def _run(config: SequencerConfig) -> None:

@@ -32,6 +32,7 @@ from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.skipped import record_skipped
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import (
+    Layout,
     Replica,
     Topology,
     current_topology,
@@ -187,7 +188,7 @@ class WorkerProcess:
         server.on_question, server.on_publication = answerer.handle, answerer.review
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
         tasks.create_task(self._view.keep_sampling_lag())
-        feed = self._open_feed(assignment.partition, workers, tasks)
+        feed = self._open_feed(assignment.partition, replica.layout, tasks)
         if isinstance(feed, LogFeed):
             feed.count_replaying = lambda: worker.replaying_readers
         dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)
@@ -242,13 +243,14 @@ class WorkerProcess:
         await tree_node.run(duties)
 
     def _open_feed(
-        self, partition: int, workers: int, tasks: asyncio.TaskGroup
+        self, partition: int, layout: Layout, tasks: asyncio.TaskGroup
     ) -> LogFeed | EmptyFeed:
-        if partition >= log_readers(workers):
+        if partition >= (readers := log_readers(layout.workers)):
             return EmptyFeed()
         schema, cores = self._description.schema, self._config.cores
         report = partial(record_skipped, self._registry)
-        feed = LogFeed(self._log, schema, partition, log_readers(workers), cores, report)
+        feed = LogFeed(self._log, schema, partition, readers, cores, report)
+        feed.tables = layout.tables
         tasks.create_task(feed.run())
         return feed
 

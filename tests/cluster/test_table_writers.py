@@ -1,0 +1,184 @@
+"""Writers that hold rows of the old embedding tables, through every way in, around a rollout."""
+
+import asyncio
+import http.client
+import json
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import graphtide
+from graphtide import InvalidInput, Updates
+from graphtide.cli.options import access, connected
+from graphtide.cluster import replacement
+from graphtide.cluster.local import commands as local
+from graphtide.cluster.table_rollout import NewTables
+from graphtide.connectors.follow import FollowOptions, open_destination
+from graphtide.log.sequencer_client import newest_position
+from graphtide.protocol.table_names import tables_name
+from graphtide.protocol.tokens import Role
+from graphtide.protocol.updates import Op, check, encode
+from tests.cluster.test_commands import FEATURES, IDS, refusal, start, succeed
+from tests.cluster.test_table_rollout import Training, X, rewrite, train
+from tests.log.helpers import drain, running_feed
+
+REMOVED_BEFORE, REMOVED_MEANWHILE = IDS[1:2], IDS[2:3]
+
+
+def row_of(training: Training) -> Updates:
+    return Updates(
+        Op.SET_FEATURES, IDS[:1], features=np.hstack([FEATURES[:1, :X], training.rows[:1]])
+    )
+
+
+class Scene:
+    def __init__(self, root: Path) -> None:
+        self.root, self.folder = root, root / "cluster"
+        self.old, self.new = train(root, 1), train(root, 2)
+        self.errors: dict[str, graphtide.Error] = {}
+
+    def roll_out(self, veteran: graphtide.Client, patch: pytest.MonkeyPatch) -> None:
+        self.veteran = veteran
+        self.first_position = veteran.write(row_of(self.old), writer="veteran", sequence=1)
+        succeed(start("backup", "--dir", self.folder, self.root / "backup"))
+        veteran.remove_vertices(REMOVED_BEFORE)
+        save, fence, retire = NewTables.save, NewTables.fence, replacement._Replacement._retire
+
+        async def remove_and_save(*arguments):
+            await asyncio.to_thread(veteran.remove_vertices, REMOVED_MEANWHILE)
+            await save(*arguments)
+
+        async def fence_and_write(*arguments):
+            await fence(*arguments)
+            await asyncio.to_thread(self._attempt, "old row, fenced", veteran, self.old, 2)
+
+        async def write_and_retire(*arguments):
+            await asyncio.to_thread(self._write_after_the_handover)
+            return await retire(*arguments)
+
+        patch.setattr(NewTables, "save", remove_and_save)
+        patch.setattr(NewTables, "fence", fence_and_write)
+        patch.setattr(replacement._Replacement, "_retire", write_and_retire)
+        wish = replacement.Wish(model=self.new.model.read_bytes(), graph=self.new.graph)
+        local.replace(self.folder, wish)
+
+    def rows(self, ids: np.ndarray) -> np.ndarray:
+        position = self.veteran.clear_edges([10**9], [10**9])
+        return self.veteran.features(ids, at_least=position, timeout=60).features[:, X:]
+
+    def _write_after_the_handover(self) -> None:
+        self._attempt("old row, handed over", self.veteran, self.old, 60)
+        with graphtide.connect(self.folder) as client:
+            self._attempt("new row, handed over", client, self.new, 2)
+
+    def _attempt(self, name: str, client: graphtide.Client, rows: Training, timeout: float) -> None:
+        try:
+            client.write(row_of(rows), timeout=timeout)
+        except graphtide.Error as error:
+            self.errors[name] = error
+
+
+class TestOneRollout:
+    @pytest.fixture(scope="class")
+    @staticmethod
+    def scene(tmp_path_factory) -> Iterator[Scene]:
+        scene = Scene(tmp_path_factory.mktemp("writers"))
+        try:
+            succeed(start("up", "--dir", scene.folder, "--cores=1", *scene.old.options))
+            with graphtide.connect(scene.folder) as veteran:
+                with pytest.MonkeyPatch.context() as patch:
+                    scene.roll_out(veteran, patch)
+                yield scene
+        finally:
+            local.down(scene.folder)
+
+    @pytest.fixture(autouse=True)
+    def the_row_stays_the_new_models(self, scene) -> Iterator[None]:
+        yield
+        assert np.array_equal(scene.rows(IDS[:1]), scene.new.rows[:1])
+
+    def test_no_row_is_written_while_both_models_can_be_read(self, scene):
+        assert len(scene.errors) == 3, scene.errors
+        assert isinstance(scene.errors["old row, handed over"], InvalidInput)
+
+    def test_a_client_from_before_may_write_all_but_rows(self, scene):
+        veteran = scene.veteran
+        assert veteran.read(IDS).model == scene.new.name
+        with pytest.raises(InvalidInput, match="other embedding tables"):
+            veteran.write(row_of(scene.old))
+        repeat = veteran.write(row_of(scene.old), writer="veteran", sequence=1)
+        assert repeat == scene.first_position
+        veteran.set_features([10**6], [[1] * X + [0] * (16 - X)])
+
+    def test_a_new_client_may_write_rows_unless_they_say_that_they_are_old(self, scene):
+        with graphtide.connect(scene.folder) as client:
+            client.write(row_of(scene.new))
+            client.write(pq.read_table(scene.new.graph / "vertices/0.parquet")[:1])
+            with pytest.raises(InvalidInput, match="saved with other embedding tables"):
+                client.write(pq.read_table(scene.old.graph / "vertices/0.parquet")[:1])
+
+    def test_over_http_the_caller_names_the_new_tables(self, scene):
+        status = json.loads(succeed(start("status", "--dir", scene.folder, "--json")))
+        token = (scene.folder / "tokens/write").read_text().strip()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+
+        def post(training, query=""):
+            row = {"op": "set_features", "src": str(IDS[0])}
+            body = {"updates": [row | {"features": row_of(training).features[0].tolist()}]}
+            with closing(
+                http.client.HTTPConnection(urlsplit(status["gateway_url"]).netloc)
+            ) as link:
+                link.request("POST", f"/v1/write{query}", json.dumps(body), headers)
+                answer = link.getresponse()
+                return answer.status, answer.read().decode()
+
+        query = f"?tables={tables_name(scene.veteran.schema)}"
+        code, text = post(scene.old)
+        assert (code, query in text) == (400, True), text
+        assert post(scene.old, f"?tables={'0' * 16}")[0] == 400
+        assert post(scene.old, f"?tables={'0' * 17}")[0] == 400
+        assert post(scene.new, query)[0] == 200
+
+    def test_so_does_a_connector_even_if_it_was_restarted(self, scene):
+        def send(training, tables=None):
+            connection = connected(access(scene.folder, None, None), Role.WRITE)
+            with open_destination(connection, FollowOptions(1, tables=tables)) as to:
+                writing = to.sender.write(encode(check(row_of(training), to.schema)))
+                asyncio.run_coroutine_threadsafe(writing, to.loop).result(60)
+
+        with pytest.raises(InvalidInput, match="other embedding tables"):
+            send(scene.old)
+        send(scene.new, tables_name(scene.veteran.schema))
+
+    def test_ingest_asks_a_backups_model_if_its_files_record_no_tables(self, scene):
+        rewrite(scene.root / "backup")
+        file = scene.root / "backup/vertices/00000.parquet"
+        assert "other embedding tables" in refusal("ingest", "--dir", scene.folder, file)
+
+    def test_an_old_worker_that_has_not_heard_of_its_end_is_offered_no_new_row(self, scene):
+        async def offered(after):
+            async with connected(access(scene.folder, None, None), Role.ADMIN) as log:
+                end, schema = await newest_position(log), scene.veteran.schema
+                async with running_feed(log, after, schema=schema) as old:
+                    old.tables = 0
+                    async with running_feed(log, after, schema=schema) as new:
+                        new.tables = 1
+                        await drain(new, end)
+                    await asyncio.to_thread(old.wait, after, 0.5)
+                    return old.offer().position
+
+        with graphtide.connect(scene.folder) as client:
+            before = client.write(row_of(scene.new)) - 1
+        assert asyncio.run(offered(before)) == before
+
+    def test_a_vertex_that_is_removed_while_the_command_runs_gets_no_row(self, scene):
+        assert not scene.rows(REMOVED_MEANWHILE).any()
+
+    @pytest.mark.xfail(strict=True, reason="nothing is kept that tells it from a new vertex")
+    def test_nor_does_one_that_was_removed_earlier(self, scene):
+        assert not scene.rows(REMOVED_BEFORE).any()

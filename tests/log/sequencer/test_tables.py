@@ -1,0 +1,105 @@
+"""Rows of embedding tables get a position only while every replica that is read has them."""
+
+import numpy as np
+import pytest
+
+from graphtide.log.messages import Claim, Commit, FenceTables, Identity, Location, Verdict
+from graphtide.log.sequencer.admission import Admission
+from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
+from graphtide.log.sequencer.tables import TableGuard
+from graphtide.metadata.topology import Design, Topology
+from graphtide.node.sequencer.process import served_tables
+from graphtide.protocol.conventions import name_rows
+from graphtide.protocol.schema import Schema, VertexType
+from graphtide.protocol.table_names import NO_TABLES, KnownTables, tables_name
+from graphtide.protocol.updates import Op, Updates, check, encode
+
+DONE, OTHER, SWITCHING = Verdict.DONE, Verdict.OTHER_TABLES, Verdict.SWITCHING
+FIRST, SECOND = ((("tables of 'item'", name_rows([np.ones(size)])),) for size in (1, 2))
+SCHEMA = Schema(
+    3,
+    vertex_types=(VertexType("user", 2, 1), VertexType("item", 3, 1)),
+    conventions=(("features of 'item'", "1 of x, then 2 of a table"), *FIRST),
+)
+OLD, NEW = tables_name(SCHEMA), tables_name(SCHEMA.with_conventions(SECOND))
+
+BEFORE = Topology().with_load_begun().with_first_replicas(Design(1, 1, "old", 1), 0)
+JOINING = BEFORE.with_successors(Design(1, 1, "new", 1, tables=1, digests=SECOND))
+RETIRING = JOINING.handed_over(JOINING.in_state("joining"))
+AFTER, WITHDRAWN = RETIRING.without("retiring"), JOINING.without("joining")
+
+
+class Sequencers:
+    """Each cut is made by a new one, from a checkpoint, with its own view of the topology."""
+
+    def __init__(self) -> None:
+        self.state = SequencerState([0])
+
+    def cut(self, topology, claims, fence=0):
+        self.state, guard = decode_state(encode_state(self.state)), TableGuard()
+        guard.served = topology and served_tables(topology, SCHEMA)
+        leader = Leader("s", self.state, Admission(1 << 40), 5.0, 0.0, tables=guard)
+        location = Location(0, self.state.index + 1, 1, 100)
+        leader.note_stored(location, 0.0, [1] * len(claims))
+        leader.receive("fence", FenceTables(fence), 0.0)
+        leader.receive("commit", Commit(location, claims, self.state.clock_ms), 0.0)
+        self.last, [_, (_, answer)] = leader.propose(0.0)
+        leader.confirm(self.last, 0.0)
+        return [each.verdict for each in answer.outcomes]
+
+
+def claims(*names: str, writer: str = "a") -> list[Claim]:
+    return [Claim(slot, Identity(writer, slot), tables=name) for slot, name in enumerate(names)]
+
+
+@pytest.mark.parametrize(
+    ("topology", "fence", "old", "new"),
+    [
+        (None, 0, SWITCHING, SWITCHING),
+        (BEFORE, 0, DONE, OTHER),
+        (JOINING, 0, DONE, OTHER),
+        (None, 1, SWITCHING, SWITCHING),
+        (BEFORE, 1, SWITCHING, SWITCHING),
+        (JOINING, 1, SWITCHING, SWITCHING),
+        (RETIRING, 1, OTHER, SWITCHING),
+        (AFTER, 1, OTHER, DONE),
+        (AFTER.with_successors(Design.of(AFTER.serving)._replace(cores=2)), 1, OTHER, DONE),
+        (AFTER.with_successors(Design.of(AFTER.serving)._replace(workers=2)), 1, OTHER, DONE),
+        (WITHDRAWN, 1, DONE, OTHER),
+    ],
+)
+def test_a_fence_holds_from_its_own_cut_on_however_the_topology_lags(topology, fence, old, new):
+    log = Sequencers()
+    assert log.cut(topology, claims("", OLD, NEW), fence) == [DONE, old, new]
+    assert log.cut(topology, claims("", OLD, NEW, writer="b")) == [DONE, old, new]
+    assert log.last.oldest_tables == (new is DONE)
+
+
+def test_a_repeat_of_an_applied_batch_is_not_refused_after_the_switch():
+    log = Sequencers()
+    assert log.cut(BEFORE, claims(OLD)) == [DONE]
+    assert log.cut(AFTER, claims(OLD, OLD), fence=1) == [DONE, OTHER]
+    assert log.state.position == 1
+
+
+def test_a_writer_that_knows_of_no_tables_is_stopped_only_by_a_rollout_of_some():
+    assert Sequencers().cut(None, claims(NO_TABLES)) == [DONE]
+    assert Sequencers().cut(AFTER, claims(NO_TABLES), fence=1) == [OTHER]
+
+
+@pytest.mark.parametrize(
+    ("item", "named"), [([5, 0, 0], ""), ([5, -0.0, 0], ""), ([0, 1, 0], OLD), ([0, 0, 1], OLD)]
+)
+def test_a_batch_names_the_tables_only_if_it_has_a_row_of_one(item, named):
+    ops, types = [2, 3, 2, 2], ["user", "item", "item", "user"]
+    updates = Updates(ops, [1, 2, 3, 4], features=[[1, 1], [], item, [1, 1]], type=types)
+    assert KnownTables(SCHEMA).named_by(encode(check(updates, SCHEMA))) == named
+
+
+def test_any_features_may_be_rows_if_their_writer_knows_of_no_tables():
+    def named(updates):
+        return KnownTables(Schema(1)).named_by(encode(check(updates, Schema(1))))
+
+    assert named(Updates(Op.SET_FEATURES, [1], features=[[1]])) == NO_TABLES
+    assert named(Updates(Op.ADD_EDGE, [2], [2])) == ""
