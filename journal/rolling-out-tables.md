@@ -29,8 +29,8 @@ replaces the tables' columns, and saves each partition as that layout's first sn
 
 **What cannot be proven, and is refused.**
 - A vertex that has a row and gets no new one. Zeros there would be a guess.
-- A row that is written after P. It reaches both models. The command follows the log, and looks just before the handover and again at its end.
-  A write in the moment between the first look and the handover is reported only afterwards. No design that lets `set_features` write rows can tell whose they are.
+- A row that is written while the command runs. Before P it would be overwritten, and after P it reaches both models. The command follows the log up to a fence,
+  behind which [the sequencer refuses rows of other tables](bugs/known_k06_new_weights_meet_old_rows.md).
 - A folder that does not show that its rows are the model's. Metadata used to be optional, so rewriting the files with another tool, as users with
   hashed ids must, turned the check off. Now the rows' digest is computed in that case. It depends on their order, since stored models have only that digest.
 - A model that is silent on tables, on a graph that has some. Or else two rollouts, by way of a plain file, could lose track of which rows the graph has.

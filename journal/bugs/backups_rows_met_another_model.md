@@ -17,7 +17,7 @@ Where there are tables, `ingest` asks which serve before each batch.
 Having `ingest` read that model instead was not possible: the write token may not read weights.
 
 **What stays.** The files of a backup from `7adf3aaf` or earlier record no tables, so `ingest` takes them as it takes any file of one's own.
-A batch that was checked before a rollout's handover, and is held up until the command has ended, is written unnoticed.
+A batch that was checked before a rollout's handover, and is held up until the command has ended, is written unnoticed. Both [were fixed later](known_k06_new_weights_meet_old_rows.md).
 
 **Tests.** `test_the_new_rows_outlast_a_resize_and_are_in_a_backup` and `test_every_read_is_wholly_of_one_training_even_if_the_command_is_killed` in `tests/cluster/test_table_rollout.py`, and
 `test_the_tables_are_those_of_the_model_that_format_7_last_rolled_out` in `tests/log/test_upgrading.py`.

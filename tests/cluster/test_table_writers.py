@@ -182,3 +182,8 @@ class TestOneRollout:
     @pytest.mark.xfail(strict=True, reason="nothing is kept that tells it from a new vertex")
     def test_nor_does_one_that_was_removed_earlier(self, scene):
         assert not scene.rows(REMOVED_BEFORE).any()
+
+    @pytest.mark.xfail(strict=True, reason="bare numbers do not show their training")
+    def test_a_new_client_cannot_write_the_numbers_of_an_old_row(self, scene):
+        with graphtide.connect(scene.folder) as client, pytest.raises(InvalidInput):
+            client.set_features(IDS[3:4], np.hstack([FEATURES[3:4, :X], scene.old.rows[3:4]]))
