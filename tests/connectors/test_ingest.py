@@ -134,9 +134,9 @@ def test_the_batch_at_the_bookmark_is_repeated(
     updates, path, write = rig.batch(100), tmp_path / "updates.parquet", LogWriter.write
     pq.write_table(as_table(updates), path)
 
-    async def die_at_row_30(self, record, writer, sequence, timeout_s):
+    async def die_at_row_30(self, record, writer, sequence, *rest):
         if sequence < 30 or is_sent:
-            position = await write(self, record, writer, sequence, timeout_s)
+            position = await write(self, record, writer, sequence, *rest)
         if sequence == 30:
             raise EOFError
         return position

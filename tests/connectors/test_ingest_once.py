@@ -61,9 +61,9 @@ def test_it_does_so_once_whichever_run_is_killed(
 ) -> None:
     src, path, write = next(VERTICES), tmp_path / "0.csv", LogWriter.write
 
-    async def die(self, record, writer, sequence, timeout_s):
+    async def die(self, record, writer, sequence, *rest):
         if sequence < fatal or is_sent:
-            position = await write(self, record, writer, sequence, timeout_s)
+            position = await write(self, record, writer, sequence, *rest)
         if sequence >= fatal:
             raise EOFError
         return position
