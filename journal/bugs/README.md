@@ -1,6 +1,152 @@
 # The bugs
 
-Each file says how a bug showed, who found it, its cause, its fix, its test and what the fix cost. [Known issues](../../docs/known-issues.md) lists those that are open.
+Each file says how a bug showed, who found it, its cause, its fix, its test and what the fix cost. [The README](../../README.md#known-issues) says what is left of those that are open.
+
+## Open, wholly or in part
+
+- [A rollout gives a vertex the row of its old category](rollout_puts_a_written_category_back.md).
+- [A PostgreSQL row that was too far ahead is later taken for added](postgres_row_once_dated_ahead_takes_anothers_edge.md).
+- [A made-up key passes once compaction has taken its delete](debezium_made_up_key_passes_once_its_delete_is_compacted.md).
+- [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
+- [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
+- [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
+- [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
+- [A time under another name was dropped, so old edges counted as new](time_column_in_another_spelling_is_dropped.md).
+- [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
+- [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
+- [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
+- [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
+- [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
+- [Failed logins, with no token, stopped the log (fixed, with a limit)](strangers_exhaust_the_log_servers.md).
+- [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
+- [A log node that restarts while another is away stops writes (a limit)](node_restarts_while_another_is_away.md).
+- [A burst of refused writes filled the log's disks for good](refused_writes_fill_the_logs_disks_for_good.md).
+- [A clock that was set right was ignored, and later edges were lost](corrected_clock_stays_wrong_and_drops_edges.md).
+- [After a lost log machine, the sequencers deposed each other for minutes (eased, and open)](sequencers_depose_each_other.md).
+- [When all log disks are slow, elections fail again and again (open)](known_k24_slow_disks_stop_elections.md).
+- [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
+- [A sudden overload first stops all writes, for many seconds (open)](an_overload_first_stops_all_writes.md).
+- [A killed `resize` can hold the log (open)](killed_resize_holds_the_log.md).
+- [Nearly full copies all stopped answering in the same window (partly open)](known_k22_full_copies_all_stop_answering.md).
+- [Additions are refused early while the only replica's worker is away (open)](known_k27_additions_refused_while_a_worker_is_away.md).
+- [With Ray's defaults, every node dies a minute after Ray's head is lost (open)](known_k31_ray_kills_nodes_without_its_head.md).
+- [Debezium's edges stop though nothing is lost](debezium_stops_though_nothing_is_lost.md).
+- [A row of nulls is taken for another partition's key (partly open)](postgres_row_of_nulls_is_taken_for_a_key.md).
+- [A large number in an unused column of an integer `x` is refused](unused_integer_column_stops_the_model.md).
+- [Among a thousand writers on a slow log, some are starved (open)](a_crowd_of_writers_starves_some.md).
+- [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
+- [On full cores, reads were marked and writes refused after a recovery (fixed in part)](trouble_after_recovery_on_full_cores.md).
+- [On Ray, a lost worker was waited for twice (fixed, with a limit)](ray_replacement_takes_over_20_s.md).
+- [Writes once stopped for 22 s after a log node's network had recovered (open, not explained)](elections_fail_after_large_packets_return.md).
+
+## Shown to have no fix
+
+- [With `latest`, a self loop that the example lists once is one arc](known_k14_a_loop_that_is_listed_once_is_one_arc.md).
+
+## Fixed since `cd57590f`
+
+- [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
+- [Thousands of processes that started together never got into the log](a_crowd_never_gets_into_the_log.md).
+- [One slow machine among 467 failed the whole load](a_slow_loader_fails_the_load.md).
+- [A snapshot in S3 went on counting when one of its parts could not be read](archived_or_rotten_part_in_s3_goes_unnoticed.md).
+- [An Arrow write with other names for its columns was acknowledged, and dropped](arrow_write_is_acknowledged_and_dropped.md).
+- [Reads with `assuming` were stale beside a fresh copy](assuming_is_stale_beside_a_fresh_copy.md).
+- [Attention on several workers gave wrong rows that lasted](attention_on_several_workers_gives_wrong_rows.md).
+- [A backup across a rollout had the rows that it replaced](backup_across_a_rollout_has_the_replaced_rows.md).
+- [Earlier releases refused every backup](backup_cannot_go_back_a_release.md).
+- [A backup held in memory all that had changed since the last snapshot](backup_holds_all_changes_in_memory.md).
+- [A backup with a vertex type named `metadata` could not be restored](backup_of_a_type_named_metadata_cannot_be_restored.md).
+- [A bucket that refused deletes failed `resize`, `rollout` and `up`](bucket_without_deletes_fails_resize_and_up.md).
+- [`x.to(torch.bool)` was left out of an exported model](cast_of_counts_to_flags_is_dropped.md).
+- [A clamped quotient by 0 was served as 0](clamped_quotient_is_zero_in_a_small_type.md).
+- [A small batch of `clear_edges` took memory for every copy that it matched](clearing_repeated_edges_exhausts_memory.md).
+- [`clear_edges` made a vertex for each unknown id](clearing_unknown_edges_exhausts_memory.md).
+- [The clock moved after "this attempt did nothing"](clock_moves_after_its_503.md).
+- [A second `close` did not wait for the writes](close_does_not_wait_for_a_clock_or_a_second_caller.md).
+- [Commands crashed if the home folder could not be entered](closed_home_folder_crashes_commands.md).
+- [A header in a comment was lost, and edges were reversed](commented_header_is_lost_and_edges_reversed.md).
+- [A lost copy's snapshot moved to a log node, which stopped writes](copy_on_a_log_node_stops_writes.md).
+- [A copy with linked nodes changed the original](copy_with_linked_nodes_changes_the_original.md).
+- [A backup with one flipped bit in its list was restored without edges](damaged_backup_list_is_restored_without_edges.md).
+- [Edges in `ds=20200103/` counted as new](dated_folder_is_ignored.md).
+- [A key of other columns sent a whole topic to the dead letters](debezium_changed_key_columns_do_not_stop_it.md).
+- [A delete with a made-up key left its edge, and zeroed vertex 0](debezium_delete_under_an_index_identity_is_lost.md).
+- [An expired tombstone left the features of a row that had no edge](debezium_expired_tombstone_leaves_features_of_a_row_without_an_edge.md).
+- [MySQL's row had one key in a snapshot and another in the binlog](debezium_mysql_spells_one_key_in_two_ways.md).
+- [Debezium's placeholder became a vertex's features](debezium_placeholder_becomes_features.md).
+- [A row that was once too far ahead was never added](debezium_row_once_dated_ahead_is_never_added.md).
+- [A key that changed its unit passed in a topic of one partition](debezium_widened_key_passes_in_one_partition.md).
+- [Times changed on their way in](earliest_nanosecond_time_becomes_2262.md).
+- [Peers that called too early took the core of the worker that they waited for](early_callers_starve_a_worker.md).
+- [`edges` and `features` were old, and nothing said so](edges_and_features_are_old_with_no_mark.md).
+- [A pattern of features followed each file's own order](feature_pattern_follows_each_files_order.md).
+- [Changes to vertices without features made a snapshot that could not be read](featureless_removals_make_an_unreadable_snapshot.md).
+- [28,000 plain edges filled a worker of 1 GiB](few_plain_edges_fill_a_worker.md).
+- [A model's file forgot the limit that it was exported for](file_forgets_the_limit_it_was_exported_for.md).
+- [A first row was taken for a header, so each vertex got the next one's features](first_row_taken_for_a_header_shifts_all_ids.md).
+- [A forked child could hang in its first call](forked_child_hangs_for_ever.md).
+- [Two failures of a gateway were plain text](gateway_failures_that_are_not_json.md).
+- [The rule on a gateway's order was off after its faults](gateway_rule_was_off_after_faults.md).
+- [After a giant's window, reads of whole copies failed for a minute](giant_window_makes_reads_fail.md).
+- [Half a line of a growing CSV became an edge](growing_csv_gives_an_edge_of_half_a_line.md).
+- [`--header` shifted columns that were chosen by number](header_option_shifts_numbered_columns.md).
+- [An idle client got stale rows beside a fresh copy](idle_client_gets_stale_rows_beside_a_fresh_copy.md).
+- [`ingest` doubled a list of both directions after a rollout](ingest_doubles_a_mirrored_list_after_a_rollout.md).
+- [On an old fleet, `init --graph` said "Serving." and loaded nothing](init_on_an_upgraded_fleet_ignores_the_backup.md).
+- [The columns of an integer `x` changed places](integer_features_are_taken_in_the_order_of_their_casts.md).
+- [`is_undirected` was frozen for a kind that the example lacked](is_undirected_is_frozen_for_a_kind_not_in_the_example.md).
+- [`is_undirected(edge_index, num_nodes=x.size(0))` was refused](is_undirected_with_num_nodes_is_refused.md).
+- [Accepting a truncation also accepted all that retention took](kafka_accepted_truncation_excuses_retention.md).
+- [Arrow's nanoseconds needed pandas](kafka_arrow_nanoseconds_need_pandas.md).
+- [An Arrow record with no known column was skipped](kafka_arrow_record_is_skipped_in_silence.md).
+- [A record that was compacted after a look ahead was skipped](kafka_compaction_after_a_look_ahead_loses_a_record.md).
+- [One dropped connection stopped a compacted topic for good](kafka_one_dropped_connection_stops_debezium_for_good.md).
+- [A tombstone that was purged while the connector was away left its edge](kafka_purged_tombstone_leaves_its_edge.md).
+- [Kernels were shared between processes with different settings of Numba](kernels_are_shared_across_numbas_settings.md).
+- [Debezium's default settings gave a wrong graph](known_k07_null_arrives_as_the_default.md).
+- [Three things about a topic were assumed](known_k08_kafka_cases_that_were_assumed_away.md).
+- [A flattened update with a bare key added a second edge](known_k09_flattened_update_adds_a_second_edge.md).
+- [A header of numbers, totals, stray quotes and a piped list gave wrong edges](known_k10_files_misread_in_silence.md).
+- [One reader's `assuming` made others' calls time out](known_k16_assuming_starves_other_readers.md).
+- [A full worker refused additions and kept its caches](known_k25_full_worker_keeps_its_caches.md).
+- [Losing a connector's disk cost the whole graph](known_k30_lost_state_forces_a_rebuild.md).
+- [A paused gateway closed connections without answering their requests](known_k31_paused_gateway_closes_connections.md).
+- [After a failover, reads waited for a copy that was resting (fixed, with a limit)](known_k36_losing_one_copy_fails_reads.md).
+- [A new client's first rows were marked in a healthy cluster](known_k39_new_clients_rows_are_marked.md).
+- [A dead letter was applied after all](known_k42_dead_letter_is_applied_after_all.md).
+- [A forked child's first reads were marked](known_k43_forked_childs_rows_are_marked.md).
+- [A whole copy had no snapshot on its disk, long after room had returned](known_k45_cache_is_never_retried_once_room_returns.md).
+- [While a copy was lost, the log kept batches for twice the promised time](lost_copy_holds_the_log_twice_as_long.md).
+- [A named giant batch was refused because another write had been](named_giant_is_refused_long_before_its_timeout.md).
+- [Ordinary files were refused, with messages that missed the cause](ordinary_files_are_refused.md).
+- [A file's own column overrode its folder](own_type_column_overrides_the_folder.md).
+- [A pipelined write was applied after its repeat had been refused](pipelined_write_is_applied_after_its_429.md).
+- [PostgreSQL's rows that were marked as deleted were added](postgres_rows_marked_as_deleted_are_added.md).
+- [Changes between a migration and its undoing left a wrong graph](postgres_undone_migration_leaves_a_wrong_graph.md).
+- [A read gave the embedding of another vertex](read_gives_another_vertexs_embedding.md).
+- [Reads with `assuming` were in no metric](reads_with_assuming_are_in_no_metric.md).
+- [A renamed cluster ran on in its successor's folder](renamed_cluster_runs_on_in_its_successors_folder.md).
+- [A file was applied twice after it had been compressed](renamed_file_is_applied_twice.md).
+- [A batch on often repeated edges killed the worker at every replay](repeated_edges_crash_the_worker.md).
+- [`replay` ignored `at` in a partition's folder, so late events leaked](replay_ignores_at_in_a_partitions_folder.md).
+- [`replay --events a b --events c d` took the order a, c, b, d](replay_reorders_files_when_events_is_given_twice.md).
+- [`replay` replaced a file that was not its output](replay_replaces_a_parquet_file_that_is_not_its_output.md).
+- [A resize to four whole copies never got its first snapshot](resize_to_four_copies_never_gets_its_first_snapshot.md).
+- [After a rollout of an undirected model, a removal missed its edge](rolled_out_undirected_model_keeps_removed_edges.md).
+- [A rollout put the example's integer features back over written ones](rollout_undoes_writes_of_integer_features.md).
+- [A row was taken for the header, because a pattern matched its words](row_is_taken_for_the_header_by_a_pattern.md).
+- [A text file's first rows were dropped as titles](rows_are_dropped_as_titles.md).
+- [A save fell behind a growing graph, and writes stopped](save_falls_behind_a_growing_graph_and_writes_stop.md).
+- [The scrub judges a new copy by the file that it replaced](scrub_judges_a_replaced_copy.md).
+- [A child that was forked during a write to `serve` read wrong rows](serve_forked_during_a_write_gives_wrong_rows.md).
+- [`serve` ignored `timeout=` while another thread wrote](serve_ignores_timeouts.md).
+- [In a large window, a removal could take two copies, or miss an edge](slice_parted_twins_among_peers.md).
+- [Spark's timestamps wrapped around outside the years 1677 to 2262](sparks_timestamps_wrap_around.md).
+- [`up --graph` compiled kernels after `graphtide compile`](start_compiles_after_compile.md).
+- [A table's columns came before those of an integer `x`](tables_columns_come_before_an_integer_x.md).
+- [Tests skipped in silence, also in CI](tests_skipped_in_silence.md).
+- [`up` failed when its compiler was killed for memory](up_failed_when_its_compiler_was_killed.md).
+- [An `x` with no columns, or an old PyG, failed the export obscurely](x_without_columns_fails_the_export.md).
 
 ## Fixed since `7adf3aaf`
 
@@ -19,7 +165,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Some ordinary times were misread, ignored or refused](times_as_people_give_them.md).
 - [Questions that waited for a position skipped their turns](waiting_questions_skipped_their_turns.md).
 - [A worker that stalled for 3 s in every 6 was never named or replaced](worker_that_stalls_again_and_again.md).
-- [A lost copy's snapshot moved to a log node, which stopped writes (open)](copy_on_a_log_node_stops_writes.md).
 - [A gateway did not say why one of its processes had ended](gateway_did_not_say_why_a_process_ended.md).
 - [A connector showed no lag before it had asked the cluster](lag_of_zero_while_opening.md).
 

@@ -103,7 +103,7 @@ We compared it with the four judges at `7adf3aaf` by reading both, and the 37 sc
 | P48 | Partly (`tls`, `storm`, both typed runs): held for all workers at once, but not for all their disks. |
 | P49 | Held (`copies`): no read failed or was marked in a kill, a pause, a cut, an empty disk and an old one. |
 | P54 | Held (the timed runs): writes waited 0.7 to 1.3 s. |
-| P55 | Partly (`drawn`): writes waited at most 1.3 s in five faults of a log node's links. No slow disk. [Known issues](../../docs/known-issues.md#not-reached-run-or-explained) break it on full cores. |
+| P55 | Partly (`drawn`): writes waited at most 1.3 s in five faults of a log node's links. No slow disk. [Known issues](../../docs/known-issues.md) break it on full cores. |
 | P57 | Held (`tls`, `drawn`, `copies`, `replace`). |
 | P59 | Held (`disks`): writes waited under 9 s. On full cores they waited 13 s, and `up` took 55 s (`connectors`). |
 | P61 | Held (`drawn`, `disks`), for one full disk and for two nearly full ones. |

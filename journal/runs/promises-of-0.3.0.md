@@ -99,7 +99,7 @@ We read every change since `8dc54b33` to the tests of the log, the dataflow, the
 | P49 | Held for whole copies (`copies`, `s3`). **In doubt** for shards: in storms on full cores, 8 reads were marked and 4 failed in two faults (`shards`), with no control. |
 | P53 | Not checked on 0.3.0. At `8c92d55d`: partly (`gray-relays`): no read failed while a relay was killed or cut off |
 | P54 | Held (the timed runs): writes waited 0.7 to 1.3 s. In a glut they may go on being refused for lag. |
-| P55 | Partly (`disks`): writes waited 1.4 s for a disk that hung. [Known issues](../../docs/known-issues.md#not-reached-run-or-explained) break it on full cores. |
+| P55 | Partly (`disks`): writes waited 1.4 s for a disk that hung. [Known issues](../../docs/known-issues.md) break it on full cores. |
 | P56 | Not checked on 0.3.0. On 0.2.0: partly (`drawn`): held once, for the rows. |
 | P57 | Partly (`typed`): held for an old disk. |
 | P59 | Partly (`disks`): held twice, and writes waited under 7 s. No disk was empty. |
