@@ -201,7 +201,6 @@ def test_the_largest_reads_hold_up_no_other_as_they_wait(
     asyncio.run(pass_one_that_waits())
 
 
-@pytest.mark.xfail(strict=True, reason="log nodes tell the time only if edges expire by it")
 def test_rows_are_marked_and_features_refused_once_other_machines_have_run_on(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -129,6 +129,7 @@ class Sequencer:
                 readings = await read_clocks(self._log)
                 self._timekeeper.note(readings, asked_s, self._now() - asked_s)
                 await asyncio.sleep(ASKING_INTERVAL_S)
+            await asyncio.Future()  # gateways ask for the time too
 
     async def _watch_tables(self) -> None:
         """Also as a standby, so that no write waits for the topology after a takeover."""
