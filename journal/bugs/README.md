@@ -12,6 +12,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
 - [A time under another name was dropped, so old edges counted as new](time_column_in_another_spelling_is_dropped.md).
+- [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
 - [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
 - [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
 - [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
@@ -28,6 +29,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A sudden overload first stops all writes, for many seconds (open)](an_overload_first_stops_all_writes.md).
 - [A killed `resize` can hold the log (open)](killed_resize_holds_the_log.md).
 - [Nearly full copies all stopped answering in the same window (partly open)](known_k22_full_copies_all_stop_answering.md).
+- [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
 - [Additions are refused early while the only replica's worker is away (open)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [With Ray's defaults, every node dies a minute after Ray's head is lost (open)](known_k31_ray_kills_nodes_without_its_head.md).
 - [Debezium's edges stop though nothing is lost](debezium_stops_though_nothing_is_lost.md).
@@ -45,7 +47,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `cd57590f`
 
-- [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
 - [Thousands of processes that started together never got into the log](a_crowd_never_gets_into_the_log.md).
 - [One slow machine among 467 failed the whole load](a_slow_loader_fails_the_load.md).
 - [A snapshot in S3 went on counting when one of its parts could not be read](archived_or_rotten_part_in_s3_goes_unnoticed.md).
@@ -61,6 +62,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A clamped quotient by 0 was served as 0](clamped_quotient_is_zero_in_a_small_type.md).
 - [A small batch of `clear_edges` took memory for every copy that it matched](clearing_repeated_edges_exhausts_memory.md).
 - [`clear_edges` made a vertex for each unknown id](clearing_unknown_edges_exhausts_memory.md).
+- [`client.schema.keep` was the first model's after a rollout](client_schema_has_the_old_keep.md).
 - [The clock moved after "this attempt did nothing"](clock_moves_after_its_503.md).
 - [A second `close` did not wait for the writes](close_does_not_wait_for_a_clock_or_a_second_caller.md).
 - [Commands crashed if the home folder could not be entered](closed_home_folder_crashes_commands.md).
@@ -76,6 +78,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Debezium's placeholder became a vertex's features](debezium_placeholder_becomes_features.md).
 - [A row that was once too far ahead was never added](debezium_row_once_dated_ahead_is_never_added.md).
 - [A key that changed its unit passed in a topic of one partition](debezium_widened_key_passes_in_one_partition.md).
+- [Interrupting a rollout cancelled its repeat](earlier_rollout_withdraws_the_later.md).
 - [Times changed on their way in](earliest_nanosecond_time_becomes_2262.md).
 - [Peers that called too early took the core of the worker that they waited for](early_callers_starve_a_worker.md).
 - [`edges` and `features` were old, and nothing said so](edges_and_features_are_old_with_no_mark.md).
@@ -133,6 +136,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [`replay` replaced a file that was not its output](replay_replaces_a_parquet_file_that_is_not_its_output.md).
 - [A resize to four whole copies never got its first snapshot](resize_to_four_copies_never_gets_its_first_snapshot.md).
 - [After a rollout of an undirected model, a removal missed its edge](rolled_out_undirected_model_keeps_removed_edges.md).
+- [A rollout undid a row that was written while it ran](rollout_overwrites_a_row_written_while_it_runs.md).
 - [A rollout put the example's integer features back over written ones](rollout_undoes_writes_of_integer_features.md).
 - [A row was taken for the header, because a pattern matched its words](row_is_taken_for_the_header_by_a_pattern.md).
 - [A text file's first rows were dropped as titles](rows_are_dropped_as_titles.md).

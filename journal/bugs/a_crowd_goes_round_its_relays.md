@@ -12,3 +12,6 @@ The last two parts are by reasoning: the rehearsal had one team.
 **Test.** `test_a_crowd_stays_with_its_relays_though_all_fail`.
 
 **Cost.** In such a cluster, reads of a partition fail while all its relays are down or cut off from it, even if the client could reach the worker.
+
+**Open.** That cost breaks the promise that clients go round relays, even for a lone client, as the tester of the fixes to reads pointed out. We keep the fix, since the old bug needed no fault.
+A budget for direct links should replace the limit. `test_a_lone_client_of_a_large_cluster_goes_round_its_dead_relays` is expected to fail.

@@ -314,3 +314,15 @@ async def test_a_crowd_stays_with_its_relays_though_all_fail(fault, monkeypatch)
             await asyncio.sleep(0.1)
             cluster.announce()
             assert len((await waiting).positions) == len(EVERYWHERE)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Unavailable, reason="journal/bugs/a_crowd_goes_round_its_relays.md"
+)
+@on_loop
+async def test_a_lone_client_of_a_large_cluster_goes_round_its_dead_relays(monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 1)
+    async with fake_cluster(4, relays=2) as cluster:
+        for relay in cluster.relays:
+            relay.kill()
+        assert len((await cluster.read(EVERYWHERE, timeout=3)).positions) == len(EVERYWHERE)

@@ -48,7 +48,7 @@ def two_cores() -> Iterator[None]:
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/many_writes_in_flight_slow_the_log.md"
+    raises=pytest.fail.Exception, reason="journal/bugs/many_writes_in_flight_slow_the_log.md"
 )
 @pytest.mark.alone
 @pytest.mark.usefixtures("two_cores")
@@ -56,5 +56,6 @@ def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused(tmp_path: Path) ->
     with open_rig(tmp_path) as rig:
         usual, _ = asyncio.run(offer(rig.folder, 4, 4))
         flooded, held_s = asyncio.run(offer(rig.folder, 40, 30))
-    assert flooded > 0.7 * usual
     assert held_s < MOST_HELD_S
+    if not flooded > 0.7 * usual:  # the only failure that is expected
+        pytest.fail(f"it saved {flooded} writes, and usually {usual}")
