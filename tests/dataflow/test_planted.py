@@ -96,8 +96,9 @@ def link_hubs_only_when_they_are_promoted(update, hubs, changed):
 
 
 def free_a_slot_before_readers_have_moved_on(update, hubs, changed):
-    rehashed = update(hubs, changed)
+    rehashed, unsettled = update(hubs, changed), hubs._unsettled
     hubs.settle()
+    hubs._unsettled = unsettled  # to forget these would be another bug, and be caught first
     return rehashed
 
 

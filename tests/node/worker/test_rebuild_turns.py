@@ -10,7 +10,7 @@ from graphtide.dataflow.worker import Budget
 from graphtide.node.exchange.mesh import Traffic
 from graphtide.node.worker import rebuild_turns
 from graphtide.node.worker.rebuild_turns import RebuildTurns
-from graphtide.protocol.reads import UNPUBLISHED
+from graphtide.protocol.reads import PROMISE_S, UNPUBLISHED
 from graphtide.protocol.updates import Op
 from graphtide_lab.runners.simulator.replica import Replica
 from tests.dataflow.test_reserve import MODEL, batch, ring
@@ -65,3 +65,20 @@ def test_a_worker_with_peers_waits_for_its_turn_too():
     replica.log.batches.append(batch(Op.SET_FEATURES, ids, rows=np.ones((200, 16), np.float32)))
     replica.run_until_quiet()
     assert asked == ["turn", UNPUBLISHED, 2]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="journal/bugs/slow_copy_keeps_the_sound_one_from_its_turn.md",
+)
+def test_a_copy_that_makes_no_progress_does_not_keep_the_turn():
+    async def scenario():
+        slow, sound = (RebuildTurns(None, at, with_a_giant().worker, Traffic()) for at in range(2))
+        answering = asyncio.create_task(slow.run())
+        await asyncio.sleep(0)
+        await slow._claim()
+        await asyncio.wait_for(sound._claim(), 2 * PROMISE_S)
+        answering.cancel()
+
+    asyncio.run(scenario())
