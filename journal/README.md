@@ -12,6 +12,11 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 - [reading.md](reading.md): what others do about streaming aggregators, windows and fan-out
 
+**Fixing what was broken**
+
+- [the-refused-0.5.0.md](the-refused-0.5.0.md): where its code is, what it measured, and the bugs that it shared with 0.4.0
+- [fixing-0.4.0.md](fixing-0.4.0.md): what the fixes cost, who checked each changed fault test, and the leads
+
 **One machine holds the whole graph**
 
 - [one-call-for-all-threads.md](one-call-for-all-threads.md): running a kernel on every core without the interpreter lock

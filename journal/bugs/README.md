@@ -29,6 +29,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A sudden overload first stops all writes, for many seconds (open)](an_overload_first_stops_all_writes.md).
 - [A killed `resize` can hold the log (open)](killed_resize_holds_the_log.md).
 - [Nearly full copies all stopped answering in the same window (partly open)](known_k22_full_copies_all_stop_answering.md).
+- [A slow copy keeps the sound one from its turn to rebuild](slow_copy_keeps_the_sound_one_from_its_turn.md).
 - [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
 - [Additions are refused early while the only replica's worker is away (open)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [With Ray's defaults, every node dies a minute after Ray's head is lost (open)](known_k31_ray_kills_nodes_without_its_head.md).
