@@ -37,6 +37,10 @@ async def set_log_format(access: Access, number: int) -> None:
         await Registry(log).put(
             "description", json.dumps(description | {"format": number}).encode()
         )
+    for url in access.urls:  # no copy of an older cluster has a newer format
+        async with connected(Access([url], access.token)) as log:
+            while format_of(await Registry(log).constant("description")) != number:
+                pass
 
 
 async def log_format(access: Access) -> int:
@@ -52,7 +56,7 @@ async def enquire_as_formats_1_and_2_did(access: Access) -> None:
 
 
 def test_an_older_cluster_is_refused_until_it_is_restarted_and_that_raises_its_formats(
-    tmp_path: Path,
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     folder = ClusterFolder.at(tmp_path)
     with local.running(tmp_path, Options(workers=1, cores=1)):
@@ -66,6 +70,9 @@ def test_an_older_cluster_is_refused_until_it_is_restarted_and_that_raises_its_f
         for refused in graphtide.connect, local.status, local.up, local.rotate_tokens:
             with pytest.raises(NotUpgraded):
                 refused(tmp_path)
+        with monkeypatch.context() as slow_log, pytest.raises(NotUpgraded):
+            slow_log.setattr("graphtide.metadata.description.RETRY_PAUSE_S", 0.2)
+            local.status(tmp_path)
         result = CliRunner().invoke(app, ["writers", "list", "--dir", str(tmp_path)])
         assert isinstance(result.exception, NotUpgraded)
         assert all(processes.is_running(folder.run(name)) for name in config.names)

@@ -24,7 +24,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.rollback import hearing_alarms
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
-from graphtide.metadata.description import Description, read_description
+from graphtide.metadata.description import Description, read_description, require_upgraded
 from graphtide.metadata.membership import Member, read_membership
 from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
@@ -372,7 +372,9 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
     answers = Answers(streams=dict.fromkeys(STREAM_NAMES))
     try:
         if await if_answered(asyncio.gather(log.opened())):
-            await if_answered(read_description(Registry(log)))  # refuses another release's cluster
+            # Both refuse another release's cluster, but on a slow log the first runs out of time.
+            if not await if_answered(read_description(Registry(log))):
+                await if_answered(require_upgraded(Registry(log)))
             await asyncio.gather(
                 _ask_log(log, answers),
                 _ask_log_nodes(log_nodes, answers),

@@ -241,7 +241,18 @@ async def _read_draft(registry: Registry) -> Description:
             return description
         await asyncio.sleep(RETRY_PAUSE_S)
         description = _description(await registry.constant(DESCRIPTION_KEY))
-    raise NotUpgraded(
+    raise _not_upgraded(description)
+
+
+async def require_upgraded(registry: Registry) -> None:
+    """For admins, who may ask the leader, and so need only one answer. Raises `UnknownFormat`."""
+    description = _as_description(await registry.get(DESCRIPTION_KEY))
+    if description and description.format != LOG_FORMAT:
+        raise _not_upgraded(description)
+
+
+def _not_upgraded(description: Description) -> NotUpgraded:
+    return NotUpgraded(
         f"this cluster's log has format {description.format}, and this release of Graphtide uses "
         f"format {LOG_FORMAT}: use the cluster's release, or restart the cluster on this one"
     )
