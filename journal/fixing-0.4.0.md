@@ -94,6 +94,7 @@ The manual now says less than P32, P53, P73, P76, P111, P146, P167, P189 and P25
 | the lab's glut, `fails_over_in_2_s`, `gateway_is_monotonic` | the same, by reading | Stricter. The scenario `paced` now fails, by [an open bug](bugs/an_overload_first_stops_all_writes.md). |
 | `test_unproven.py`, `test_types.py`, `test_upgrading.py`, `test_takeovers.py` | the same, by reading | As strict. |
 | `test_failures.py`, `test_hostile_guests.py` | the same, by reading | Two expected failures now end after 60 s, and so could fail for that reason. |
+| `cluster/test_upgrading.py` | nobody but its author | It waits for all copies in its set-up, and has one more assertion. |
 
 Two sets of reproductions had to be ported. Debezium's mappings need a section `[debezium]`; the tester of those fixes found the ports as strict, and five that it ran reproduce on 0.4.0.
 The one for nearly full copies now waits for the second copy's turn too, and nobody else has checked it.
@@ -107,9 +108,18 @@ The one for nearly full copies now waits for the second copy's turn too, and nob
 
 Neither judged most limits on time, since the cores were crowded. The first found none of the engine's known wrong answers, so such a record is weak evidence by itself.
 
+## The suite
+
+| commit | machine | result |
+|---|---|---|
+| `a765d2c7` | crowded | 5 failed, and a fixture broke 23. One failure was real: `init` refused a test fleet's token. The other four passed by themselves. |
+| `41f17f7b` | nearly quiet | 2 of 5,658 failed, in 16 minutes: [a race](bugs/status_misses_an_older_format_on_a_slow_log.md), and a connector's metric on the gateway's page of the manual. |
+
+So it has not yet passed three times in a row. Its first stage took 12 minutes for the refused 0.5.0.
+
 ## What we got wrong
 
-- Testers found 15 faults in the fixes, most of them new since 0.4.0. Three lost data in silence: rows taken for titles, an expired tombstone, and a corrected clock. The mends of those have had no tester of their own.
+- Testers found 16 faults in the fixes, most of them new since 0.4.0. Three lost data in silence: rows taken for titles, an expired tombstone, and a corrected clock. The mends of those have had no tester of their own.
 - The suite ran beside eight other jobs, at load averages of 200 to 450. Its timeouts then said nothing, and it starved those jobs.
 - Several new tests were not seen to fail without their fixes, though their scripts were: those of the kernels' cache, the turns to rebuild, shrinking caches, the save's queue, the undirected rollout, the feature limit, `test_ingest_once.py`, the scrub of S3, backups in rounds, and writers' tables.
 

@@ -13,6 +13,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
 - [A time under another name was dropped, so old edges counted as new](time_column_in_another_spelling_is_dropped.md).
 - [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
+- [An upgraded cluster takes rows of its first tables](upgraded_cluster_takes_rows_of_its_first_tables.md).
 - [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
 - [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
 - [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
@@ -148,6 +149,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [In a large window, a removal could take two copies, or miss an edge](slice_parted_twins_among_peers.md).
 - [Spark's timestamps wrapped around outside the years 1677 to 2262](sparks_timestamps_wrap_around.md).
 - [`up --graph` compiled kernels after `graphtide compile`](start_compiles_after_compile.md).
+- [On a slow log, `status` did not refuse an older release's cluster](status_misses_an_older_format_on_a_slow_log.md).
 - [A table's columns came before those of an integer `x`](tables_columns_come_before_an_integer_x.md).
 - [Tests skipped in silence, also in CI](tests_skipped_in_silence.md).
 - [`up` failed when its compiler was killed for memory](up_failed_when_its_compiler_was_killed.md).
