@@ -195,14 +195,52 @@ def test_an_x_that_0_4_0_stored_alone_is_x():
     assert ("features", "3 of a table") in backup._schema_of_files(old, Path()).conventions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row is stored, not looked up")
-def test_a_category_in_x_chooses_its_row_whatever_row_is_stored_beside_it():
-    """A rollout stores the row of the training graph's category, beside the x that was written."""
-    model, data = Model(lambda m, x: [x[:, 1:].float(), m.table(x[:, 0])]), example()
-    with graphtide.serve(model, data) as client:
-        client.set_features(IDS, np.hstack([data.x + 1, model.rows[data.x[:, 0]]]))
-        expected = model(data.x + 1, data.edge_index).detach()
-        np.testing.assert_allclose(client.read(IDS).embeddings, expected, rtol=0, atol=1e-5)
+CHOSEN = {
+    "by one column": lambda m, x: m.table(x[:, 0]),
+    "by indexing": lambda m, x: m.table.weight[x[:, 2]],
+    "by each of two": lambda m, x: m.table(x[:, [2, 0]]).flatten(1),
+    "by all": lambda m, x: m.table(x).flatten(1),
+    "after a clamp": lambda m, x: m.table(x[:, 1].clamp(max=3)),
+    "by a remainder": lambda m, x: m.table(x[:, 1] % 3),
+}
+
+
+@pytest.mark.parametrize("rows", CHOSEN.values(), ids=CHOSEN)
+def test_a_rollout_gives_the_row_of_the_category_that_was_written(rows):
+    first, second = (Model(lambda m, x: [x.float(), rows(m, x), m.table.weight]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    written = torch.stack([data.x[:, column].roll(column + 1) for column in range(3)], dim=1)
+    found = rolled_out(new, old, written, rows(first, written).detach(), first.rows)
+    assert np.array_equal(found, np.hstack([written, rows(second, written).detach(), second.rows]))
+
+
+def test_a_bag_is_chosen_by_all_its_columns():
+    def rows(model, x):
+        return torch.nn.functional.embedding_bag(x[:, 1:], model.table.weight)
+
+    first, second = (Model(lambda m, x: [x.float(), rows(m, x)]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    found = rolled_out(new, old, written := data.x.roll(1, 0), rows(first, written).detach())
+    assert np.array_equal(found, np.hstack([written, rows(second, written).detach()]))
+
+
+def test_a_written_category_that_the_folder_lacks_stops_a_rollout_unless_its_row_is_zeros():
+    first, second = (Model(lambda m, x: [x.float(), m.table(x[:, 0])]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    written, rows = data.x.clone(), first.rows[data.x[:, 0]]
+    written[5, 0], rows[5] = 9, first.rows[9]
+    with pytest.raises(InvalidInput, match="the category 9 in the x of vertex 5 chooses a row"):
+        rolled_out(new, old, written, rows)
+    rows[5] = 0
+    assert rolled_out(new, old, written, rows)[5].tolist() == [*written[5].tolist(), 0, 0, 0, 0]
+
+
+def test_the_new_model_may_choose_by_another_column():
+    first = Model(lambda m, x: [x.float(), m.table(x[:, 0])])
+    second = Model(lambda m, x: [x.float(), m.table(x[:, 1])])
+    old, new = exported(first, data := example()), exported(second, data)
+    found = rolled_out(new, old, written := data.x.roll(1, 0), first.rows[written[:, 0]])
+    assert np.array_equal(found, np.hstack([written, second.rows[written[:, 1]]]))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInput, reason="all of x has the feature limit")

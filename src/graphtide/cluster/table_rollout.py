@@ -28,6 +28,7 @@ from msgspec.structs import replace
 
 from graphtide.cluster import backup
 from graphtide.cluster.capture import OVERTAKEN, Capture, Captured, capturing
+from graphtide.cluster.chosen_rows import ChosenRows
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
@@ -52,6 +53,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.compatibility import OLD_COLUMNS
 from graphtide.protocol.conventions import (
     Conventions,
+    lookups_of,
     may_hide_x,
     of_tables,
     parts_of,
@@ -98,6 +100,13 @@ class TableRows:
             is_known = parts_of(held, names[type]) and type not in self._unsure
             if is_known and (columns[:first].any() or not columns[first:].all()):
                 raise InvalidInput(f"the graph has its tables in other columns. {OLD_COLUMNS}")
+        self._chosen = {
+            type: [
+                ChosenRows(each, partial(self._features_of, type))
+                for each in lookups_of(model.conventions, name)
+            ]
+            for type, name in names.items()
+        }
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
@@ -129,10 +138,10 @@ class TableRows:
             features, own_starts = part.features.copy(), widths.starts(part.ids)
             for type, some in widths.group(part.ids):
                 if len(due := some[are_given[some]]):
-                    table = self._columns[type]
-                    rows = widths.by_start(new.features, type)[np.ix_(starts[places[due]], table)]
-                    rows += np.float32(0)
-                    widths.by_start(features, type)[np.ix_(own_starts[due], table)] = rows
+                    table, stored = self._columns[type], widths.by_start(features, type)
+                    rows = widths.by_start(new.features, type)[starts[places[due]]]
+                    self._choose(type, part.ids[due], stored[own_starts[due]], rows)
+                    stored[np.ix_(own_starts[due], table)] = rows[:, table] + np.float32(0)
             is_held[places[are_given]] = True
             return Features(part.ids, features)
 
@@ -149,6 +158,21 @@ class TableRows:
         features = batch.features.reshape(-1, self._widths.unit)
         written = self._with_rows(batch.src[batch.op == Op.SET_FEATURES], features)
         return self._name(written[0]) if len(written) else None
+
+    def _choose(self, type: int, ids: Int64s, stored: Float32s, given: Float32s) -> None:
+        for rows in self._chosen[type]:
+            if len(lacking := np.flatnonzero(rows.choose(stored, given))):
+                category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
+                raise InvalidInput(
+                    f"the category {category} in the x of {self._name(ids[lacking[0]])} chooses a "
+                    f"row of a table, and no vertex in {self._folder} has that category. Export "
+                    "with an example that has it, or set that row to zeros"
+                )
+
+    def _features_of(self, type: int) -> Iterator[Float32s]:
+        for piece in self._pieces:
+            for batch in read_piece(piece, self._schema) if piece.type == type else ():
+                yield batch.features.reshape(-1, len(self._columns[type]))
 
     def _with_rows(self, ids: Int64s, features: Float32s) -> Int64s:
         """Those whose columns of a table are not all zeros."""

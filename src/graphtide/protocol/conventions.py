@@ -25,6 +25,7 @@ KINDS, GIVEN, LEFT_OUT = "kinds of edge", "given", "left out"
 FEATURES, NONE = "features", "none"  # which parts they have
 X, MADE_OF_X, A_TABLE = "x", "what is made of x by the steps", "a table"  # those parts
 TABLES = "tables"  # a digest of the trained rows among the features
+LOOKUPS = "lookups"  # which columns of x choose such rows; only a model's file says it
 # Up to 0.4.0, an integer x and what was made of it were called tables too.
 X_ITSELF = "x itself"  # was in place of the digest, if all of x was the only one
 INTEGERS = "integer features"  # are now said to be none, if a type has only tables
@@ -36,6 +37,7 @@ _DECISIONS = {
     FEATURES: r"none|\d+ of .+",
     TABLES: f"{X_ITSELF}|those with the digest [0-9a-f]{{16}}",
     INTEGERS: NONE,
+    LOOKUPS: r"columns \d+:\d+ by x .+",
 }
 
 
@@ -44,6 +46,14 @@ class Part(NamedTuple):
 
     width: int
     source: str
+
+
+class Lookup(NamedTuple):
+    """Consecutive columns of a table, which depend on nothing but the columns `by` of x."""
+
+    start: int
+    stop: int
+    by: tuple[int, ...]
 
 
 def topic(name: str, type: object) -> str:
@@ -66,12 +76,12 @@ def merged(*records: Conventions) -> Conventions:
 
 def lasting(record: Conventions) -> Conventions:
     """What stays true of a graph that is written to: a table's rows may be set again."""
-    return tuple(each for each in record if not each[0].startswith(TABLES))
+    return tuple(each for each in record if not each[0].startswith((TABLES, LOOKUPS)))
 
 
 def of_tables(record: Conventions) -> Conventions:
     """Those about tables whose rows belong to one training."""
-    return tuple(each for each in record if each not in lasting(record) and each[1] != X_ITSELF)
+    return tuple(each for each in record if each[0].startswith(TABLES) and each[1] != X_ITSELF)
 
 
 def of_features(record: Conventions) -> Conventions:
@@ -92,6 +102,16 @@ def name_parts(parts: Iterable[Part]) -> str:
 def parts_of(record: Conventions, type: object) -> list[Part]:
     found = re.findall(r"(\d+) of ([^,]+)", dict(record).get(topic(FEATURES, type), ""))
     return [Part(int(width), source) for width, source in found]
+
+
+def name_lookups(lookups: Iterable[Lookup]) -> str:
+    """The decision about a type's lookups."""
+    return ", ".join(f"columns {a}:{b} by x {' '.join(map(str, by))}" for a, b, by in lookups)
+
+
+def lookups_of(record: Conventions, type: object) -> list[Lookup]:
+    found = re.findall(r"(\d+):(\d+) by x ([^,]+)", dict(record).get(topic(LOOKUPS, type), ""))
+    return [Lookup(int(start), int(stop), tuple(map(int, by.split()))) for start, stop, by in found]
 
 
 def table_widths(record: Conventions, type: object) -> list[int]:

@@ -20,7 +20,8 @@ def of_model(layout: Layout, has_example: bool) -> Conventions:
     limited = compress(layout.directions.written, (rule.latest for rule in layout.rules))
     ways = [layout.directions.of[each] for each in limited]
     loops = (_self_loops(each) for each in ways if each.way == "both")
-    return (*_features(layout), *(_direction(layout, each) for each in edge_types), *loops)
+    directions = (_direction(layout, each) for each in edge_types)
+    return (*_features(layout), *_lookups(layout), *directions, *loops)
 
 
 def of_graph(layout: Layout) -> Conventions:
@@ -66,3 +67,15 @@ def _features(layout: Layout) -> Iterator[tuple[str, str]]:
             yield topic(words.TABLES, type), words.name_rows(tables.values())
         if tables and len(tables) == len(parts):
             yield topic(words.INTEGERS, type), words.NONE
+
+
+def _lookups(layout: Layout) -> Iterator[tuple[str, str]]:
+    """Where x is not stored, nothing tells a vertex's category but its row."""
+    for type in filter(layout.choices.with_x.__contains__, layout.example.counts):
+        found, first = [], 0
+        for name, width in layout.widths(type).items():
+            for start, stop, by in layout.choices.lookups.get((type, name), ()):
+                found.append(words.Lookup(first + start, first + stop, by))
+            first += width
+        if found:
+            yield topic(words.LOOKUPS, type), words.name_lookups(found)

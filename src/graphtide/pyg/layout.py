@@ -9,6 +9,7 @@ import xxhash
 from torch import Tensor
 
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
+from graphtide.protocol.conventions import Lookup
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.keep import Keeps, rules_of
 from graphtide.protocol.schema import KeepRule, Schema, VertexType
@@ -32,6 +33,7 @@ class Choices(NamedTuple):
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
     with_x: Collection[Owner] = ()  # the types whose x the model is known to compute with
     made_of_x: Mapping[tuple[Owner, str], str] = {}  # of the tables that are not trained, the steps
+    lookups: Mapping[tuple[Owner, str], Sequence[Lookup]] = {}  # within each table's own columns
     sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
     keep: Keeps | None = None
 

@@ -366,7 +366,8 @@ class Subject:
             type = types.index(owner)
             if name == "x":
                 rows = Rows(tracer.builder.add(Input(name), type, tensor.shape[1:].numel()), shape)
-                return rows if tensor.is_floating_point() else Ids(type, name, rows)
+                columns = tuple(range(tensor.shape[1:].numel()))
+                return rows if tensor.is_floating_point() else Ids(type, name, rows, columns)
             if not tensor.is_floating_point():
                 return Ids(type, name)
         return Refused(
@@ -421,6 +422,7 @@ class Subject:
             tables=tables,
             with_x=with_x,
             made_of_x={(types[type], name): ids.steps for (type, name), ids in made.items()},
+            lookups={(types[type], name): x for (type, name), x in run.tracer.lookups.items()},
             sources={x: digest_of(self.example.tensors[x]) for x in slots if x.owner in tables},
         )
 

@@ -2,15 +2,14 @@
 
 import pytest
 
+from graphtide.log.messages import Outcome, Verdict
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
+from graphtide.protocol.table_names import NO_TABLES
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/upgraded_cluster_takes_rows_of_its_first_tables.md",
-)
-def test_rows_of_the_first_tables_are_refused():
+@pytest.mark.parametrize("first", ["first", NO_TABLES])
+def test_only_rows_of_the_tables_that_serve_are_taken(first):
     guard = TableGuard()
-    guard.served = ServedTables("first", "second", None, None, next_layout=2, oldest_tables=1)
-    assert guard.judge("first", fence=0)
+    guard.served = ServedTables(first, "second", None, None, next_layout=2, oldest_tables=1)
+    assert guard.judge(first, fence=0) == Outcome(Verdict.OTHER_TABLES, tables="second")
+    assert guard.judge("second", fence=0) is None

@@ -37,7 +37,9 @@ class TableGuard:
     def judge(self, named: str, fence: int) -> Outcome | None:
         """None if a batch that names these tables may be applied. The fence is 0 at first."""
         served = self.served
-        if not named or (not fence and named in (NO_TABLES, served and served.first)):
+        # Up to 0.4.0, tables were replaced without a fence.
+        are_first = not fence and (served is None or served.serving == served.first)
+        if not named or (are_first and named in (NO_TABLES, served and served.first)):
             return None
         if served is None or (fence and fence == served.joining_layout):
             return _SWITCHING

@@ -5,7 +5,7 @@ gives the same numbers for both. Any other function, such as `one_hot`, makes so
 program cannot compute. That is stored beside x or in its place, and the writer computes it.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
@@ -14,7 +14,9 @@ import torch
 import xxhash
 from torch import Tensor
 
-from graphtide.pyg.tracing.builder import Unsupported
+from graphtide.model.program import Select
+from graphtide.protocol.conventions import Lookup
+from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.graph_functions import HANDLERS
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.symbols import Call, Ids, Rows, Symbol, leaves, mapped, takes
@@ -46,13 +48,40 @@ def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> I
         return first
     moves = name in _MOVING and result.dtype == inputs[0].dtype
     is_as_for_floats = moves or (name in _ARITHMETIC and result.dtype in _WIDE)
+    rows = _as_rows(name, call, given, symbols) if is_as_for_floats else None
     return replace(
         first,
-        rows=_as_rows(name, call, given, symbols) if is_as_for_floats else None,
+        rows=rows,
+        columns=_columns(call.builder, rows, symbols.values()),
         steps=first.steps if moves and name in _RESHAPING else _digest(name, given, symbols),
         is_changed=first.is_changed or not moves,
         is_widened=first.is_widened or result.numel() > inputs[0].numel(),
     )
+
+
+def lookups(name: str, ids: Sequence[Ids], result: Tensor) -> list[Lookup]:
+    """Which columns of x choose which of the numbers that a call has looked up for each vertex."""
+    columns, width = _all_columns(ids), result.shape[1:].numel()
+    if name == "embedding" and ids[0].rows and not ids[0].is_changed and columns:
+        each = width // len(columns)
+        return [
+            Lookup(n * each, (n + 1) * each, (column,)) for n, column in enumerate(ids[0].columns)
+        ]
+    return [Lookup(0, width, tuple(sorted(set(columns))))] if columns else []
+
+
+def _columns(builder: Builder, rows: Rows | None, inputs: Iterable[Symbol]) -> tuple[int, ...]:
+    made = builder.operations[rows.value] if rows else None
+    if isinstance(made, Select) and isinstance(builder.operations[made.input], Input):
+        return made.columns
+    if rows and isinstance(made, Input):
+        return tuple(range(builder.widths[rows.value]))
+    return tuple(sorted(set(_all_columns(inputs))))
+
+
+def _all_columns(inputs: Iterable[Symbol]) -> tuple[int, ...]:
+    found = [each.columns if isinstance(each, Ids) else () for each in inputs]
+    return sum(found, ()) if all(found) else ()
 
 
 def _as_rows(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Rows | None:

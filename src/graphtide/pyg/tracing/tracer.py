@@ -24,6 +24,7 @@ from torch_geometric import nn
 from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
+from graphtide.protocol.conventions import Lookup
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, integers, sizes
 from graphtide.pyg.tracing.builder import Arcs, Builder, Input, Unsupported
@@ -145,6 +146,7 @@ class Tracer(TorchFunctionMode):
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
+        self.lookups: dict[tuple[int, str], Sequence[Lookup]] = {}
         self.made_of_x: dict[tuple[int, str], Ids] = {}  # those of them that were not trained
         self.used_ids: set[tuple[int, str]] = set()  # likewise. Tables may be made of these.
         self.weights_of_matrices: dict[int, Tensor] = {}  # by the id of an adj_t's edge_index
@@ -493,7 +495,8 @@ class Tracer(TorchFunctionMode):
                 known = {key: note.symbol for key, note in notes.items()}
                 return integers.after(name, call, (args, kwargs), known)
             if tables and (first.name != "x" or name in integers.LOOKING_UP):
-                return self._features(first.type, names, result)
+                chosen = integers.lookups(name, [x for x in ids if isinstance(x, Ids)], result)
+                return self._features(first.type, names, result, lookups=chosen)
             if first.name == "x" and name in CASTS:
                 return self._as_floats(first, result)
         if not ids and name == "embedding" and args[0].equal(torch.arange(len(args[0]))):
@@ -527,11 +530,20 @@ class Tracer(TorchFunctionMode):
         fitting = [type for type, name in enumerate(names) if self._counts[name] == count]
         return min(fitting, key=rank, default=None)
 
-    def _features(self, type: int, name: str, tensor: Tensor, made: Ids | None = None) -> Rows:
+    def _features(
+        self,
+        type: int,
+        name: str,
+        tensor: Tensor,
+        made: Ids | None = None,
+        lookups: Sequence[Lookup] = (),
+    ) -> Rows:
         table = array(tensor).reshape(len(tensor), -1).copy()
-        # What is made of x in two ways may be equal on the example alone.
-        while not np.array_equal(self.tables.setdefault((type, name), table), table) or (
-            made and self.made_of_x.setdefault((type, name), made) != made
+        # What is made of x, or chosen by it, in two ways may be equal on the example alone.
+        while (
+            not np.array_equal(self.tables.setdefault((type, name), table), table)
+            or (made and self.made_of_x.setdefault((type, name), made) != made)
+            or self.lookups.setdefault((type, name), tuple(lookups)) != tuple(lookups)
         ):
             name += " again"
         return Rows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
