@@ -4,6 +4,7 @@
 
 Where things stand is in the topology alone. So if the operator's command dies, the cluster serves
 on from wherever it was. The next command carries on from there, or withdraws what it does not want.
+If none comes, the sequencer gives up what is in the way: see `node.sequencer.replacements`.
 No replica leaves the topology, either way, while a snapshot that counts has a copy on its nodes.
 """
 
@@ -49,6 +50,7 @@ from graphtide.protocol.conventions import merged, of_features, of_tables
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
+from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import open_storage, sweep_dropped_layouts
 from graphtide.snapshots.stores.blobs import StorageError
 
@@ -152,7 +154,8 @@ async def _carry_out(
 ) -> T:
     try:
         async with connected(access) as log:
-            return await step(_Replacement(log, access.token, nodes, progress))
+            with holding_log(log, lambda: Hold(reader=progress.command)):
+                return await step(_Replacement(log, access.token, nodes, progress))
     except (TopologyConflict, StorageError) as error:
         raise ClusterError(str(error)) from error
 
@@ -182,6 +185,8 @@ class _Replacement:
     async def withdraw(self) -> None:
         if self._owns(topology := await current_topology(self._registry)):
             await self._vacate(self._progress.successors, topology)
+        elif topology.is_abandoned:
+            await self._retire()
         await self._change(lambda old: old.without("joining") if self._owns(old) else old)
 
     def _owns(self, topology: Topology) -> bool:
@@ -192,6 +197,11 @@ class _Replacement:
     def _as_owner(self, topology: Topology) -> Topology:
         if self._owns(topology):
             return topology
+        if topology.is_abandoned:
+            raise ClusterError(
+                "the new replicas were given up, since this command was paused or cut off from the "
+                "log for too long: run it again"
+            )
         if topology.replica(self._progress.successors[0].number):
             raise ClusterError("a later command has taken over the new replicas, and goes on")
         raise ClusterError("another operator has withdrawn the new replicas")

@@ -100,6 +100,7 @@ class Topology(msgspec.Struct, frozen=True):
     next_replica: int = 0
     next_layout: int = 0
     command: str = ""  # the only one that may hand over to the joining replicas, or give them up
+    is_abandoned: bool = False  # so nobody needs the retiring replicas' answers
 
     @property
     def serving(self) -> list[Replica]:
@@ -187,10 +188,20 @@ class Topology(msgspec.Struct, frozen=True):
         replicas = (replace(each, state=following[each.state]) for each in self.replicas)
         return replace(self, replicas=tuple(replicas), command="")
 
+    def abandoned(self) -> Self:
+        """Retire any joining replicas, which have never served."""
+        replicas = (
+            each if each.state == "serving" else replace(each, state="retiring")
+            for each in self.replicas
+        )
+        return replace(self, replicas=tuple(replicas), command="", is_abandoned=True)
+
     def without(self, state: Literal["joining", "retiring"]) -> Self:
         """Forget these replicas, and with them any layout that only they used."""
         kept = tuple(each for each in self.replicas if each.state != state)
-        return replace(self, replicas=kept, command="" if state == "joining" else self.command)
+        if state == "joining":
+            return replace(self, replicas=kept, command="")
+        return replace(self, replicas=kept, is_abandoned=False)
 
     def _with_replicas(self, design: Design, layout: Layout, state: State) -> Self:
         numbers = range(self.next_replica, self.next_replica + design.replicas)

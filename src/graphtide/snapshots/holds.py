@@ -32,6 +32,10 @@ class Hold(msgspec.Struct, frozen=True):
     node: str = ""
 
 
+def replica_reader(number: int) -> str:
+    return f"replica {number}"
+
+
 class Holds:
     """The holds that trimming has to respect. No I/O, and time is an argument.
 

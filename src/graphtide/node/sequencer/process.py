@@ -69,6 +69,7 @@ from graphtide.metadata.topology import Topology, read_topology, watch_topology
 from graphtide.node.linux import boot_id
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
+from graphtide.node.sequencer.replacements import ReplacementWatch, abandon
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
@@ -308,17 +309,21 @@ class Sequencer:
         admission.trimmed_bytes = (await read_log_start(self._log)).stored_bytes
         holds, interval_s = Holds(), self._config.trim_interval_s
         # A worker that is absent has no hold, but may soon be back.
-        grace = GracePeriod(_TRIM_PATIENCE_INTERVALS * interval_s)
+        grace = GracePeriod(grace_s := _TRIM_PATIENCE_INTERVALS * interval_s)
+        replacements = ReplacementWatch(grace_s)
 
         def have_all_reached(position: int) -> bool:
             return admission.workers_at(position, self._now()) >= assignments
 
         while True:
-            assignments = len((await read_topology(Registry(self._log))).assignments())
+            topology = await read_topology(Registry(self._log))
+            assignments = len(topology.assignments())
             # Before the holds, so that whoever has opened an earlier snapshot is heard.
             safe = await safe_position(Registry(self._log))
             grace.note(safe, self._now())
             answers = await gather_holds(self._log, interval_s)
+            if replacements.is_overdue(topology, answers, self._now()):
+                await abandon(Registry(self._log), topology)
             is_full = admission.why_full(self._state.stored_bytes)
             hopeless = admission.crash_looping if is_full else ()
             holds.note((each for each in answers if each.node not in hopeless), self._now())
@@ -355,7 +360,8 @@ class Sequencer:
 
 
 def served_tables(topology: Topology, described: Schema) -> ServedTables:
-    layouts = {each.state: each.layout for each in topology.replicas}
+    replicas = topology.serving if topology.is_abandoned else topology.replicas
+    layouts = {each.state: each.layout for each in replicas}
     names = {state: tables_name(each.schema_of(described)) for state, each in layouts.items()}
     newest = topology.newest[0].layout
     return ServedTables(

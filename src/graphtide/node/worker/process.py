@@ -80,7 +80,7 @@ from graphtide.node.worker.view import ServedView
 from graphtide.node.worker.warm_pages import WarmPages
 from graphtide.node.worker.warmup import KernelLoader
 from graphtide.protocol.errors import AnotherCluster
-from graphtide.snapshots.holds import Hold, holding_log
+from graphtide.snapshots.holds import Hold, holding_log, replica_reader
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import Storage, StorageError
 
@@ -269,7 +269,7 @@ class WorkerProcess:
         """A replica goes on from its lowest position, so its workers hold the log together."""
         shared = partial(
             Hold,
-            reader=f"replica {assignment.replica}",
+            reader=replica_reader(assignment.replica),
             part=assignment.partition,
             parts=workers,
             node=self._config.node,

@@ -1,0 +1,67 @@
+"""A resize or rollout whose command has died does not stop the cluster."""
+
+import pytest
+
+from graphtide.log.messages import Verdict
+from graphtide.log.sequencer.tables import TableGuard
+from graphtide.metadata.topology import Design, TopologyConflict
+from graphtide.node.sequencer.process import served_tables
+from graphtide.node.sequencer.replacements import ReplacementWatch
+from graphtide.snapshots.holds import Hold, replica_reader
+from tests.log.sequencer.test_tables import BEFORE, JOINING, NEW, OLD, RETIRING, SCHEMA
+
+RESIZING = BEFORE.with_successors(Design(1, 2, "old", 1)).owned_by("command")
+NEW_WEIGHTS = BEFORE.with_successors(Design(1, 1, "new", 1)).owned_by("command")
+NEW_TABLES = JOINING.owned_by("command")
+COMMAND = Hold(reader="command")
+WORKERS = [Hold(7, reader=replica_reader(1), part=part, parts=2) for part in range(2)]
+
+
+@pytest.mark.parametrize(
+    ("topology", "answers", "is_given_up"),
+    [
+        (RESIZING, [], True),
+        (RESIZING, WORKERS[:1], True),
+        (RESIZING, [Hold(reader="an earlier command")], True),
+        (NEW_TABLES, WORKERS, True),
+        (RETIRING, WORKERS, True),
+        (RESIZING, WORKERS, False),
+        (RESIZING, [COMMAND], False),
+        (NEW_TABLES, [COMMAND], False),
+        (NEW_WEIGHTS, [], False),
+        (BEFORE, [], False),
+        (NEW_TABLES.abandoned(), [], False),
+    ],
+)
+def test_only_what_is_in_the_way_and_has_no_command_is_given_up(topology, answers, is_given_up):
+    watch = ReplacementWatch(100)
+    verdicts = [watch.is_overdue(topology, answers, now_s) for now_s in (500, 599, 601)]
+    assert verdicts == [False, False, is_given_up]
+
+
+def test_a_command_has_time_to_reconnect_however_often_the_log_is_trimmed():
+    watch = ReplacementWatch(1)
+    heard = [(0, []), (29, [COMMAND]), (58, []), (60, [])]
+    verdicts = [watch.is_overdue(RESIZING, answers, now_s) for now_s, answers in heard]
+    assert verdicts == [False, False, False, True]
+
+
+def test_replicas_that_were_given_up_can_never_serve():
+    topology = RESIZING.abandoned()
+    with pytest.raises(TopologyConflict):
+        topology.handed_over(RESIZING.in_state("joining"))
+    assert topology.assignments() == BEFORE.assignments()
+    assert topology.without("retiring") == RESIZING.without("joining")
+
+
+@pytest.mark.parametrize(
+    ("topology", "serving", "other", "oldest"), [(NEW_TABLES, OLD, NEW, 0), (RETIRING, NEW, OLD, 1)]
+)
+def test_rows_of_the_serving_tables_are_taken_again(topology, serving, other, oldest):
+    guard = TableGuard()
+    guard.served = served_tables(topology, SCHEMA)
+    assert guard.judge(serving, fence=1).verdict == Verdict.SWITCHING
+    guard.served = served_tables(topology.abandoned(), SCHEMA)
+    assert guard.judge(serving, fence=1) is None
+    assert guard.judge(other, fence=1).verdict == Verdict.OTHER_TABLES
+    assert guard.oldest_tables == oldest  # replicas with earlier ones stop before such rows
