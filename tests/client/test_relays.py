@@ -301,8 +301,9 @@ async def test_a_relay_that_is_silent_holds_up_no_read_of_another_stretch(monkey
 
 @pytest.mark.parametrize("fault", ["kill", "cut off from the workers"])
 @on_loop
-async def test_a_crowd_stays_with_its_relays_though_all_fail(fault, monkeypatch):
+async def test_a_crowd_goes_round_its_relays_no_faster_than_its_budget(fault, monkeypatch):
     monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 1)
+    monkeypatch.setattr("graphtide.client.read.link_budget.PARTITIONS_PER_S", 1)
     async with fake_cluster(4, relays=2) as cluster:
         await cluster.read(EVERYWHERE)
         for relay in cluster.relays:
@@ -316,9 +317,6 @@ async def test_a_crowd_stays_with_its_relays_though_all_fail(fault, monkeypatch)
             assert len((await waiting).positions) == len(EVERYWHERE)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Unavailable, reason="journal/bugs/a_crowd_goes_round_its_relays.md"
-)
 @on_loop
 async def test_a_lone_client_of_a_large_cluster_goes_round_its_dead_relays(monkeypatch):
     monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 1)

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -264,3 +265,23 @@ def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) 
         Expected().check_and_write(other)
     finally:
         processes.stop([ClusterFolder.at(other).run(name) for name in (PLACER, GATEWAY)])
+
+
+def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
+    """Last, so that no other test depends on the machines that it kills and starts."""
+    if (other := folder.with_name("other")).exists():
+        succeed(start("down", "--dir", other))
+        eventually(lambda: not processes_naming(other))
+    ray.start(*ray.dead())
+    succeed(start("up", "--dir", folder))
+    await_healthy(folder)
+    lost = nodes(folder, "worker")[0].host
+    ray.kill(lost)
+    began_s = time.monotonic()
+    eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {lost, ""}) == 2)
+    took_s = time.monotonic() - began_s
+    ray.start(lost)
+    await_healthy(folder)
+    print("TOOK", took_s)
+    if took_s > 20:
+        raise TimeoutError(f"it took {took_s:.1f} s")

@@ -1,9 +1,6 @@
 """Which spares the placer starts and dismisses, from one heartbeat to the next."""
 
-import pytest
-
-from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Size, WorkerPool
-from graphtide.cluster.ray.placer import HEARTBEAT_S
+from graphtide.cluster.ray.placement import Machine, PlacedWorker, Size, WorkerPool
 from graphtide.cluster.ray.spares import (
     HEARTBEATS_PER_TRY,
     MOST_TRIES,
@@ -24,12 +21,15 @@ class Cluster:
 
     def __init__(self) -> None:
         self.pool, self.spares = WorkerPool([PlacedWorker("first", "a", 0)]), RaySpares()
+        self.incarnation = "x"
 
     def beat(self, holder: str = "", fault: Fault | None = None, has_room: bool = True) -> str:
         """The worker on that host holds the assignment. Returns all workers' hosts afterwards."""
         pool, held = self.pool, Assignment(0, 0)
         statuses = [
-            WorkerStatus(node=each.name, pid=1, incarnation="x", assignment=held, fault=fault)
+            WorkerStatus(
+                node=each.name, pid=1, incarnation=self.incarnation, assignment=held, fault=fault
+            )
             for each in pool.workers
             if each.host == holder
         ]
@@ -48,16 +48,23 @@ def test_a_straggler_is_dismissed_only_once_a_spare_elsewhere_has_its_assignment
 
 def test_a_worker_that_answers_only_now_and_then_gets_a_spare_without_naming_itself() -> None:
     cluster = Cluster()
-    assert [cluster.beat(holder) for holder in ("a", "", "a", "", "", "a")] == [*"aaaaa", "ab"]
+    assert [cluster.beat(holder) for holder in ("a", "", "a", "", "", "a")] == [*"aaaa", "ab", "ab"]
+
+
+def test_the_spare_for_a_silent_worker_is_dismissed_once_that_has_restarted() -> None:
+    cluster = Cluster()
+    assert [cluster.beat(holder) for holder in ("a", "", "")] == ["a", "a", "ab"]
+    cluster.incarnation = "y"
+    assert cluster.beat("a") == "a"
 
 
 def test_so_does_one_that_asks_to_be_replaced_and_whose_answers_come_too_late() -> None:
     cluster = Cluster()
     cluster.beat("a")
     cluster.spares.note([], askers={"another"})
-    assert cluster.beat() == "a"
+    assert cluster.beat("a") == "a"
     cluster.spares.note([], askers={"x"})
-    assert cluster.beat() == "ab"
+    assert cluster.beat("a") == "ab"
 
 
 def test_none_is_started_after_a_silence_of_all_or_for_a_worker_that_has_restarted() -> None:
@@ -94,14 +101,3 @@ def test_a_spare_gives_way_to_a_worker_that_has_no_room() -> None:
     cluster = Cluster()
     cluster.beat("a", CUT_OFF)
     assert cluster.beat("a", CUT_OFF, has_room=False) == "a"
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/ray_replacement_takes_over_20_s.md")
-def test_a_lost_worker_is_replaced_within_20_s_on_full_cores() -> None:
-    start_s = 12.0  # until a new worker held the assignment there, in the quicker of two runs
-    cluster, absences, silent_s = Cluster(), Absences(), 0.0
-    hosts, lost = cluster.beat("a"), absences.lost(["first"], ["first"])
-    while hosts == "a" and not lost:
-        hosts, lost = cluster.beat(), absences.lost(["first"], [])
-        silent_s += HEARTBEAT_S
-    assert silent_s + start_s <= 20

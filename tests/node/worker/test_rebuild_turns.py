@@ -37,7 +37,8 @@ def with_no_answer_lost(monkeypatch):
 
 
 @pytest.mark.parametrize("flood", FLOODS)
-def test_copies_withdraw_by_turns_and_the_oldest_view_goes_first(flood):
+def test_copies_withdraw_by_turns_and_the_oldest_view_goes_first(flood, monkeypatch):
+    monkeypatch.setattr(rebuild_turns, "WATCHING_S", 600)  # or crowded cores would be a fault
     copies, shown = [with_a_giant() for _ in range(3)], []
     copies[0].write(Op.REMOVE_EDGE, [5], [5])
     for at, copy in enumerate(copies):
@@ -67,11 +68,16 @@ def test_a_worker_with_peers_waits_for_its_turn_too():
     assert asked == ["turn", UNPUBLISHED, 2]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="journal/bugs/slow_copy_keeps_the_sound_one_from_its_turn.md",
-)
+@pytest.mark.parametrize(("cores", "is_passed_over"), [(0.05, True), (0.5, False)])
+def test_a_rebuilding_copy_is_waited_for_however_long_it_works(cores, is_passed_over):
+    stalls, stage = rebuild_turns._Stalls(), rebuild_turns._Stage.REBUILDING
+    verdicts = [
+        stalls.has_stalled(rebuild_turns._Standing(-1, 0, stage, 70 + cores * now_s), now_s)
+        for now_s in range(100)
+    ]
+    assert verdicts == [False] * 2 + [is_passed_over] * 98
+
+
 def test_a_copy_that_makes_no_progress_does_not_keep_the_turn():
     async def scenario():
         slow, sound = (RebuildTurns(None, at, with_a_giant().worker, Traffic()) for at in range(2))

@@ -12,7 +12,8 @@ was asked has given one, or one of them is late.
 
 If none of a stretch's relays is up, the lookup takes the direct route. Rows that the relays keep
 failing to bring, or bring stale while they cannot reach every replica, take a detour by it.
-Neither is done in a *crowd*, where linking every client to every worker would stop them all.
+In a *crowd*, linking every client to every worker at once would stop them all. There, rows only
+take detours, and only as far as a `LinkBudget` allows.
 """
 
 import asyncio
@@ -30,12 +31,13 @@ from graphtide.client.read import teams
 from graphtide.client.read.channel import CHECK_INTERVAL_S, CONNECTING, Greeting
 from graphtide.client.read.detours import Detours, Silences
 from graphtide.client.read.direct import DirectRoute
+from graphtide.client.read.link_budget import LinkBudget
 from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.relay_link import CHECKS_AT_ONCE, Receiver, RelayLink
 from graphtide.protocol.access import Address
-from graphtide.protocol.arrays import Float64s, Int64s
+from graphtide.protocol.arrays import Bools, Float64s, Int64s
 from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, UNPROVEN, UNSURE, relayed_row
 
 PAUSE_MS_PER_STRETCH = 1  # for the client's own sake: a message costs it about 0.1 ms
@@ -108,6 +110,7 @@ class RelayedRoute:
         self._heard_position = np.full(replica_set.workers, MISSING, np.int64)  # by partition
         self._heard_s = np.zeros(replica_set.workers)
         self._silences = Silences(replica_set.workers)
+        self._link_budget = LinkBudget(replica_set.workers)
         self._round_trip_s = 0.0
         self._scouted_s = 0.0
         self._loop = asyncio.get_running_loop()
@@ -172,6 +175,11 @@ class RelayedRoute:
     def _patience_s(self) -> float:
         usual_s = PATIENCE_IN_ROUND_TRIPS * self._round_trip_s
         return min(max(LEAST_PATIENCE_S, usual_s), MOST_PATIENCE_S)
+
+    def _may_go_round(self, partitions: Int64s) -> Bools:
+        if self._is_crowd:
+            return self._link_budget.take(partitions, time.monotonic())
+        return np.ones(len(partitions), np.bool_)
 
     def _ask(self, request: _PendingRequest, rows: Int64s) -> None:
         """Send each relay its stretch of `rows`, which rise."""
@@ -266,7 +274,8 @@ class RelayedRoute:
         is_ahead = not lookup.eager and (request.needed[rows[~good]] > lookup.at_least).any()
         lookup.eager |= not good.all()
         # The relay cannot reach every replica, but the client may, and may have read from another.
-        if (is_unsure := came["stale"] & UNSURE != 0).any() and not self._is_crowd:
+        if (is_unsure := came["stale"] & UNSURE != 0).any():
+            is_unsure[is_unsure] = self._may_go_round(partitions[is_unsure])
             self._accept_later(lookup, rows[good & is_unsure], came[good & is_unsure])
             request.detours.add(rows[is_unsure])
             good &= ~is_unsure
@@ -302,9 +311,10 @@ class RelayedRoute:
 
     def _go_round_silent_relays(self, request: _PendingRequest, rows: Int64s) -> None:
         """Unless they are overloaded, since then the workers may be too."""
-        is_busy = time.monotonic() - self._pacer.busy_s < BUSY_FOR_S or self._is_crowd
+        is_busy = time.monotonic() - self._pacer.busy_s < BUSY_FOR_S
         if self._silences.has_long_one and not is_busy and request.lookup in self._requests:
-            request.detours.add(self._silences.among(request.lookup, rows))
+            rows = self._silences.among(request.lookup, rows)
+            request.detours.add(rows[self._may_go_round(request.lookup.owners[rows])])
 
     def _check(self) -> None:
         patience_s, now_s = self._patience_s, time.monotonic()

@@ -191,7 +191,10 @@ class Placer:
         node = Node(worker.name, Placement(worker.host), 0)
         settings = self._config.settings_of(node, worker.cores)
         return replace(
-            settings, replica=worker.replica, is_spare=False, lost_nodes=tuple(self._lost)
+            settings,
+            replica=worker.replica,
+            is_spare=False,
+            lost_nodes=(*self._lost, *self._spares.silent),
         )
 
     def _relays(

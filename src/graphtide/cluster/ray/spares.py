@@ -6,6 +6,9 @@ replaces nobody on other clusters replaces nobody here.
 
 A worker that hardly runs answers too late to be heard, and too often to be lost. So a spare is also
 started for one that asks to be replaced, or that answers with stale rows after its own silence.
+
+Starting takes long on full cores. So one is started for a silent worker too, before that counts as
+lost, and is dismissed if the worker returns.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -27,6 +30,7 @@ class RaySpares:
         self._seen: dict[str, range] = {}  # by straggler, from the first call to the last
         self._holders: dict[str, int] = {}  # the partitions of those that answered the last
         self._heard: dict[tuple[str, str], int] = {}  # the last call answered, by each process
+        self.silent: set[str] = set()  # holders that have missed several calls, unless most have
 
     def note(self, statuses: Sequence[WorkerStatus], askers: Collection[str] = ()) -> None:
         """Take in the answers to one heartbeat, and the incarnations that ask to be replaced."""
@@ -53,13 +57,16 @@ class RaySpares:
         late = {key[0] for key in answered if now - self._heard.get(key, now) > SILENT_HEARTBEATS}
         recent = {key: at for key, at in self._heard.items() if now - at < REMEMBERED_HEARTBEATS}
         self._heard = recent | answered
-        return late if len(late) <= max(1, len(answered) // 2) else set()
+        nodes = {node for node, _ in self._heard}
+        present = {key[0] for key, at in self._heard.items() if now - at < SILENT_HEARTBEATS}
+        self.silent = _unless_most(nodes - present - {each.node for each in statuses}, len(nodes))
+        return _unless_most(late, len(answered))
 
     def has_straggled(self, worker: PlacedWorker) -> bool:
         return worker.name in self._seen
 
     def are_wanted(self, pool: WorkerPool) -> bool:
-        return any(map(self.has_straggled, pool.workers))
+        return self._count_for(pool.workers) > 0
 
     def surplus(self, pool: WorkerPool, sizes: Mapping[int, Size], has_room: bool) -> set[str]:
         """Stragglers that have been replaced, and spares that nobody needs.
@@ -99,4 +106,10 @@ class RaySpares:
 
     def _count_for(self, workers: Sequence[PlacedWorker]) -> int:
         calls = (self._seen[each.name] for each in workers if self.has_straggled(each))
-        return sum(min(1 + len(each) // HEARTBEATS_PER_TRY, MOST_TRIES) for each in calls)
+        silent = sum(each.name in self.silent and not self.has_straggled(each) for each in workers)
+        return silent + sum(min(1 + len(each) // HEARTBEATS_PER_TRY, MOST_TRIES) for each in calls)
+
+
+def _unless_most(names: set[str], out_of: int) -> set[str]:
+    """The silence of most of several workers is more likely the placer's own trouble."""
+    return names if len(names) <= max(1, out_of // 2) else set()
