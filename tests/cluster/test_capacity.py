@@ -100,7 +100,7 @@ def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps(
 
 
 def test_kestrelmart_gets_whole_copies_of_which_one_can_be_lost_and_more_for_more_reads():
-    machine, demand = MachineSize(24, 128, speed=4), shares(1000)
+    machine, demand = MachineSize(48, 128, speed=4), shares(1000)
     copies = planning.plan_copies(demand, machine)
     assert copies.each.memory_gib == pytest.approx(103.4, rel=0.06)  # as `windows` measured
     for left, fits in ((copies.number - 1, True), (copies.number - 2, False)):
@@ -109,6 +109,15 @@ def test_kestrelmart_gets_whole_copies_of_which_one_can_be_lost_and_more_for_mor
     assert planning.plan_copies(demand._replace(reads_per_second=1), machine).number == 2
     assert planning.plan_copies(demand, machine._replace(memory_gib=110)) is None
     assert planning.plan_copies(demand, MachineSize(32, 128, speed=2)) is None  # nor did a Zen 3
+
+
+@pytest.mark.parametrize(
+    ("updates", "reads", "caught_up"), [(750e3, 2.5e6, True), (1.3e6, 4.3e6, False)]
+)
+def test_the_large_rig_fits_only_where_it_caught_up(updates, reads, caught_up):
+    machine = MachineSize(22, 128, speed=4)
+    each = planning.estimate(Demand(300e6, 6e9, updates, reads, 16), 1, machine)
+    assert planning.fits(each, machine) == caught_up
 
 
 @pytest.mark.parametrize("vertices", [1, 2])
@@ -131,7 +140,7 @@ def test_the_command_reads_amounts_and_says_that_it_projects():
 def test_for_small_machines_the_command_advises_larger_ones_and_warns_of_so_many_workers():
     words = "plan --vertices 300M --edges 6B --updates 150k --reads 4M --cores 1 --memory 4"
     output = CliRunner().invoke(app, words.split()).output
-    assert "whole copies, on machines of 16 cores and 128 GiB" in output
+    assert "whole copies, on machines of 32 cores and 128 GiB" in output
     assert f"one replica: {plan(shares(1000, load=0.1), SMALL).workers:,} machines" in output
     assert "No run with more than 250 workers" in output
 

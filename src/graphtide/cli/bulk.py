@@ -205,7 +205,7 @@ def dump(
     folder: shared.AnyFolder = None,
     log: shared.LogUrls = None,
     token: shared.Token = None,
-    timeout: Annotated[float, typer.Option(help="Seconds to wait for any one worker.")] = 30,
+    timeout: Annotated[float, typer.Option(help="Seconds to wait without progress.")] = 30,
     max_lag: Annotated[
         float, typer.Option(help="Wait until the replica is at most so many seconds behind.")
     ] = 0.8,

@@ -63,6 +63,9 @@ def plan(
             f"Besides: 3 log machines. Give `init` or `up` --replicas {copies.number}.\n"
             f"That is at --speed {speed:g}, where {_SPEEDS}."
         )
+        if updates > planning.MOST_UPDATES_HELD:
+            held = planning.MOST_UPDATES_HELD
+            typer.echo(f"No whole copy of 6B edges has kept up with over {held:,} updates/s yet.")
         return
     typer.echo(f"At --speed {speed:g} a whole copy is too much for one machine.")
     if faster := planning.choose_machine(demand, _BEST_SPEED, cores, memory):

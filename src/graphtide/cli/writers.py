@@ -34,7 +34,11 @@ IdleHours = Annotated[
 # because a repeat of its last batch would then be applied twice. Use it only for a producer that
 # will never repeat an old write. See journal/bounding-writers.md.
 Erase = Annotated[
-    bool, typer.Option("--erase", help="Leave no trace: an old write, if repeated, applies again.")
+    bool,
+    typer.Option(
+        "--erase",
+        help="Leave no trace, but of a Kafka partition: an old write, if repeated, applies again.",
+    ),
 ]
 Timeout = Annotated[float, typer.Option(help="Seconds to wait for the log.")]
 

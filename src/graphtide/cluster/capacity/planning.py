@@ -11,10 +11,12 @@ WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as 
 MOST_COUNTED = 0.9  # of the memory, with the reserve. Writes are refused at 0.95
 MOST_BUSY = 0.7  # of the cores: runs held up to about this on their busiest machine
 MOST_BUSY_ALONE = 0.85  # a lone worker waits for no peer
+MOST_BUSY_IF_LARGE = 0.5  # a copy of 6B edges caught up after a giant at this, and not at 0.82
 MOST_COPIES, USUAL_COPIES = 16, 8
 MOST_EXCHANGING = 1 / 3  # of the time. At 0.4, 125 workers gave stale rows to one read in 80
 MOST_WORKERS = 4096
 MOST_WORKERS_HELD = 250  # in a run that was measured, whose workers had one core
+MOST_UPDATES_HELD = 750_000  # a second, that a whole copy has kept up with in a run
 MOST_WITHOUT_RELAYS = 16  # workers
 IDS_PER_RELAY_SECOND = 320_000
 
@@ -101,7 +103,9 @@ def plan(demand: Demand, machine: MachineSize) -> Estimate:
 
 
 def fits(each: Estimate, machine: MachineSize) -> bool:
-    most_busy = MOST_BUSY_ALONE if each.workers == 1 else MOST_BUSY
+    is_large = each.memory_gib * _GIB > prices.FITTED_BYTES
+    alone = MOST_BUSY_IF_LARGE if is_large else MOST_BUSY_ALONE
+    most_busy = alone if each.workers == 1 else MOST_BUSY
     has_time = each.busy_cores <= machine.cores * most_busy and each.exchanging <= MOST_EXCHANGING
     return has_time and each.memory_gib + each.reserve_gib <= machine.memory_gib * MOST_COUNTED
 
