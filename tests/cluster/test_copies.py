@@ -109,11 +109,21 @@ def test_no_two_folders_ever_lead_to_one_cluster(shop, monkeypatch, has_birth_ti
             with pytest.raises(CopiedFolder):
                 local.up(other)
             if leads_to[other]:
-                local.up(other, arrival=Arrival.MOVED)
+                local.up(other, local.Options(unchecked=True), arrival=Arrival.MOVED)
         for each, access in leads_to.items():
             assert stamp.is_copy(each) if access is None else resolve(each, None) == access
         clusters = list(filter(None, leads_to.values()))
         assert len({each.token for each in clusters}) == len(clusters)
+
+
+def test_files_that_were_moved_from_under_a_running_cluster_are_refused(shop):
+    moved = copy_of(shop, "moved")
+    (moved / "stopped").unlink(missing_ok=True)
+    with pytest.raises(ClusterError, match="lack any writes that it acknowledged meanwhile"):
+        local.up(moved, arrival=Arrival.MOVED)
+    assert stamp.is_copy(moved)
+    local.up(moved, local.Options(unchecked=True), arrival=Arrival.MOVED)
+    assert resolve(moved, None) == resolve(shop, None)
 
 
 def test_every_command_refuses_a_copy(shop):

@@ -3,6 +3,7 @@
 import asyncio
 
 import msgspec
+import pytest
 
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
@@ -71,3 +72,34 @@ def test_removals_are_those_of_the_undirected_model_that_format_10_rolled_out(tm
     old = Description(schema=Schema(16), storage=Stores(), format=10, founding=founding)
     schema = upgraded_after_a_rollout(tmp_path, old, (("edges", "undirected"),))
     assert schema.undirected_kinds == tuple(range(256))
+
+
+SAVED = (("edges", "undirected"), ("features", "16 of x"))
+UNKNOWABLE = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/upgraded_undirected_graph_keeps_removed_edges.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("recorded", "is_restored", "kinds"),
+    [(SAVED, False, 256), (SAVED[:1], False, 0), pytest.param(SAVED, True, 256, marks=UNKNOWABLE)],
+)
+def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
+    tmp_path, recorded, is_restored, kinds
+):
+    founding = Founding(1, 1, is_restored=is_restored, loaded=Loaded(6, 6))
+    schema = Schema(16, conventions=recorded)
+    old = Description(schema=schema, storage=Stores(), format=10, founding=founding)
+
+    async def scenario(cluster):
+        async with asyncio.timeout(60), cluster.connected() as log:
+            registry = Registry(log)
+            design = Design(1, 1, await store_model(registry, stand_in()), 16)
+            loaded = Topology().with_load_begun().with_first_replicas(design, 0)
+            await change_topology(registry, lambda _: loaded)
+            await registry.put(DESCRIPTION_KEY, msgspec.json.encode(old))
+            await upgrade_format(registry)
+            return (await read_description(registry)).schema
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        assert len(asyncio.run(scenario(cluster)).undirected_kinds) == kinds

@@ -100,7 +100,9 @@ Graph = Annotated[
 # lost a file would then be served as the whole graph. See journal/copies-and-restores.md.
 Unchecked = Annotated[
     bool,
-    typer.Option("--unchecked", help="Load a backup or a saved graph that may not be whole."),
+    typer.Option(
+        "--unchecked", help="Use a backup, saved graph or moved folder that may not be whole."
+    ),
 ]
 FeatureLimit = Annotated[
     float | None, setting("feature-limit", "Refuse features of a greater magnitude (default 1e4).")

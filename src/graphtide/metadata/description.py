@@ -18,6 +18,9 @@ from graphtide.log.registry import Entry, Registry, binding_by, change_record
 from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
 from graphtide.protocol.conventions import (
+    EDGES,
+    FEATURES,
+    UNDIRECTED,
     migrated_conventions,
     of_tables,
     with_tables_of,
@@ -186,6 +189,8 @@ async def upgrade_format(registry: Registry) -> None:
     # nothing of what they `loaded` also called a model so if no example had shown it.
     if model and old.founding and old.founding.loaded:
         kinds = model.undirected_kinds
+    elif not model and await _was_saved_as_undirected(registry, old):
+        kinds = undirected_kinds(schema.edge_types, schema.conventions)
     if kinds and not schema.undirected_kinds:
         position = await last_position(registry.log)
         schema = schema._replace(undirected_kinds=kinds, undirected_after=position)
@@ -199,6 +204,23 @@ async def upgrade_format(registry: Registry) -> None:
         return msgspec.structs.replace(found, format=LOG_FORMAT, schema=schema)
 
     await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
+
+
+async def _was_saved_as_undirected(registry: Registry, old: Description) -> bool:
+    """Whether `save_graph` must have said so. A model that sends messages both ways does too.
+
+    But it alone can have named the parts of the features, if the first model does not.
+    """
+    recorded = dict(old.schema.conventions)
+    is_loaded = old.founding and old.founding.loaded and not old.founding.is_restored
+    if not (is_loaded and recorded.get(EDGES) == UNDIRECTED and FEATURES in recorded):
+        return False
+    from graphtide.model.files import stored_conventions
+
+    serving = (await current_topology(registry)).serving
+    if not serving or serving[0].number:
+        return False
+    return FEATURES not in dict(stored_conventions(await read_model(registry, serving[0].model)))
 
 
 async def _rolled_out(registry: Registry) -> Schema | None:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.ma import MaskedArray
 from numpy.typing import ArrayLike, NDArray
 
 from graphtide.protocol.arrays import Bools, Int64s
@@ -45,7 +46,20 @@ def advice_on_strings(column: str) -> str:
     return _STRING_ID_ADVICE if column in ("id", "src", "dst") else ""
 
 
+def unmasked(name: str, values: Any, needed: Bools | bool = True) -> Any:
+    """The same values without NumPy's mask, which is a null, and so refused in a `needed` row."""
+    if not isinstance(values, MaskedArray):
+        return values
+    mask = np.atleast_1d(np.ma.getmaskarray(values))
+    is_null = mask.any(axis=tuple(range(1, mask.ndim)))
+    refuse_rows(
+        is_null & (needed if np.shape(needed) == is_null.shape else True), f"{name} is null"
+    )
+    return values.data
+
+
 def as_array(name: str, values: Any) -> NDArray[Any]:
+    values = unmasked(name, values)
     try:
         return np.asarray(values)
     except (ValueError, TypeError) as error:
@@ -150,6 +164,8 @@ def _factorize(name: str, values: Any, count: int) -> Coded:
 
 
 def _from_lists(name: str, rows: Sequence[Any]) -> NDArray[Any] | Ragged:
+    if MaskedArray in map(type, rows):
+        rows = [None if np.ma.is_masked(row) else row for row in rows]
     try:
         whole = np.asarray(rows)
     except (ValueError, TypeError, RuntimeError):  # each row is looked at below

@@ -1,6 +1,6 @@
 """Data frames as Arrow tables, with what pandas keeps outside their columns."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sized
 from contextlib import suppress
 from typing import Any
 
@@ -32,6 +32,11 @@ def as_table(given: Any, used: Collection[str]) -> pa.Table:
         table = _converted(given, used)
     except _UNCONVERTIBLE as error:
         raise InvalidInput(f"this cannot be made an Arrow table: {error}") from error
+    if not len(table) and not isinstance(given, Sized):
+        raise InvalidInput(
+            "this stream gave no rows, perhaps since an earlier call has used it up. Read it into "
+            "a table first, as pyarrow.table(stream) does: that can be sent again"
+        )
     ours = [name for name in table.column_names if name.strip().lower() in used]
     require_same_as_indexes(table, hidden_indexes(table.schema, len(table), ours), 0)
     for name, ids in index_ranges(table.schema, len(table)).items():

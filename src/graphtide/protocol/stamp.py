@@ -55,7 +55,7 @@ def new_stamp(folder: Path) -> Stamp:
     return Stamp(inode=folder.stat().st_ino, times_ns=_times_ns(folder / STAMPED_FILE)).at(folder)
 
 
-def is_copy(folder: Path) -> bool:
+def is_copy(folder: Path, *, or_image: bool = True) -> bool:
     """False if it holds no cluster, as when only the access file was handed to a client."""
     try:
         stamp = msgspec.json.decode((folder / ORIGIN_FILE).read_bytes(), type=Stamp)
@@ -64,7 +64,7 @@ def is_copy(folder: Path) -> bool:
     try:
         if stamp.inode is None:
             return not _is_where_it_last_ran(folder)
-        if stamp.inode != folder.stat().st_ino or stamp.is_from_elsewhere(folder):
+        if stamp.inode != folder.stat().st_ino or (or_image and stamp.is_from_elsewhere(folder)):
             return True
         return bool(stamp.times_ns) and {*stamp.times_ns}.isdisjoint(
             _times_ns(folder / STAMPED_FILE)

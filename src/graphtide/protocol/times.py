@@ -122,8 +122,9 @@ def _no_unit(name: str) -> str:
 def _as_column(name: str, values: Any) -> NDArray[Any]:
     if isinstance(values, list | tuple):  # NumPy would turn a number among times into one
         return np.fromiter(values, object, len(values))
-    if isinstance(values, np.ndarray) and hasattr(values, "filled") and values.dtype.kind == "M":
-        return np.asarray(values.filled(np.datetime64("NaT")))  # a masked array
+    if isinstance(values, np.ma.MaskedArray):
+        null: Any = np.datetime64("NaT") if values.dtype.kind == "M" else None
+        return np.where(np.ma.getmaskarray(values), null, values.data)
     dtype = getattr(values, "dtype", None)
     if dtype is not None and hasattr(dtype, "tz"):  # pandas would make an object of each
         return np.asarray(values, f"datetime64[{dtype.unit}]")

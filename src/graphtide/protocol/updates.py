@@ -28,6 +28,7 @@ from graphtide.protocol.columns import (
     refuse_rows,
     repeated_integers,
     require_range,
+    unmasked,
 )
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
@@ -193,7 +194,7 @@ def check(updates: Updates, schema: Schema) -> Batch:
         refuse_rows(is_edge, "an edge needs a dst")
         dst = np.zeros(len(op), np.int64)
     else:
-        dst = _of_edges(as_integers("dst", updates.dst, len(op)), is_edge)
+        dst = _of_edges(as_integers("dst", unmasked("dst", updates.dst, is_edge), len(op)), is_edge)
     name = _typed_columns if schema.is_typed else _plain_columns
     batch = Batch(op, *name(updates, src, dst, is_edge, schema), NO_ATTRIBUTES)
     features = _features(updates.features, batch, schema)
@@ -448,12 +449,13 @@ def _plain_columns(
     updates: Updates, src: NDArray[Any], dst: NDArray[Any], is_edge: Bools, schema: Schema
 ) -> tuple[Int64s, Int64s, Bytes]:
     if updates.type is not None:
-        type_numbers(as_coded("type", updates.type, len(src)), ~is_edge, vertex_type_number, schema)
+        names = as_coded("type", unmasked("type", updates.type, ~is_edge), len(src))
+        type_numbers(names, ~is_edge, vertex_type_number, schema)
     if isinstance(updates.kind, str | tuple) and not all(map(_is_integer, updates.kind)):
         raise InvalidInput(NO_EDGE_TYPES)
     if updates.kind is None and schema.needs_kinds:
         refuse_rows(is_edge, NEEDS_KIND)
-    given = 0 if updates.kind is None else updates.kind
+    given = 0 if updates.kind is None else unmasked("kind", updates.kind, is_edge)
     kind = _of_edges(repeated_integers("kind", given, len(src)), is_edge)
     require_range("src", src, MAX_ID)
     require_range("dst", dst, MAX_ID)
@@ -474,8 +476,8 @@ def _typed_columns(
     updates: Updates, src: NDArray[Any], dst: NDArray[Any], is_edge: Bools, schema: Schema
 ) -> tuple[Int64s, Int64s, Bytes]:
     kinds, names = (
-        as_coded("kind", updates.kind, len(src)),
-        as_coded("type", updates.type, len(src)),
+        as_coded("kind", unmasked("kind", updates.kind, is_edge), len(src)),
+        as_coded("type", unmasked("type", updates.type, ~is_edge), len(src)),
     )
     kind = type_numbers(kinds, is_edge, edge_type_number, schema)
     types = type_numbers(names, ~is_edge, vertex_type_number, schema)
@@ -539,7 +541,7 @@ def _widths(name: str, batch: Batch, schema: Schema) -> Int64s:
 
 def _numbers(name: str, given: Rows, wanted: Bools, batch: Batch, schema: Schema) -> Float32s:
     """Those of the `wanted` rows, flat, once each is known to have its type's width."""
-    rows = as_rows(name, given, len(wanted))
+    rows = as_rows(name, unmasked(name, given, wanted), len(wanted))
     found = rows.widths if isinstance(rows, Ragged) else rows.shape[1]
     due = schema.width if name == "features" and not schema.is_typed else None
     if isinstance(rows, Ragged) or found != due:

@@ -157,6 +157,7 @@ def test_an_absent_worker_keeps_each_batch_for_one_grace_period(monkeypatch, pre
     assert trims == {now_s: now_s - kept_s for now_s in range(kept_s, 301, 5)}
 
 
+@pytest.mark.alone
 def test_a_resize_that_was_killed_before_it_had_workers_does_not_hold_the_log(tmp_path):
     async def is_trimmed_behind_a_new_snapshot(log, patience_s):
         position = await LogWriter(log).write(record(0), None, None, 60)

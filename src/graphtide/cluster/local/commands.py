@@ -24,7 +24,12 @@ from graphtide.cluster.config import ClusterConfig, Node, load_config, save_conf
 from graphtide.cluster.copy_identity import separate_from_original
 from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.copies import Arrival, leave_original_its_address, require_separable
+from graphtide.cluster.local.copies import (
+    Arrival,
+    leave_original_its_address,
+    require_separable,
+    require_stopped_first,
+)
 from graphtide.cluster.local.nodes import LocalNodes, StartingNodes, remove_strays
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.ports import (
@@ -225,6 +230,8 @@ def _up(
         raise ClusterError(f"--{arrival} needs a cluster's folder, and {folder.path} is none")
     if arrival is Arrival.COPY:
         require_separable(folder)
+    elif arrival and not options.unchecked and not load_config(folder.config_file).ray:
+        require_stopped_first(folder)
     expected_model = None
     if origin is not None and origin.loaded:
         options.check_agrees_with(_existing_options(folder, origin))

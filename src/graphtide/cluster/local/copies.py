@@ -13,6 +13,7 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.ports import PORTS, check_free, reserve_ports
 from graphtide.protocol.access import ACCESS_FILE
 from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.stamp import is_copy
 
 
 class Arrival(StrEnum):
@@ -43,6 +44,17 @@ def require_separable(folder: ClusterFolder) -> None:
             check_free(config.ports)
         except ClusterError as error:
             raise ClusterError(f"--copy needs a cluster that `down` has stopped: {error}") from None
+
+
+def require_stopped_first(folder: ClusterFolder) -> None:
+    """A cluster acknowledges writes while its files are copied. A moved disk has them all."""
+    if is_copy(folder.path, or_image=False) and not folder.stop_mark.exists():
+        raise ClusterError(
+            f"the files in {folder.path} were copied from a cluster that `down` had not stopped, "
+            "so they lack any writes that it acknowledged meanwhile. If you have the original, "
+            "stop it and copy it again. If it had crashed before, or you will send those writes "
+            "again, add --unchecked"
+        )
 
 
 def leave_original_its_address(folder: ClusterFolder) -> None:
