@@ -51,7 +51,7 @@ def unmasked(name: str, values: Any, needed: Bools | bool = True) -> Any:
     if not isinstance(values, MaskedArray):
         return values
     mask = np.atleast_1d(np.ma.getmaskarray(values))
-    is_null = mask.any(axis=tuple(range(1, mask.ndim)))
+    is_null = np.asarray(mask.any(axis=tuple(range(1, mask.ndim))))
     refuse_rows(
         is_null & (needed if np.shape(needed) == is_null.shape else True), f"{name} is null"
     )
