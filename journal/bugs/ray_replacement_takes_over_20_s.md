@@ -1,4 +1,4 @@
-# On Ray, a lost worker was waited for twice (fixed, with a limit)
+# On Ray, a lost worker was waited for twice
 
 **How it showed.** In four losses of a machine, on four full cores, the new worker held its assignment after 23 to 42 s. The promise is 10 to 20 s.
 
@@ -13,7 +13,7 @@ itself, and the registry's compare-and-set still decides.
 
 On four full cores it now takes [18 to 23 s](../runs/promise-checks.md#the-missed-times-measured-again), of which 5 to 8 s go to starting the processes. So 20 s can still be missed there.
 
-**What is left** is the 10 s of silence, the two last calls, and work for the cores. We timed each step, with no cached bytecode:
+**What was left** was the 10 s of silence, the two last calls, and work for the cores. We timed each step, with no cached bytecode:
 
 | seconds | three cores, no load (3 losses) | the same under the check's load (2 losses) |
 |---|---|---|
@@ -26,11 +26,11 @@ On four full cores it now takes [18 to 23 s](../runs/promise-checks.md#the-misse
 Starting is Ray's actor, the supervisor, the store and the worker importing their modules, which takes about 3 s of CPU. We found no idle wait in it. The 10 s let a supervisor restart
 its worker in place, and the last calls spare a worker that has come back, so we kept both. Only a worker that is started ahead of need would help, and it would hold CPUs and memory.
 
-The 20 s were our own target, and nothing that we do bounds the time that full cores take to start a process. So `docs/deployment.md` now promises 10 s plus that time.
+**Second fix.** The placer starts a spare after two silent heartbeats, and dismisses it if the worker returns first. That takes 6 s off the wait. On five shared cores, one replacement took 9.5 s. The check's load on full cores has not been run again.
 
-**Test.** The last two in `tests/cluster/ray/test_placer.py`, and `test_a_lost_holder_is_not_waited_for_again_unless_it_answers`.
-`test_a_lost_worker_is_replaced_within_20_s_on_full_cores` is expected to fail. It counts the heartbeats until the placer would start any successor, and adds the 12 s that were measured above.
-It replaces a test on a real Ray, whose outcome depended on how busy the machine was. A spare that was started after two silent heartbeats, and dismissed if the worker returned, would save 6 s.
+**Test.** The last two in `tests/cluster/ray/test_placer.py`, `test_a_lost_holder_is_not_waited_for_again_unless_it_answers`, and `test_the_spare_for_a_silent_worker_is_dismissed_once_that_has_restarted`.
+`test_a_lost_worker_is_replaced_within_20_s` runs on a real Ray. 0.6.0 had replaced it by a count of heartbeats, which a tester judged weaker. It is back unchanged, and is no longer expected to fail.
 
 **Cost.** A worker's configuration has a new field. While a machine is dead, a silent worker has 10 s and a starting one 80 s, as at other times, and no longer up to twice that.
 A placer that has been restarted knows of no earlier loss, so that successor waits as before.
+A worker that needs over about 7 s to restart in place now loses its assignment to the spare, as it does on other clusters.

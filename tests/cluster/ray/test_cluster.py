@@ -282,6 +282,5 @@ def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
     took_s = time.monotonic() - began_s
     ray.start(lost)
     await_healthy(folder)
-    print("TOOK", took_s)
     if took_s > 20:
         raise TimeoutError(f"it took {took_s:.1f} s")
