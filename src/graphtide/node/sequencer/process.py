@@ -59,6 +59,7 @@ from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
+from graphtide.log.sequencer.takeover import TAKEOVER_S, Patience
 from graphtide.log.sequencer.timekeeping import Timekeeper
 from graphtide.log.sequencer.trimming import GracePeriod, trim
 from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
@@ -79,12 +80,7 @@ from graphtide.protocol.updates import count_additions, times_in
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
 
-TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldom collide
-
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
-# One that was replaced while it ran knows that silence may mean a slow log. Each takeover has the
-# writers store again all that they had in flight, which makes the next silence longer.
-_WARY_S, _WARY_FOR_S = 2.0, 10.0
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _APPEND_PATIENCE_S = 0.2
 _LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
@@ -107,8 +103,8 @@ class Sequencer:
         self._tables = TableGuard()
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
-        self._cut_s = self._alarm_s = -math.inf  # when it last learned of one
-        self._replaced_s = -math.inf
+        self._alarm_s = -math.inf  # when it last learned of one
+        self._patience = Patience()
 
     async def run(self) -> None:
         """Never returns."""
@@ -160,20 +156,20 @@ class Sequencer:
         heard_s, leader = self._now(), ""
 
         def patience_s() -> float:
+            allowed_s = self._patience.allowed_s(takeover_s, heard_s)
             if self._log.is_unfit(self._config.node):
-                return takeover_s + _LAST_RESORT_S
-            if leader and self._log.is_unfit(leader):
-                return 0.0
-            return takeover_s + _WARY_S * (heard_s - self._replaced_s < _WARY_FOR_S)
+                return allowed_s + _LAST_RESORT_S
+            return 0.0 if leader and self._log.is_unfit(leader) else allowed_s
 
         reader = CutReader(self._log, self._state.index + 1, previous_ms=self._state.clock_ms)
         with reader.listening():
             while self._now() - heard_s < patience_s():
-                for cut in await reader.read():
+                for cut in (cuts := await reader.read()):
                     self._state.apply(cut)
                     if cut:
                         heard_s, leader = self._now(), cut.sequencer
-                        self._cut_s = heard_s
+                if any(cuts):
+                    self._patience.note_cut(heard_s)
 
     async def _lead(self) -> None:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
@@ -210,7 +206,7 @@ class Sequencer:
             await self._keep_cutting(leader)
             for chore in chores:
                 chore.cancel()
-        self._replaced_s = self._now()
+        self._patience.note_replaced(self._now())
         logger.info("standing by after cut %d", self._state.index)
 
     @contextlib.contextmanager
@@ -267,7 +263,7 @@ class Sequencer:
         cut, answers = leader.propose(self._now())
         if not await self._append(cut):
             return False
-        self._cut_s = self._now()
+        self._patience.note_cut(self._now())
         leader.confirm(cut, self._now())
         for reply, answer in answers:
             self._log.publish(reply.subject, encode_answer(answer, reply.nonce))
@@ -302,7 +298,7 @@ class Sequencer:
         if self._now() - self._alarm_s < ALARM_LIFE_S:
             await asyncio.sleep(RETRY_PAUSE_S)
             raise NoAnswer("another node has found the log rolled back")
-        if self._state.index and self._now() - self._cut_s > _LONG_GAP_S:
+        if self._state.index and self._now() - self._patience.cut_s > _LONG_GAP_S:
             await confirm_cut(self._log, self._state.index, self._state.clock_ms)
 
     async def _keep_trimmed(self, admission: Admission) -> None:
