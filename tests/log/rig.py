@@ -8,6 +8,7 @@ import subprocess
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
+from signal import SIGKILL, SIGTERM
 
 import msgspec
 
@@ -102,8 +103,12 @@ class LogCluster:
             if node in nodes and process.poll() is None:
                 os.killpg(process.pid, number)
 
-    def kill(self, *nodes: str) -> None:
-        self.signal(signal.SIGKILL, *nodes)
+    def stop(self, *nodes: str) -> None:
+        """As `down` or systemd would."""
+        self.kill(*nodes, number=SIGTERM)
+
+    def kill(self, *nodes: str, number: int = SIGKILL) -> None:
+        self.signal(number, *nodes)
         for (node, _), process in self.processes.items():
             if node in nodes:
                 process.wait()

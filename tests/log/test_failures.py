@@ -100,6 +100,8 @@ def test_an_operator_can_start_without_a_node_that_is_gone(tmp_path):
 @pytest.mark.timeout(60)
 @pytest.mark.xfail(reason="journal/bugs/node_restarts_while_another_is_away.md", strict=True)
 def test_a_node_starts_by_itself_without_one_that_is_gone(tmp_path):
+    """After a crash. `nats/test_shutdown.py` has planned restarts."""
+
     async def scenario(cluster, history):
         cluster.kill(*NODES[1:])
         cluster.start(NODES[1])

@@ -1,15 +1,24 @@
 """A seeded model of three log nodes: a small Raft, guarded by the real gate.
 
 Any message or presence may be lost, or arrive at any later time, more than once: that covers pauses
-and cuts. Nodes crash at any time. One disk at a time is put back, emptied, or damaged.
+and cuts. Nodes crash or are stopped at any time.
+One disk at a time is put back, emptied, or damaged.
 """
 
 import random
 from dataclasses import dataclass, field, replace
 from functools import partial
 
-from graphtide.log.nats.server.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
+from graphtide.log.nats.server.quorum import (
+    NO_ENTRY,
+    Presence,
+    Question,
+    RaftGroup,
+    ShutdownRecord,
+    StoredGroup,
+)
 from graphtide.log.nats.server.rejoin import RejoinGate
+from graphtide.log.nats.server.shutdown import ShutdownRecords, addressed
 
 GROUP = "order"
 
@@ -38,6 +47,8 @@ class Node:
     heard: dict[str, Presence] = field(default_factory=dict)
     gate: RejoinGate | None = None
     state: str = "STOPPED"
+    shutdown: ShutdownRecord | None = None
+    records: ShutdownRecords | None = None
 
     def presence(self):
         """As if it had only just looked at its disk and its server."""
@@ -51,13 +62,18 @@ class Node:
             stored={GROUP: StoredGroup(max(disk.term, term), disk.last_entry)},
             stored_after=after,
             groups_after=after,
+            question=self.gate.question,
+            shutdown=self.shutdown,
+            kept=dict(self.records.kept),
         )
 
 
 class Model:
     """`make_gate` takes the number of peers and a question."""
 
-    def __init__(self, seed, make_gate=RejoinGate):
+    def __init__(self, seed, make_gate=RejoinGate, make_records=ShutdownRecords):
+        self._make_records = make_records
+        self.lone_starts = 0  # on one peer's answer
         self.acknowledged = ()
         self._rng = random.Random(seed)
         self._make_gate = make_gate
@@ -82,6 +98,23 @@ class Model:
         }
         for action in self._rng.choices(list(actions), list(actions.values()), k=steps):
             action(self._rng.choice(self._nodes))
+
+    def run_in_rounds(self, rounds):
+        """With planned stops. Each round runs its course, as a rule while one node is cut off."""
+        events = [self._stop_node, self._stop_node, self._roll_back, self._restart_node, self._tell]
+        late = []
+        for _ in range(rounds):
+            self._away = self._rng.choice([*self._nodes, None])
+            reached = [each for each in self._rng.sample(self._nodes, 3) if each is not self._away]
+            self._rng.choice(events)(reached[0])
+            for action in (*[self._tell] * 2, self._end_stop, *[self._tell] * 2, self._stand):
+                self._sent += self._rng.sample(late, min(len(late), 1))
+                for node in reached:
+                    action(node)
+                    while self._sent:
+                        late.append(message := self._sent.pop(0))
+                        if message[0] is not self._away:
+                            message[1]()
 
     def heal(self):
         """With nothing lost or late any more, some node must be elected, and take a write."""
@@ -121,6 +154,7 @@ class Model:
 
     def _restart_node(self, node):
         node.heartbeat, node.heard = self._rng.getrandbits(62), {}
+        node.shutdown, node.records = None, self._make_records()
         node.state, node.gate = "STOPPED", self._make_gate(2, Question(node.heartbeat + 1))
 
     def _restart_server(self, node):
@@ -129,11 +163,29 @@ class Model:
             floors = node.gate.floors_after({GROUP: node.disk.last_entry})
             node.state, node.gate = "STOPPED", self._make_gate(2, Question(node.heartbeat + 1))
             node.gate.trust(floors)
+            node.gate.note_terms(node.presence().stored)
+
+    def _stop_node(self, node):
+        self._restart_server(node)
+        node.shutdown = ShutdownRecord(node.gate.question, node.gate.inherited)
+        node.copies.append(node.disk)
+
+    def _end_stop(self, node):
+        if node.shutdown:
+            self._restart_node(node)
+
+    def _roll_back(self, node):
+        if node.copies and self._may_harm(node):
+            node.disk, self._victim = node.copies[-1], node
+            self._restart_node(node)
+
+    def _may_harm(self, node):
+        victim = self._victim
+        return victim in (None, node) or self._may_win(victim, victim.disk.last_entry)
 
     def _harm_disk(self, node):
-        victim, disk = self._victim, node.disk
-        node.copies.append(disk)
-        if victim in (None, node) or self._may_win(victim, victim.disk.last_entry):
+        node.copies.append(disk := node.disk)
+        if self._may_harm(node):
             cut = replace(disk, log=disk.log[: self._rng.randint(0, len(disk.log))])
             forgetful = replace(disk, term=0, vote="")
             node.disk = self._rng.choice([Disk(), cut, forgetful, self._rng.choice(node.copies)])
@@ -148,6 +200,14 @@ class Model:
     def _hear(self, node, presence):
         node.heard[presence.node] = presence
         node.gate.hear(node.presence(), list(node.heard.values()))
+        node.records.hear(node.presence(), [presence])
+        if node.shutdown:
+            node.shutdown = addressed(node.shutdown, node.presence(), [presence])
+            return
+        groups = node.gate.returned_record(node.name, [presence])
+        if groups and not node.gate.may_start:  # whatever its disk holds, which is bolder than life
+            node.gate.inherit(groups)
+            self.lone_starts += 1
         if node.state == "STOPPED" and node.gate.may_start:
             term = max(node.disk.term, node.disk.last_entry[0], node.gate.terms.get(GROUP, 0))
             node.state, node.disk = "FOLLOWER", replace(node.disk, term=term, vote="nobody")

@@ -1,14 +1,17 @@
 """The process that runs a log node's server, for `graphtide.log.server`."""
 
 import asyncio
+import signal
 from pathlib import Path
 
 from graphtide.log.config import ServerConfig
-from graphtide.log.server import serve
+from graphtide.log.server import serving
 from graphtide.node.linux import bound_to_this_process, place_of
 from graphtide.node.listener import raise_descriptor_limit
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import read_config
+
+_STOP_S = 2.0  # to stop in order; a supervisor waits longer
 
 
 def main() -> None:
@@ -19,7 +22,23 @@ def main() -> None:
 
 
 def run(config: ServerConfig) -> None:
-    """Never returns. The server dies with the calling thread."""
+    """Never returns. Call it on the main thread."""
     Path(config.folder).mkdir(parents=True, exist_ok=True)
     raise_descriptor_limit()  # the scrubber keeps the blocks open
-    asyncio.run(serve(config, place_of(Path(config.folder)), bound_to_this_process()))
+    asyncio.run(_serve_until_signalled(config))
+
+
+async def _serve_until_signalled(config: ServerConfig) -> None:
+    loop, signals = asyncio.get_running_loop(), asyncio.Queue[signal.Signals]()
+    for number in signal.SIGTERM, signal.SIGINT:
+        loop.add_signal_handler(number, signals.put_nowait, number)
+    async with serving(config, place_of(Path(config.folder)), bound_to_this_process()):
+        number = await signals.get()
+        loop.call_later(_STOP_S, _die_of, number)
+    _die_of(number)
+
+
+def _die_of(number: signal.Signals) -> None:
+    """An orderly exit would wait for other threads, and those perhaps for a disk that hangs."""
+    signal.signal(number, signal.SIG_DFL)
+    signal.raise_signal(number)

@@ -12,10 +12,12 @@ from graphtide.log.nats.server.quorum import (
     Presence,
     Question,
     RaftGroup,
+    ShutdownRecord,
     StoredGroup,
 )
 from graphtide.log.nats.server.rejoin import Lineage, RejoinGate, is_asked
 from graphtide.log.nats.server.route_login import RouteLogin, agreed_login
+from graphtide.log.nats.server.shutdown import ShutdownRecords, addressed
 from graphtide.log.nats.streams import STREAMS
 
 _LOOK_INTERVAL_S = 0.05
@@ -38,11 +40,14 @@ class Gatekeeper:
         self.awaited = ""  # for an operator, once the wait is longer than usual
         self.has_lost_entries = False  # by the server's own word, so its Raft logs prove nothing
         self.answer = _NO_ANSWER  # what its disk holds, and the heartbeats heard before it looked
+        self.shutdown: ShutdownRecord | None = None  # its own
+        self.records = ShutdownRecords()  # its peers'
         self._disk = disk
         self._neighbours = neighbours
         self._peer_count = peer_count
         self._seen: dict[str, RaftGroup] = {}  # on this disk
         self._rivals: list[str] = []  # while it waits because of them
+        self._has_got_record = False  # back from its keeper, which happens at most once
 
     def question(self, groups: Mapping[str, RaftGroup]) -> Question | None:
         """None once the server, which runs these groups, has caught up with the answers."""
@@ -62,10 +67,25 @@ class Gatekeeper:
         before, self.gate = self.gate, RejoinGate(self._peer_count, question)
         seen, self._seen, self.answer = self._seen, {}, _NO_ANSWER
         stored = await self._read_disk()
-        if is_same_disk and not self.has_lost_entries and seen and _holds_all(stored, seen):
+        inherited = before.inherited  # all that is known of a run that was not seen
+        is_current = _holds_all(stored, seen) if seen else inherited and _reaches(stored, inherited)
+        if is_same_disk and not self.has_lost_entries and is_current:
             ends = {name: group.last_entry for name, group in stored.items()}
             self.gate.trust(before.floors_after(ends))
+            self.gate.note_terms(stored)
             self._seen = seen  # in case the next run ends before it is seen at all
+
+    async def leave_record(self, presence: Callable[[], Presence]) -> None:
+        """The last server has stopped. Returns once a peer keeps the record, or none can."""
+        self.shutdown = record = ShutdownRecord(self.gate.question, self.gate.inherited)
+        while record.groups:
+            own, peers = presence(), self._neighbours.present()
+            self._neighbours.tell(own)
+            is_kept = any(peer.kept.get(own.node) == record for peer in peers)
+            if is_kept or all(peer.shutdown for peer in peers):
+                return
+            self.shutdown = record = addressed(record, own, peers)
+            await asyncio.sleep(_LOOK_INTERVAL_S)
 
     async def wait_at_gate(self) -> None:
         """While the server is stopped. A successor may confirm what this disk never sees."""
@@ -120,16 +140,28 @@ class Gatekeeper:
             elif await asyncio.to_thread(self._disk.take_trust):
                 logger.warning("trusting this disk, as an operator has asked")
                 self.gate.trust({})
+            await self._take_record(self.gate, own.node, peers)
             if self.gate.may_start:
                 self.login = agreed_login([self.login, *(peer.login for peer in peers)])
             self.awaited = awaited if now() - content_s > _USUAL_WAIT_S else ""
             if self.awaited and now() - complained_s > _COMPLAINT_INTERVAL_S:
                 complained_s = now()
                 logger.warning("waiting for %s", self.awaited)
-            await self._keep_answering(peers)
+            await self._keep_answering(presence(), peers)
             await asyncio.sleep(_LOOK_INTERVAL_S)
 
-    async def _keep_answering(self, peers: Sequence[Presence]) -> None:
+    async def _take_record(self, gate: RejoinGate, node: str, peers: Sequence[Presence]) -> None:
+        """A disk that lacks any of it is old or damaged, and must wait for both peers."""
+        if self._has_got_record or not (groups := gate.returned_record(node, peers)):
+            return
+        self._has_got_record = True
+        if not _reaches(await self._read_disk(), groups):
+            logger.warning("this disk lacks entries that it needs to start on one peer's answer")
+        elif not gate.may_start:
+            gate.inherit(groups)
+
+    async def _keep_answering(self, own: Presence, peers: Sequence[Presence]) -> None:
+        self.records.hear(own, self._neighbours.last_words())
         if is_asked(peers, self.answer[1]):
             heard = self._neighbours.heartbeats()
             self.answer = await self._read_disk(), heard
@@ -184,9 +216,12 @@ def _dispute(nodes: Sequence[str]) -> str:
 
 
 def _holds_all(stored: Mapping[str, StoredGroup], seen: Mapping[str, RaftGroup]) -> bool:
+    return _reaches(stored, seen) and all(stored[name].term >= g.term for name, g in seen.items())
+
+
+def _reaches(
+    stored: Mapping[str, StoredGroup], ends: Mapping[str, StoredGroup | RaftGroup]
+) -> bool:
     return all(
-        name in stored
-        and stored[name].term >= group.term
-        and stored[name].last_entry >= group.last_entry
-        for name, group in seen.items()
+        name in stored and stored[name].last_entry >= end.last_entry for name, end in ends.items()
     )

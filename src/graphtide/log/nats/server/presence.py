@@ -108,9 +108,13 @@ class OtherLogNodes:
         """Whether a peer has gone on with another node under this one's name."""
         return any(self._has_successor.values())
 
+    def last_words(self) -> list[Presence]:
+        """Of each peer, also if it has fallen silent."""
+        return [presence for presence, _ in self._heard.values()]
+
     def heartbeats(self) -> frozenset[int]:
         """The last that was heard of each peer. What is found out from now on is newer."""
-        return frozenset(presence.heartbeat for presence, _ in self._heard.values())
+        return frozenset(presence.heartbeat for presence in self.last_words())
 
     def bad_links(self) -> dict[str, LinkTrouble]:
         """By the peer at the other end."""

@@ -91,6 +91,14 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
         return any(self.heartbeat <= each <= asker.heartbeat for each in heard)
 
 
+class ShutdownRecord(msgspec.Struct, frozen=True, array_like=True):
+    """How far a node had got when it was asked to stop: see `shutdown`."""
+
+    question: Question  # the node's last one, or the next one once its keeper returns it
+    groups: dict[str, StoredGroup]  # empty if the node cannot vouch for its disk
+    keeper: int = 0  # a heartbeat of the peer that is to keep it
+
+
 class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     """What a log node tells the others, several times a second."""
 
@@ -115,6 +123,8 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     holdings_after: frozenset[int] = frozenset()
     awaited: str = ""  # what keeps its server from starting or voting, in words for an operator
     login: RouteLogin = RouteLogin()
+    shutdown: ShutdownRecord | None = None  # its own, once it will start no more servers
+    kept: dict[str, ShutdownRecord] = {}  # its peers', by node
 
 
 def agreed_present(own: Presence, peers: Sequence[Presence]) -> frozenset[str]:

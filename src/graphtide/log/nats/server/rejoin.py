@@ -10,6 +10,7 @@ both others: what are the term and the last entry of each of your Raft groups? T
   *floor*. So whoever it helps to elect holds all that it ever confirmed.
 
 Only what a peer found out after it had heard the question is an answer: see `Question`.
+After a planned stop, one peer's answer can be enough: see `shutdown`.
 
 Terms and entries can be compared only within one log. A disk from before a restore holds another,
 whose leader would have the others delete their streams. See `Lineage`.
@@ -86,6 +87,26 @@ class RejoinGate:
         """Take floors that need no answers, since the disk is known to be current. None: forget."""
         self._known = known
 
+    def inherit(self, groups: Mapping[str, StoredGroup]) -> None:
+        """Take the terms and floors of a record that covers all of this node's earlier runs."""
+        self.trust({name: group.last_entry for name, group in groups.items()})
+        self.note_terms(groups)
+
+    def note_terms(self, groups: Mapping[str, StoredGroup]) -> None:
+        for name, group in groups.items():
+            self.terms[name] = max(group.term, self.terms.get(name, 0))
+
+    @property
+    def inherited(self) -> dict[str, StoredGroup]:
+        """What covers the runs before this gate's, if that is known without the peers' answers."""
+        known = self._known or {}
+        return {name: StoredGroup(self.terms.get(name, 0), end) for name, end in known.items()}
+
+    def returned_record(self, node: str, peers: Sequence[Presence]) -> dict[str, StoredGroup]:
+        """The groups of the one that a peer has returned with its answer, if any."""
+        records = (peer.kept.get(node) for peer in peers if peer.node in self._answers)
+        return next((r.groups for r in records if r and r.question == self.question), {})
+
     @property
     def answered(self) -> list[str]:
         """The peers that have."""
@@ -159,8 +180,7 @@ class RejoinGate:
         answer = self._answers.setdefault(peer.node, ends)
         self._lineages[peer.node] = Lineage.of(peer.stored)
         self._lower(peer.node, {name: ends.get(name, NO_ENTRY) for name in answer})
-        for name, stored in peer.stored.items():
-            self.terms[name] = max(stored.term, self.terms.get(name, 0))
+        self.note_terms(peer.stored)
 
     def _lower(self, peer: str, ends: Floors) -> None:
         """Each answer is enough by itself, and a disk may show entries that its server drops."""

@@ -124,6 +124,14 @@ class LogServer:
         self._routes = RouteWatch()
         self._steering = Steering()
         self._syncs = SyncTimer()
+        self._is_stopping = asyncio.Event()
+        self._serving = asyncio.Lock()  # held while a server runs, and for good after `stop`
+
+    async def stop(self) -> None:
+        """End the server for good, and leave a shutdown record with a peer. `run` must go on."""
+        self._is_stopping.set()
+        await self._serving.acquire()
+        await self._keeper.leave_record(self._presence)
 
     async def run(self) -> None:
         """Never returns."""
@@ -137,7 +145,10 @@ class LogServer:
             while True:
                 await self._prepare()
                 started_s = self._now()
-                failure = await self._serve()
+                async with self._serving:
+                    failure = await self._serve()
+                if self._is_stopping.is_set():
+                    break
                 is_full = isinstance(failure, _DiskFull)
                 logger.warning("restarting the server: %s", failure)
                 failures = failures + 1 if self._now() - started_s < _SHORT_LIFE_S else 0
@@ -175,6 +186,8 @@ class LogServer:
             holdings_after=self._holdings_after,
             awaited=self._keeper.awaited,
             login=self._keeper.login,
+            shutdown=self._keeper.shutdown,
+            kept=dict(self._keeper.records.kept),
         )
 
     def _reachable(self) -> list[Presence]:
@@ -341,6 +354,11 @@ class LogServer:
                 tasks.create_task(self._keep_saving_progress())
                 tasks.create_task(self._watch_login())
                 tasks.create_task(self._watch_for_successor())
+                tasks.create_task(self._watch_for_stop())
+
+    async def _watch_for_stop(self) -> None:
+        await self._is_stopping.wait()
+        raise _ServerFailed("its node is stopping")
 
     async def _watch_for_successor(self) -> None:
         """Its server would take writes for a log that is over, or vote a second time in this."""

@@ -1,0 +1,118 @@
+"""A log node is stopped on purpose while another is away: in the model, and with real servers."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from graphtide.log.nats.server.quorum import Question, ShutdownRecord
+from graphtide.log.nats.server.shutdown import ShutdownRecords
+from tests.log.failures import run
+from tests.log.nats.raft_model import Model, Violation
+from tests.log.nats.test_holes import until_all_verified
+from tests.log.nats.test_rejoin import OWN
+from tests.log.nats.test_wrong_disks import (
+    new_server_of,
+    nothing_is_acknowledged,
+    put_back_disk,
+    until_status_says,
+)
+from tests.log.rig import NODES
+
+AWAY, KEEPER, RESTARTED = NODES
+
+
+def models(make_records):
+    for seed in range(100):
+        model = Model(seed, make_records=make_records)
+        model.run_in_rounds(40)
+        yield model
+
+
+def test_with_planned_stops_nothing_acknowledged_is_lost_and_the_log_comes_back():
+    lone_starts = 0
+    for model in models(ShutdownRecords):
+        lone_starts += model.lone_starts
+        assert model.heal()
+    assert lone_starts > 100
+
+
+class ReturnsAgain(ShutdownRecords):
+    def hear(self, own, peers):
+        self._returned.clear()
+        super().hear(own, peers)
+
+
+class TakesAny(ShutdownRecords):
+    """Also one that is addressed to the other peer."""
+
+    def hear(self, own, peers):
+        super().hear(own, peers)
+        later = replace(own, heartbeat=own.heartbeat + 1)
+        for peer in peers:
+            record = peer.shutdown and replace(peer.shutdown, keeper=later.heartbeat)
+            super().hear(later, [replace(peer, shutdown=record)])
+
+
+@pytest.mark.parametrize("flawed", [ReturnsAgain, TakesAny])
+def test_the_model_finds_out_a_careless_keeper(flawed):
+    with pytest.raises(Violation):
+        list(models(flawed))
+
+
+def test_a_record_that_arrives_again_after_a_later_run_was_heard_is_not_taken():
+    record, records = ShutdownRecord(Question(1), {}, keeper=101), ShutdownRecords()
+
+    def kept_after(heartbeat, question, shutdown=None):
+        peer = replace(OWN, node="b", question=Question(question), shutdown=shutdown)
+        records.hear(replace(OWN, heartbeat=heartbeat), [peer])
+        return records.kept.get("b")
+
+    assert kept_after(100, 1) is None
+    assert kept_after(101, 1, record) == record
+    assert kept_after(102, 2) == replace(record, question=Question(2))
+    assert [kept_after(at, 1, record) for at in (103, 104)] == [None, None]
+    assert kept_after(105, 3) is None
+
+
+def test_the_two_that_are_left_can_be_restarted_in_turn(tmp_path):
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        cluster.kill(AWAY)
+        cluster.stop(RESTARTED)
+        cluster.start(RESTARTED)
+        await history.write(50)
+        for _ in range(2):  # the second server has not yet opened its groups
+            (parent := cluster.processes[KEEPER, "logserver"]).terminate()  # as a supervisor does
+            parent.wait()
+            cluster.start(KEEPER)
+            await new_server_of(cluster, KEEPER)
+
+    run(tmp_path, scenario)
+
+
+@pytest.mark.parametrize(("ending", "disk"), [("stop", "old"), ("stop", "empty"), ("kill", "old")])
+def test_a_record_lets_no_old_or_empty_disk_vote(tmp_path, ending, disk):
+    """The old disk is just what the first record describes, and the keeper lacks later writes."""
+
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        cluster.kill(AWAY)
+        cluster.stop(RESTARTED)
+        shutil.copytree(tmp_path / RESTARTED, tmp_path / "old")
+        cluster.start(RESTARTED, AWAY)
+        await until_all_verified(cluster)
+        (lagging := await new_server_of(cluster, KEEPER)).suspend()
+        await history.write(50)
+        cluster.kill(AWAY)
+        getattr(cluster, ending)(RESTARTED)
+        lagging.kill()
+        put_back_disk(cluster, RESTARTED)
+        if disk == "empty":
+            shutil.rmtree(tmp_path / RESTARTED)
+        cluster.start(RESTARTED)
+        await until_status_says(cluster, f"both other log nodes to answer {RESTARTED}")
+        await nothing_is_acknowledged(history)
+        cluster.start(AWAY)
+
+    run(tmp_path, scenario)
