@@ -14,6 +14,7 @@ from graphtide.log.nats.server.quorum import (
     RaftGroup,
 )
 from graphtide.log.nats.server.raft import _VOTE_REQUEST
+from graphtide.log.nats.server.votes import to_node
 
 
 def presence(node: str, hears: str, leader: str, state: str = "FOLLOWER") -> Presence:
@@ -53,10 +54,10 @@ def test_a_handover_that_has_worked_is_not_undone_when_its_node_is_paused() -> N
 
 
 @pytest.mark.parametrize(
-    ("logs", "claimed"),
-    [([(3, 10), (3, 8)], (3, 8)), ([(2, 10), (3, 8)], (2, 10)), ([(3, 10), (3, 10)], (0, 0))],
+    ("logs", "standing"),
+    [([(3, 10), (3, 8)], "a"), ([(2, 10), (3, 8)], "b"), ([(3, 10), (3, 10)], "ab")],
 )
-def test_an_election_is_called_so_that_only_who_can_win_stands(logs, claimed) -> None:
+def test_an_election_is_called_so_that_only_who_can_win_stands(logs, standing) -> None:
     own, peer = (presence(node, "ab", leader="c") for node in "ab")
     for each, (pterm, pindex) in zip([own, peer], logs, strict=True):
         each.groups["order"] = replace(each.groups["order"], pterm=pterm, pindex=pindex)
@@ -64,7 +65,10 @@ def test_an_election_is_called_so_that_only_who_can_win_stands(logs, claimed) ->
     log = SimpleNamespace(publish=lambda subject, body, *_: sent.update({subject: body}))
     with steering.running(SimpleNamespace(), log):
         steering.steer(log, own, [peer], 0.0)
-    assert _VOTE_REQUEST.unpack(sent["$NRG.V.order"])[:3] == (4, *claimed)
+    calls = [_VOTE_REQUEST.unpack(sent[to_node(node) + "order"]) for node in "ab"]
+    assert {call[0] for call in calls} == {4, 5}
+    for node, end, call in zip("ab", logs, calls, strict=True):
+        assert (end > call[1:3]) == (node in standing)
 
 
 def slow_samples(*samples: tuple[int, int]) -> list[bool]:

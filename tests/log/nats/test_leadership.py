@@ -33,7 +33,7 @@ from graphtide.log.nats.server.quorum import (
     SyncTimes,
 )
 from graphtide.log.nats.server.raft import _VOTE_REQUEST
-from graphtide.log.nats.server.votes import to_others
+from graphtide.log.nats.server.votes import to_node
 from graphtide.log.nats.streams import STREAMS
 from graphtide_lab.faults import sandbox
 
@@ -240,9 +240,9 @@ def test_a_leader_whose_routes_are_stalled_is_paused_and_sends_no_handover_into_
         assert "$JS.API.STREAM.LEADER.STEPDOWN.order" in done
 
 
-def test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once():
+def test_after_a_tie_the_voters_are_called_at_once_and_only_once_to_different_terms():
     called, steering = [], Steering()
-    log = SimpleNamespace(publish=lambda subject, *_: called.append(subject))
+    log = SimpleNamespace(publish=lambda subject, body, *_: called.append((subject, body)))
 
     def calls_at(tick, state, term):
         own, other = (
@@ -255,12 +255,12 @@ def test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once():
         )
         called.clear()
         steering.steer(log, own, [other], tick * TICK_S)
-        return [subject for subject in called if subject.endswith(".order")]
+        return sorted(_VOTE_REQUEST.unpack(body)[0] for to, body in called if to.endswith(".order"))
 
     with steering.running(SimpleNamespace(), log):
-        assert calls_at(0, "FOLLOWER", 1) == ["$NRG.V.order"]
+        assert calls_at(0, "FOLLOWER", 1) == [2, 3]
         assert not calls_at(1, "FOLLOWER", 2)
-        assert calls_at(2, "CANDIDATE", 3) == [to_others("a") + "order"]
+        assert calls_at(2, "CANDIDATE", 3) == [4, 5]
         assert not calls_at(3, "CANDIDATE", 3)
 
 
@@ -270,7 +270,8 @@ def votes_asked_by(node, ticks):
     steering.round_trip_s = 0.6
 
     def publish(subject, body, *_):
-        if subject == "$NRG.V.order":
+        assert not subject.startswith(to_node("a"))
+        if subject.endswith(".order"):
             asked.append(_VOTE_REQUEST.unpack(body)[:3])
 
     log = SimpleNamespace(publish=publish)
@@ -281,7 +282,7 @@ def votes_asked_by(node, ticks):
             for each in nodes.values():  # another group, which a goes on leading
                 each.groups["shard"] = presence(each.node, leader="a").groups["order"]
             steering.steer(log, nodes.pop(node), list(nodes.values()), tick * TICK_S)
-    return asked
+    return sorted(asked)
 
 
 @pytest.mark.parametrize("named", ["a", ""])
@@ -289,7 +290,7 @@ def test_a_distant_leader_steps_down_and_only_then_do_the_others_call_an_electio
     leading = [("a", "a")] * (CONFIRMATIONS + 2)
     assert votes_asked_by("a", [*leading, ("", named)]) == [(4, 4, 0)]
     assert votes_asked_by("b", leading) == []
-    assert votes_asked_by("b", [*leading, ("", named)]) == [(5, 0, 0)]
+    assert votes_asked_by("b", [*leading, ("", named)]) == [(5, 0, 0), (6, 0, 0)]
 
 
 def test_a_delayed_node_that_still_claims_to_lead_does_not_put_an_election_off():

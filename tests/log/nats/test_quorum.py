@@ -1,4 +1,3 @@
-import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.server.quorum import (
@@ -49,7 +48,6 @@ def test_nor_does_it_inherit_the_long_wait_after_many_failed_calls():
     assert elections.due(own, peers, 100 + ELECTION_S * 1.1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/failed_election_on_starved_cores.md")
 def test_voters_that_need_2_s_for_an_election_have_a_leader_within_4_s():
     """Each call has a newer term, and so ends the election that is under way."""
     elections, called_s, now_s = Elections(), 0.0, 0.0

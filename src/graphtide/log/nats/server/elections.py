@@ -18,11 +18,9 @@ from graphtide.log.nats.server.leadership import (
 )
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
-    NO_ENTRY,
     Elections,
     Presence,
-    is_tied,
-    losing_log,
+    calls_for,
 )
 from graphtide.log.nats.server.raft import (
     call_election,
@@ -30,7 +28,7 @@ from graphtide.log.nats.server.raft import (
     hand_over_metadata,
     hand_over_streams,
 )
-from graphtide.log.nats.server.votes import to_others
+from graphtide.log.nats.server.votes import to_node
 
 _HANDOVER_INTERVAL_S = 0.5
 _HANDOVER_S = 0.15  # for a server to send its handovers, before it is paused
@@ -102,10 +100,8 @@ class Steering:
         for group, next_term in self._elections.due(own, peers, now_s, is_hub).items():
             term = next_term + bool(distant)  # stepping down took one, which may not show yet
             logger.info("calling an election in %s, for term %d", group, term)
-            if is_tied(group, own, peers):
-                call_election(system, group, term, NO_ENTRY, to_others(own.node))
-            else:
-                call_election(system, group, term, losing_log(group, own, peers))
+            for node, call in calls_for(group, term, own, peers).items():
+                call_election(system, group, call, to_node(node))
 
     def _pause(self, server: asyncio.subprocess.Process, is_due: bool) -> None:
         if is_due != self.is_paused:

@@ -4,7 +4,10 @@ JetStream waits 4 to 9 s before it replaces a leader. When two nodes agree that 
 they need not.
 """
 
-from collections.abc import Sequence
+import math
+import random
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,6 +23,11 @@ EntryId = tuple[int, int]  # term and index: the later, the better a log that en
 NO_ENTRY: EntryId = (0, 0)
 
 _LONGEST_ELECTION_S = 10.0
+# One after another: two each for the call's term, the candidate's term and vote, and the voter's
+# term and vote, and one for the winner's first entry.
+_SYNCS_PER_ELECTION = 11
+_QUICK_SYNC_S = 0.05  # with slower ones, an election outlasts `ELECTION_S`
+_SLOWEST_SYNC_S = 1.0  # that waits are stretched for, since a disk may be quick again at once
 _PATIENT_STEPS = 2
 
 
@@ -123,6 +131,7 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     holdings_after: frozenset[int] = frozenset()
     awaited: str = ""  # what keeps its server from starting or voting, in words for an operator
     login: RouteLogin = RouteLogin()
+    groups_age_s: float = 0.0  # since it asked its server for them
     shutdown: ShutdownRecord | None = None  # its own, once it will start no more servers
     kept: dict[str, ShutdownRecord] = {}  # its peers', by node
 
@@ -144,6 +153,29 @@ def _witnesses(own: Presence, peers: Sequence[Presence]) -> list[Presence]:
     return [own, *(peer for peer in peers if peer.groups and peer.node not in _deaf(peers))]
 
 
+def slow_sync_s(nodes: Sequence[Presence]) -> float:
+    """How long a sync takes at the two quickest of them, or 0 if that is too short to matter."""
+    sync_s = _second_least(each.syncs.typical_s for each in nodes)
+    return min(sync_s, _SLOWEST_SYNC_S) if sync_s > _QUICK_SYNC_S else 0.0
+
+
+def _second_least(times_s: Iterable[float]) -> float:
+    """Two voters are enough, so the slowest of three holds nothing up."""
+    return min(max(sorted(times_s)[:2]), _LONGEST_ELECTION_S)
+
+
+class _Pace(NamedTuple):
+    """How slow the voters are."""
+
+    storing_s: float  # that their disks add to an election
+    lag_s: float  # by which what is known of their groups is out of date
+
+    @classmethod
+    def of(cls, voters: Sequence[Presence]) -> "_Pace":
+        storing_s = _SYNCS_PER_ELECTION * slow_sync_s(voters)
+        return cls(storing_s, _second_least(each.groups_age_s for each in voters))
+
+
 class Elections:
     """Finds the groups that should elect a leader now."""
 
@@ -161,7 +193,7 @@ class Elections:
         """
         witnesses, present = _witnesses(own, peers), agreed_present(own, peers)
         is_caller = is_hub or own.node == min(present, default=None)
-        calls = {}
+        calls, pace = {}, _Pace.of(witnesses)
         heard = [each for each in witnesses if each.node in own.hears]
         servers = {view.id for each in heard for view in each.groups.values()}
         for name in own.groups:
@@ -175,15 +207,15 @@ class Elections:
             is_urgent = _is_orphaned(views, servers) or (
                 has_lost_node and not any(view.leader for view in views)
             )
-            if is_caller and can_elect and self._is_due(name, views, now_s, is_urgent):
+            if is_caller and can_elect and self._is_due(name, views, now_s, is_urgent, pace):
                 calls[name] = self._called[name] = max(view.term for view in views) + 1
         if len(witnesses) > 1 and not present and not is_hub:
-            self._cap_waits(witnesses, now_s)
+            self._cap_waits(witnesses, now_s + ELECTION_S + pace.storing_s)
         elif not is_caller:
             self._leaderless.clear()
         return calls
 
-    def _cap_waits(self, witnesses: list[Presence], now_s: float) -> None:
+    def _cap_waits(self, witnesses: list[Presence], latest_s: float) -> None:
         """The nodes disagree for a moment when one returns. That must put no call off.
 
         Nor may that node inherit the long waits that follow calls which failed without it.
@@ -191,7 +223,7 @@ class Elections:
         views = (view for each in witnesses for view in each.groups.items())
         led = {name for name, group in views if group.state == "LEADER"}
         self._leaderless = {
-            name: (min(call_s, now_s + ELECTION_S), ELECTION_S)
+            name: (min(call_s, latest_s), ELECTION_S)
             for name, (call_s, _) in self._leaderless.items()
             if name not in led
         }
@@ -200,19 +232,23 @@ class Elections:
         before, self._members[name] = self._members.get(name, set()), {view.id for view in views}
         return bool(before - self._members[name])
 
-    def _is_due(self, name: str, views: list[RaftGroup], now_s: float, is_urgent: bool) -> bool:
+    def _is_due(
+        self, name: str, views: list[RaftGroup], now_s: float, is_urgent: bool, pace: _Pace
+    ) -> bool:
+        """A call ends any election that is under way, so that must be seen to have had its time."""
         # Followers go on naming a leader that has stepped down, so only its own word counts.
         # Even that is out of date if both others are in a later term, as behind a slow network.
         leaders = (view for view in views if view.state == "LEADER")
         if any(sum(view.term > leader.term for view in views) < 2 for leader in leaders):
             self._leaderless.pop(name, None)
             return False
-        first_call_s = now_s if is_urgent else now_s + ELECTION_S
+        first_call_s = -math.inf if is_urgent else now_s + ELECTION_S + pace.storing_s
         call_s, wait_s = self._leaderless.setdefault(name, (first_call_s, ELECTION_S))
         is_new_tie = _is_tied(views) and views[0].term > self._called.get(name, 0)
-        if now_s < call_s and not is_new_tie:
+        if now_s - pace.lag_s < call_s and not is_new_tie:
             return False
-        self._leaderless[name] = now_s + wait_s, min(wait_s * 1.5, _LONGEST_ELECTION_S)
+        next_wait_s = min(2 * wait_s, _LONGEST_ELECTION_S)
+        self._leaderless[name] = now_s + wait_s + pace.storing_s, next_wait_s
         return True
 
 
@@ -234,9 +270,37 @@ def _is_tied(views: list[RaftGroup]) -> bool:
     return len(views) == 2 and len(ballots) == 1 and views[0].state == "CANDIDATE"
 
 
-def is_tied(group: str, own: Presence, peers: Sequence[Presence]) -> bool:
-    """Then only one of the two should be called. The slower they are, the more often both stand."""
-    return _is_tied([each.groups[group] for each in _witnesses(own, peers) if group in each.groups])
+class Call(NamedTuple):
+    """A request for one server's vote. If its log is longer, it refuses, and soon stands itself."""
+
+    term: int
+    last_entry: EntryId
+    candidate: bytes = NOBODY
+
+
+def calls_for(group: str, term: int, own: Presence, peers: Sequence[Presence]) -> dict[str, Call]:
+    """By node, what begins an election that cannot be tied, however slow the voters are.
+
+    A favourite with the best log is moved to `term`, and so stands in the next. The others are
+    moved to that one, and vote for the favourite in advance. Only a runner-up may stand as well, in
+    case the favourite does not, and it does so one term later. On slow disks that costs time, and
+    is left to a second call. Equal logs take turns by chance, but always alike for the same term.
+    """
+    members = sorted(
+        (each for each in _witnesses(own, peers) if group in each.groups),
+        key=lambda each: each.node,
+    )
+    random.Random(f"{group} {term}").shuffle(members)
+    members.sort(key=lambda each: each.groups[group].last_entry, reverse=True)
+    favourite, runner_up, *_ = members
+    best = favourite.groups[group]
+    vote = Call(term + 1, best.last_entry, best.id.encode())
+    calls = {each.node: vote for each in members} | {favourite.node: Call(term, NO_ENTRY)}
+    is_repeat = not all(each.groups[group].leader for each in members)
+    can_win = runner_up.groups[group].last_entry > losing_log(group, own, peers)
+    if can_win and (is_repeat or not slow_sync_s(members)):
+        calls[runner_up.node] = Call(term + 1, NO_ENTRY)
+    return calls
 
 
 def losing_log(group: str, own: Presence, peers: Sequence[Presence]) -> EntryId:

@@ -1,6 +1,6 @@
 """Looking into one NATS server's Raft groups, hurrying elections, and asking for handovers.
 
-A request for votes that is made here is for a candidate that does not exist, and so never leads.
+The answer to a request for votes that is made here reaches no server, and so is never counted.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import msgspec
 
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.nats.server.accounts import ACCOUNT
-from graphtide.log.nats.server.quorum import NOBODY, EntryId, Holding, RaftGroup
+from graphtide.log.nats.server.quorum import Call, EntryId, Holding, RaftGroup
 from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT, VOTE_REQUESTS
 from graphtide.log.nats.streams import STREAMS
 
@@ -20,6 +20,7 @@ NO_REPLY = "_INBOX.nobody"
 
 _VOTE_REQUEST = struct.Struct("<QQQ8s")  # term, last term, last index, candidate
 _PATIENCE_S = 1.0
+_SYNCS_PER_REPORT = 25  # it takes the lock of each group and stream, and each may be held for two
 
 
 class _RaftReport(msgspec.Struct):
@@ -43,18 +44,18 @@ class _StorageReport(msgspec.Struct):
     data: _Storage = msgspec.field(default_factory=_Storage)
 
 
-async def holdings(system: Log, node: str) -> dict[str, Holding]:
+async def holdings(system: Log, node: str, sync_s: float = 0.0) -> dict[str, Holding]:
     """What the server called `node` holds of each stream. Raises `NoAnswer`."""
-    answer = await inspect_server(system, node, "JSZ", account=ACCOUNT, streams=True)
+    answer = await inspect_server(system, node, "JSZ", sync_s, account=ACCOUNT, streams=True)
     accounts = msgspec.json.decode(answer, type=_StorageReport).data.account_details
     return {each.name: each.state for account in accounts for each in account.stream_detail}
 
 
-async def raft_groups(system: Log, node: str) -> dict[str, RaftGroup]:
+async def raft_groups(system: Log, node: str, sync_s: float = 0.0) -> dict[str, RaftGroup]:
     """The working groups of the server called `node`. Raises `NoAnswer`."""
     groups: dict[str, RaftGroup] = {}
     for account in (SYSTEM_ACCOUNT, ACCOUNT):
-        answer = await inspect_server(system, node, "RAFTZ", account=account)
+        answer = await inspect_server(system, node, "RAFTZ", sync_s, account=account)
         groups |= msgspec.json.decode(answer, type=_RaftReport).data.get(account, {})
     return {name: group for name, group in groups.items() if group.state != "CLOSED"}
 
@@ -86,15 +87,9 @@ async def _groups_if_any(system: Log, node: str) -> dict[str, RaftGroup]:
         return {}
 
 
-def call_election(
-    system: Log, group: str, term: int, last_entry: EntryId, prefix: str = f"{VOTE_REQUESTS}."
-) -> None:
-    """Ask for votes, as a candidate whose log ends at this term and index.
-
-    Members who have more refuse, and soon stand themselves. The others grant it, and do not.
-    The subject's `prefix` decides which servers are asked: by default, all.
-    """
-    request = _VOTE_REQUEST.pack(term, *last_entry, NOBODY)
+def call_election(system: Log, group: str, call: Call, prefix: str = f"{VOTE_REQUESTS}.") -> None:
+    """The subject's `prefix` decides which servers are asked: by default, all."""
+    request = _VOTE_REQUEST.pack(call.term, *call.last_entry, call.candidate)
     system.publish(prefix + group, request, NO_REPLY)
 
 
@@ -106,7 +101,7 @@ def last_entry_of_candidate(request: bytes) -> EntryId:
 
 def end_term(system: Log, group: str, term: int) -> None:
     """Have the leader step down, and nobody stand: all vote for a log that is longer than any."""
-    call_election(system, group, term + 1, (term + 1, 0))
+    call_election(system, group, Call(term + 1, (term + 1, 0)))
 
 
 def hand_over_streams(log: Log, heirs: Sequence[str]) -> None:
@@ -127,7 +122,13 @@ def _preferring(node: str) -> bytes:
     return msgspec.json.encode({"placement": {"preferred": node}})
 
 
-async def inspect_server(system: Log, node: str, report: str, **options: object) -> bytes:
-    """One of the reports of the server called `node`, as JSON. Raises `NoAnswer`."""
+async def inspect_server(
+    system: Log, node: str, report: str, sync_s: float = 0.0, **options: object
+) -> bytes:
+    """One of the reports of the server called `node`, as JSON. Raises `NoAnswer`.
+
+    It waits longer for a server whose disk takes `sync_s` to sync.
+    """
     query = msgspec.json.encode({"server_name": node, "exact_match": True, **options})
-    return (await system.request(f"$SYS.REQ.SERVER.PING.{report}", query, _PATIENCE_S)).body
+    timeout_s = _PATIENCE_S + _SYNCS_PER_REPORT * sync_s
+    return (await system.request(f"$SYS.REQ.SERVER.PING.{report}", query, timeout_s)).body

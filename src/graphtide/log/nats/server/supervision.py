@@ -47,6 +47,7 @@ from graphtide.log.nats.server.quorum import (
     Presence,
     Question,
     RaftGroup,
+    slow_sync_s,
 )
 from graphtide.log.nats.server.raft import holdings, raft_groups
 from graphtide.log.nats.server.rejoin import Cover
@@ -116,7 +117,7 @@ class LogServer:
         self._groups: dict[str, RaftGroup] = {}
         self._holdings: dict[str, Holding] = {}
         self._groups_after = self._holdings_after = frozenset[int]()
-        self._answered_s = 0.0
+        self._answered_s = self._sampled_s = 0.0
         self._heartbeat = secrets.randbits(62)  # so that no answer to an earlier process fits
         self._inspector = Inspector(self._ask())
         self._keeper = Gatekeeper(self._disk, neighbours, len(config.peers), self._ask())
@@ -186,12 +187,16 @@ class LogServer:
             holdings_after=self._holdings_after,
             awaited=self._keeper.awaited,
             login=self._keeper.login,
+            groups_age_s=self._now() - self._sampled_s if groups else 0.0,
             shutdown=self._keeper.shutdown,
             kept=dict(self._keeper.records.kept),
         )
 
     def _reachable(self) -> list[Presence]:
         return self._routes.reachable(self._neighbours.present())
+
+    def _sync_s(self) -> float:
+        return slow_sync_s([self._presence(), *self._neighbours.present()])
 
     def _is_verified(self) -> bool:
         is_through_gate = self._keeper.question(self._groups) is None
@@ -402,8 +407,9 @@ class LogServer:
         backtracking, node = Backtracking(), self._config.node
         while True:
             try:
-                heard = self._neighbours.heartbeats()
-                self._groups, self._groups_after = await raft_groups(system, node), heard
+                heard, asked_s = self._neighbours.heartbeats(), self._now()
+                self._groups = await raft_groups(system, node, self._sync_s())
+                self._groups_after, self._sampled_s = heard, asked_s
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 continue
@@ -427,7 +433,7 @@ class LogServer:
             await asyncio.sleep(_HOLDINGS_INTERVAL_S if is_whole else _DOUBTFUL_INTERVAL_S)
             try:
                 heard = self._neighbours.heartbeats()
-                held = await holdings(system, self._config.node)
+                held = await holdings(system, self._config.node, self._sync_s())
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 self._holdings = {}

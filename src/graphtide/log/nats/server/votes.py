@@ -16,11 +16,12 @@ from graphtide.log.nats.server.rejoin import RejoinGate
 from graphtide.log.nats.server.settings import VOTE_REQUESTS
 
 _RELAYED = "votes"  # followed by the node that sends it on, and the group
+_CALLED = "calls"  # followed by the node that it is for, and the group
 
 
-def to_others(node: str) -> str:
-    """How the subject of a request begins, to reach every server but this node's own."""
-    return f"{_RELAYED}.{node.encode().hex()}."
+def to_node(node: str) -> str:
+    """How the subject of a request begins, to reach only that node's server."""
+    return f"{_CALLED}.{node.encode().hex()}."
 
 
 class VoteRelay:
@@ -28,7 +29,8 @@ class VoteRelay:
 
     def __init__(self, system: Log, node: str, gate: RejoinGate) -> None:
         self._system = system
-        self._prefix = to_others(node)
+        self._node = node
+        self._prefix = f"{_RELAYED}.{node.encode().hex()}."
         self._gate = gate
         self._echoes = Counter[tuple[str, bytes]]()  # what was delivered is also heard here
 
@@ -38,6 +40,7 @@ class VoteRelay:
         with (
             self._system.subscription(f"{VOTE_REQUESTS}.*", self._send_on),
             self._system.subscription(f"{_RELAYED}.*.*", self._deliver),
+            self._system.subscription(f"{to_node(self._node)}*", self._deliver),
         ):
             yield
 
