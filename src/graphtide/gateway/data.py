@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections.abc import Callable, Coroutine
-from contextlib import aclosing
+from contextlib import AsyncExitStack, aclosing
 from functools import partial
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -146,18 +146,29 @@ class DataEndpoints:
         return json_response(LogLocation(self._backend.log_urls))
 
     async def _write(self, request: Request) -> int:
+        async with AsyncExitStack() as held:
+            saving = await self._receive_write(request, held)
+            return await requests.while_connected(request, saving, watch_after_s=0)
+
+    async def _receive_write(
+        self, request: Request, held: AsyncExitStack
+    ) -> Coroutine[Any, Any, int]:
+        """A batch may wait long, as a giant does. Meanwhile it counts only by its size."""
         query, is_arrow = requests.query(request, WriteQuery), requests.is_arrow(request)
         writer = None if query.writer is msgspec.UNSET else query.writer
         sequence = None if query.sequence is msgspec.UNSET else query.sequence
         deadline = Deadline.of(request, query.timeout)
         client = await self._backend.client(deadline.left_s)
         async with self._write_bodies.receive(request, deadline) as body:
+            if len(body) > requests.SMALL_BODY_BYTES:
+                async with deadline.for_room():
+                    room = self._backend.rooms.hold("room", "writes", len(body))
+                    await held.enter_async_context(room)
             batch = check(_updates(body, is_arrow, client.schema), client.schema)
             tables = client.tables_called(None if query.tables is msgspec.UNSET else query.tables)
-            saving = client.forward(
+            return client.forward(
                 batch, writer, sequence, deadline.left_s, deadline.arrived_s, tables
             )
-            return await requests.while_connected(request, saving, watch_after_s=0)
 
     async def _receive_read(
         self, request: Request, is_arrow: bool, deadline: Deadline

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from graphtide.gateway.channel import Hold, Offers
+from graphtide.gateway.messages import MAX_BODY_BYTES
 from graphtide.gateway.requests import BUSY, LARGE_BODIES, Deadline
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import Unavailable
@@ -33,6 +34,7 @@ class Budgets:
         self._slow_bytes = dict.fromkeys(sizes, 0)  # held by reads that have taken over `PROMPT_S`
         # Each body counts as 1. They are apart, so that writes which wait for the log stop no read.
         sizes |= {"read bodies": LARGE_BODIES, "write bodies": LARGE_BODIES}
+        sizes |= {"writes": LARGE_BODIES * MAX_BODY_BYTES}  # once they have been received
         self._budgets = {room: ByteBudget(size) for room, size in sizes.items()}
         self.offers: Offers = {"room": self._take, "slow_room": self._stay}
 

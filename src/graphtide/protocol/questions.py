@@ -72,6 +72,11 @@ class Question(NamedTuple):
     range: int = 0  # of one of its ids, which says what replica to ask first
     caller: int = 0  # not sent. By this a server tells its connections apart
 
+    @property
+    def lane(self) -> tuple[int, int, int]:
+        """Lanes take turns. A gateway is one caller for many, so topics and sizes do too."""
+        return self.caller, self.topic, len(self.body).bit_length() // 3
+
     def encode(self, ticket: int) -> bytes:
         return HEADER.pack(len(self.body), ticket, *self[:3], self.range) + self.body
 

@@ -9,7 +9,8 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
 
 from graphtide.client.read.channel import CHECK_INTERVAL_S, GIBBERISH, Greeting, ServerChannel
@@ -28,6 +29,7 @@ MAX_OPEN = 256  # questions on one link
 RELAYS_TRIED = 2
 
 _CHECKS_AT_ONCE = 10
+_OPEN_PER_FREE_PLACE = 3  # in one lane
 
 
 class QuestionLink(ServerChannel):
@@ -38,13 +40,15 @@ class QuestionLink(ServerChannel):
         self._unfit_until_s = 0.0
         self._tickets = itertools.count()
         self._open: dict[int, tuple[float, Callable[[Reply], None]]] = {}  # with when each left
+        self._lanes: Counter[Hashable] = Counter()  # of those
         self._gathered: list[bytes] = []  # they wait for the pacer, or for the first connection
         self._last_was_shared = False
         self._is_checking = False
 
-    @property
-    def can_be_asked(self) -> bool:
-        return self.is_up and len(self._open) < MAX_OPEN
+    def can_be_asked(self, question: Question) -> bool:
+        """No lane's backlog takes all the places, so another always gets its turn at the server."""
+        free = MAX_OPEN - len(self._open)
+        return self.is_up and self._lanes[question.lane] < _OPEN_PER_FREE_PLACE * free
 
     @property
     def is_late(self) -> bool:
@@ -57,8 +61,15 @@ class QuestionLink(ServerChannel):
         return time.monotonic() < self._unfit_until_s
 
     def ask(self, question: Question, hear: Callable[[Reply], None]) -> None:
-        ticket = next(self._tickets)
-        self._open[ticket] = time.monotonic(), hear
+        def close(reply: Reply) -> None:
+            self._lanes[lane] -= 1
+            if not self._lanes[lane]:
+                del self._lanes[lane]
+            hear(reply)
+
+        ticket, lane = next(self._tickets), question.lane
+        self._lanes[lane] += 1
+        self._open[ticket] = time.monotonic(), close
         self._gathered.append(question.encode(ticket))
         self._pacer.expect(overlapping=len(self._open) > 1 or self._last_was_shared)
         if not self._is_checking:
@@ -187,7 +198,7 @@ class _Inquiry:
             wait_s = min(LATE_AFTER_S, self._left_s())
             self._timer = self._loop.call_later(wait_s, self._tick)
         for link in self._links():
-            if link not in self._asked and link.can_be_asked:
+            if link not in self._asked and link.can_be_asked(self._question):
                 self._asked.add(link)
                 self._awaited.add(link)
                 link.ask(self._question, partial(self._hear, link))
@@ -229,7 +240,7 @@ class _Inquiry:
         if self._left_s() <= 0:
             self.reply.set_result(self._stale or Reply.failure(Outcome.LATER, self._explain()))
             return
-        if all(link in self._asked for link in self._links() if link.can_be_asked):
+        if all(x in self._asked for x in self._links() if x.can_be_asked(self._question)):
             self._asked = self._awaited.copy()
         self.advance()
 

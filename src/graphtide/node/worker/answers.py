@@ -109,8 +109,7 @@ class Answerer:
         if reply:
             job.reply(reply)
             return
-        question = job.question
-        lane = question.caller, question.topic, len(question.body).bit_length() // 3
+        lane = job.question.lane
         self._slow.put(lane, (job, mark, patiently))
         self._loop.call_later(job.until_s - time.monotonic(), self._put_off, lane, job.until_s)
 
