@@ -169,6 +169,27 @@ def test_calls_behind_a_slow_write_end_at_their_timeouts(monkeypatch):
         assert client.add_edges([1], [3]) == 2
 
 
+def test_a_read_behind_a_slow_read_ends_at_its_timeout(monkeypatch):
+    has_begun, may_go_on = threading.Event(), threading.Event()
+
+    def slowly(*arguments):
+        has_begun.set()
+        may_go_on.wait(10)
+        return rows(*arguments)
+
+    with serve() as client:
+        rows, found = client._rows, []
+        monkeypatch.setattr(client, "_rows", slowly)
+        slow = threading.Thread(target=lambda: found.append(client.read(IDS, timeout=0.01)))
+        slow.start()
+        has_begun.wait()
+        with pytest.raises(graphtide.Unavailable, match="busy"):
+            client.read(IDS, timeout=0.01)
+        may_go_on.set()
+        slow.join()
+        assert len(found[0].embeddings) == len(IDS)
+
+
 def test_a_fork_waits_for_the_write_that_is_being_applied(monkeypatch):
     with serve() as client, serve() as other:
         other.add_edges([1, 1], [2, 3])

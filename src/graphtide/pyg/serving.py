@@ -128,6 +128,7 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         self._ended = CLOSED  # why there is no worker, if there is none
         self._worker.on_phase = partial(setattr, self, "_phase")
         self._is_writing = False
+        self._reading: Query | None = None
         _clients.add(self)
         shielded(self._catch_up)
 
@@ -242,10 +243,14 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
                 with (worker := self._catch_up()).publication.visit() as base:
                     assert base is not None
                     self._seen.lift(0, base.position - self._start)
-                    return look(worker, base), base.position - self._start, base.clock
+                    self._reading = query
+                    try:
+                        return look(worker, base), base.position - self._start, base.clock
+                    finally:
+                        self._reading = None
 
         def if_late() -> None:
-            if self._is_writing:
+            if self._is_writing or (self._reading or query) is not query:
                 raise Unavailable(_BUSY.format(query.timeout_s))
 
         return shielded(once_there, query.timeout_s, if_late)
