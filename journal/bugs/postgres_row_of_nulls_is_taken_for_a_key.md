@@ -1,4 +1,4 @@
-# A row of nulls is taken for another partition's key (partly open)
+# A row of nulls is taken for another partition's key
 
 **How it showed.** A new partition got rows before it got `REPLICA IDENTITY FULL`. Then, in another partition, a row was updated whose columns were
 all null but for its key. The connector stopped: "it lacks the old row". With `--dead-letter` the change would be set aside.
@@ -22,8 +22,11 @@ them all, it is whole.
 If they agree, it had no other values. That costs one reading of the tables, and works with the publications that users have already made.
 Its test is `test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys`.
 
-**Still open.** Once that partition has really sent a key for a mapped row, the sums differ, and a row of nulls beside it is a bad record too. The connector would stop, or the graph would differ, in any case.
-`test_a_row_of_nulls_is_told_from_a_key_that_a_default_partition_sends_beside_it` is expected to fail.
+**Third fix.** Once that partition had really sent a key for a mapped row, the sums differed, and a row of nulls beside it was a bad record too. Now the row is also tried against the bounds of the
+partitions that this connection was told are whole. If it is within one, it is that one's. A row that is within a default partition's bounds now always was, so it is a key with no further query.
+Its test is `test_a_row_of_nulls_is_told_from_a_key_that_a_default_partition_sends_beside_it`.
+
+**What cannot be told.** Bounds on an expression or a domain are not evaluated, since that could run another role's code. After a real key there, a row of nulls has the same bytes as one, and is a bad record with that reason.
 
 **Tried: publishing without `publish_via_partition_root`.** On PostgreSQL 15 each change then names its partition, and a key is marked as a key (`K`) and a row of nulls as whole (`O`). That settles the case. It was not adopted, since it would
 add a second way of decoding and remove none:

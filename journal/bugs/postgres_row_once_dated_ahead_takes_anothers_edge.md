@@ -1,12 +1,19 @@
-# A PostgreSQL row that was too far ahead is later taken for added
+# A PostgreSQL row that was too far ahead was later taken for added
 
-**Open.** Suspected by the author of the connectors' fixes, and reproduced by their tester.
+**Found by.** Suspected by the author of the connectors' fixes, and reproduced by their tester.
 
-**How it shows.** A row is a dead letter, as over a day ahead. Once its time is allowed, an update of another column does not add its edge. Its delete removes another row's edge that has the same ends, kind and time.
+**How it showed.** A row was a dead letter, as over a day ahead. Once its time was allowed, an update of another column did not add its edge. Its delete removed another row's edge that had the same ends, kind and time.
 
-**Cause.** An old row is judged by today's clock, and not by the one that it met. The connector keeps nothing for each row.
+**Cause.** An old row was judged by today's clock, and not by the one that it met. The connector kept nothing for each row.
 
-**Options, not tried.** Stop at such a row even with `--dead-letter`, as for soft deletes: one date in the year 9999 would then stop a slot for good.
-Or keep the refused rows in a table beside the first copy's, in step with the bookmark, which has no room for them.
+**The same mistake elsewhere.** An update that lacks its old row is set aside, and so its new row was never added either. A row with bad values is safe, since it is as bad when it is deleted. A vertex's row is safe, since features are set and not counted.
 
-**Test.** `test_the_delete_of_a_tables_row_that_was_too_far_ahead_removes_no_edge` is expected to fail. It shows the cause in the mapper, without a database.
+**Fix.** Such edges are counted in the table `SLOT_held`. Each change's steps are saved under its offset before a bookmark passes it, and the bookmark has their total, up to 127, so that a lost table stops the connector.
+A change of a held row removes nothing. An update adds one that was too far ahead. Whether the graph has the edge of the other kind is not known, so its delete is a bad record too. A truncation clears its tables' counts.
+
+**Test.** `tests/connectors/postgres/test_held_rows.py`.
+
+**Cost.** A table that stays in the user's database, a commit for each batch that changes it, and an entry in the connector's memory for each held edge. Rows that an earlier release set aside are not in it.
+
+**Options.** Stopping at such a row even with `--dead-letter` would let one date in the year 9999 stop a slot for good. A file would tie the connector to a machine.
+Adding the new row of an update that lacks its old one would double the edge whenever only other columns had changed.

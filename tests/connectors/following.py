@@ -29,8 +29,9 @@ from graphtide.log.named_writers import list_writers
 from graphtide.log.sequencer.sources import SOURCE_PREFIX
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
-from tests.connectors import zombie
 from tests.e2e.rig import PATIENCE_S, Rig
+
+ZOMBIE = str(Path(__file__).with_name("zombie.py"))
 
 
 @dataclass
@@ -105,10 +106,10 @@ class Connector:
     """`graphtide ingest --follow`, with no more than the write token."""
 
     def __init__(
-        self, rig: Rig, stem: Path, mapping: str, *words: object, can_pause: bool = False
+        self, rig: Rig, stem: Path, mapping: str, *words: object, script: str | None = None
     ) -> None:
-        """One that `can_pause` does so as `zombie.py` says."""
-        program = [zombie.__file__] if can_pause else ["-m", "graphtide"]
+        """A `script`, such as `ZOMBIE`, runs in place of the command."""
+        program = [script] if script else ["-m", "graphtide"]
         stem.with_suffix(".toml").write_text(mapping)
         self._log = stem.with_suffix(".log")
         cluster = access(rig.folder, None, None)
@@ -161,12 +162,12 @@ class Connectors:
         self.beside = [GRAPH, *sources_in(rig)]
         self.started: list[Connector] = []
 
-    def start(self, mapping: str, *words: object, can_pause: bool = False) -> Connector:
+    def start(self, mapping: str, *words: object, script: str | None = None) -> Connector:
         stem = self._folder / f"connector-{len(self.started)}"
         if "beside =" not in mapping:
             line = f"beside = {json.dumps(self.beside)}\n"
             mapping = re.sub(r"\[(kafka|postgres)]\n", lambda header: header[0] + line, mapping)
-        self.started.append(Connector(self._rig, stem, mapping, *words, can_pause=can_pause))
+        self.started.append(Connector(self._rig, stem, mapping, *words, script=script))
         return self.started[-1]
 
 

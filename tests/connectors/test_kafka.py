@@ -47,6 +47,7 @@ from tests.connectors.brokers import (
     tls_proxy,
 )
 from tests.connectors.following import (
+    ZOMBIE,
     Connector,
     Connectors,
     Graph,
@@ -202,7 +203,7 @@ def test_kills_rebalances_a_zombie_and_an_outage_lose_and_double_nothing(
             first.kill()
             first = start("first")
         zombie = connectors.start(
-            mapping(broker.address, topic, 'client.id = "zombie"'), "--rate", 300, can_pause=True
+            mapping(broker.address, topic, 'client.id = "zombie"'), "--rate", 300, script=ZOMBIE
         )
         await_progress(zombie)
         leave_behind(zombie, broker, topic)  # so that it holds records when it is paused

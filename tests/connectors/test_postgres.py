@@ -21,6 +21,7 @@ import pytest
 from tests.cluster.waiting import eventually
 from tests.connectors.databases import Server, open_server
 from tests.connectors.following import (
+    ZOMBIE,
     Connector,
     Connectors,
     Graph,
@@ -152,9 +153,9 @@ def test_kills_of_the_connector_the_database_and_the_cluster_lose_and_double_not
     server.run(SHOP)
     text, choices = mapping(server, "shop", SHOP_ENTRIES), random.Random(2)
 
-    def start(*words: object, can_pause: bool = False) -> Connector:
+    def start(*words: object, script: str | None = None) -> Connector:
         rows = choices.randint(50, 300)
-        return connectors.start(text, "--batch-rows", rows, *words, can_pause=can_pause)
+        return connectors.start(text, "--batch-rows", rows, *words, script=script)
 
     with changing(server):
         with server.connect() as blocker, blocker.transaction():
@@ -173,7 +174,7 @@ def test_kills_of_the_connector_the_database_and_the_cluster_lose_and_double_not
             time.sleep(choices.uniform(0, 0.05))
             connector.kill()
 
-        zombie = start("--rate", 100, can_pause=True)  # it cannot keep up, so it holds changes
+        zombie = start("--rate", 100, script=ZOMBIE)  # it cannot keep up, so it holds changes
         await_progress(zombie)
         zombie.process.send_signal(signal.SIGUSR1)
         eventually(lambda: psutil.Process(zombie.process.pid).status() == psutil.STATUS_STOPPED)

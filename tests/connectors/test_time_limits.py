@@ -11,12 +11,10 @@ from graphtide.connectors.kafka.memo import PartitionMemo
 from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.catalogue import ShapeChecksums
-from graphtide.connectors.postgres.memo import SlotMemo
+from graphtide.connectors.postgres.memo import MOST_HELD, SlotMemo
 from graphtide.connectors.postgres.sums import LANES
-from graphtide.connectors.rows import BatchBuilder, RowMapper
 from graphtide.connectors.streams import OffsetBookmark, SourceError, TimeLimit
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
-from graphtide.protocol.errors import InvalidInput
 from tests.connectors.envelopes import Make, dsts, put
 from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
@@ -76,7 +74,7 @@ def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
     long, short = 2**62, 2**31
     shape, sample = ShapeChecksums(long, long, long), RecordSample(short, short)
     memos = [
-        SlotMemo(long, long, shape, (short,) * LANES, long, long, short),
+        SlotMemo(long, long, shape, (short,) * LANES, long, long, short, held=MOST_HELD),
         PartitionMemo(
             bytes(8), short, sample, long, long, long, short, bytes(16), short, long, short
         ),
@@ -100,16 +98,3 @@ def test_a_whole_topic_rebuilds_the_state_though_a_row_was_too_far_ahead(make: M
         put(scene, pk, 2, after={"a": 1, "b": pk, "at": 15})
         scene.follow()
     assert dsts(scene) == [2]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/postgres_row_once_dated_ahead_takes_anothers_edge.md",
-)
-def test_the_delete_of_a_tables_row_that_was_too_far_ahead_removes_no_edge() -> None:
-    mapper, row = RowMapper([replace(PLAIN, table="t")]), {"a": 1, "b": 2, "at": 15}
-    with pytest.raises(InvalidInput):
-        mapper.change(None, row, BatchBuilder(TIMED, lambda time: time <= 10))
-    mapper.change(row, None, later := BatchBuilder(TIMED, lambda time: time <= 20))
-    assert later.length() == (0, 0)

@@ -43,6 +43,10 @@ _BOOLEANS = {b"t": 1.0, b"f": 0.0}
 _NAMES = (str, tuple, bytes, int, type(None))  # of a type. Others may equal an int, or not hash.
 
 
+class TooFarAhead(InvalidInput):
+    """The only refusal that does not hold for good."""
+
+
 class BatchBuilder:
     """Updates that wait for a batch. What raises `InvalidInput` has added nothing."""
 
@@ -152,7 +156,7 @@ class BatchBuilder:
     def _add_times(self, times: list[int]) -> None:
         """For the updates that are about to be added."""
         if not self.accepts_time(max(times)):
-            raise InvalidInput(too_far_ahead(np.array(times)).reason)
+            raise TooFarAhead(too_far_ahead(np.array(times)).reason)
         self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
 
     def _take_times(self, updates: int) -> Int64s:

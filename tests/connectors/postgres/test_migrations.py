@@ -287,7 +287,6 @@ def test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_se
     shop.assert_in_step(connector)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/postgres_row_of_nulls_is_taken_for_a_key.md")
 def test_a_row_of_nulls_is_told_from_a_key_that_a_default_partition_sends_beside_it(
     shop: Shop, tmp_path: Path
 ) -> None:

@@ -1,8 +1,8 @@
-"""Whether a partition's bounds show that a row is not its own.
+"""Whether a partition's bounds show that a row is its own, or is not.
 
 Bounds change only when a partition is attached, which leads to a comparison. A default partition's
-change with every new sibling, so they show nothing. Nor do expressions or domains, even in arrays:
-evaluating them could run another role's code.
+narrow with every new sibling, so a row that is outside them now may have been within. Expressions
+and domains, even in arrays, show nothing: evaluating them could run another role's code.
 """
 
 from psycopg import sql
@@ -16,7 +16,8 @@ _BOUNDED_COLUMNS = """
         AND NOT EXISTS (
             SELECT FROM pg_type cell
             WHERE cell.typarray = atttypid AND cell.typtype NOT IN ('b', 'e'))
-        AND attcollation = typcollation AND NOT EXISTS (
+        AND attcollation = typcollation,
+        EXISTS (
             SELECT FROM pg_partition_ancestors(%(oid)s::oid)
                 JOIN pg_partitioned_table ON partdefid = relid)
     FROM pg_partition_ancestors(%(oid)s::oid) JOIN pg_partitioned_table ON partrelid = relid
@@ -26,14 +27,14 @@ _BOUNDED_COLUMNS = """
 """
 
 
-def is_outside(database: Database, partition: int, row: Row) -> bool:
-    """False unless that is certain, as when the row lacks a column that the bounds are on."""
+def is_within(database: Database, partition: int, row: Row) -> bool | None:
+    """None unless that is certain, as when the row lacks a column that the bounds are on."""
     columns = database.execute(_BOUNDED_COLUMNS, {"oid": partition}).fetchall()
-    if not columns or not all(is_plain and name in row for name, _, is_plain in columns):
-        return False
+    if not columns or not all(is_plain and name in row for name, _, is_plain, _ in columns):
+        return None
     cells = (
         sql.SQL("{}::{} AS {}").format(row[name].decode(), sql.SQL(kind), sql.Identifier(name))
-        for name, kind in {name: kind for name, kind, _ in columns}.items()
+        for name, kind in {name: kind for name, kind, *_ in columns}.items()
     )
     with database.transaction():
         database.execute(YIELD_TO_MIGRATIONS)
@@ -41,6 +42,8 @@ def is_outside(database: Database, partition: int, row: Row) -> bool:
             "SELECT pg_get_partition_constraintdef(%s::oid)", [partition]
         )
         query = sql.SQL("SELECT {} FROM (SELECT {}) cells").format(
-            sql.SQL(bounds or "true"), sql.SQL(", ").join(cells)
+            sql.SQL(bounds or "NULL"), sql.SQL(", ").join(cells)
         )
-        return database.execute(query).fetchone() == (False,)
+        [(verdict,)] = database.execute(query)
+    is_default = columns[0][-1]
+    return None if verdict is None or (is_default and not verdict) else bool(verdict)

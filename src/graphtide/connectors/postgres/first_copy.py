@@ -13,17 +13,20 @@ valid by then. So dead letters are staged too, in rows without an LSN, and writt
 
 import logging
 import secrets
+from collections import Counter
 from collections.abc import Collection, Iterator
 from hashlib import sha256
 from typing import Any
 
 import msgspec
-from psycopg import sql
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
-from graphtide.connectors.mapping import has_edges
+from graphtide.connectors.mapping import Edges, has_edges
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
+from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows
+from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember
+from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
 from graphtide.connectors.postgres.sums import NO_ROWS, added
@@ -43,7 +46,6 @@ from graphtide.connectors.streams import (
     SourceError,
     Stream,
 )
-from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import decode, most_updates
 
 _Letter = tuple[str, str, bytes]  # a table's name, the reason and the record
@@ -53,12 +55,6 @@ _STAGED_IN_THE_ROOM = 32
 _LEAST_STAGED_ROWS = 100  # in a batch, since the room may be small for just a moment
 _WHERE = "the first copy"
 _CLAIMED = "The first copy of a Graphtide connector, claim "
-_TABLES = """
-    SELECT relnamespace::regnamespace::text, coalesce(obj_description(oid, 'pg_class'), ''),
-        relkind = 'r' AND pg_get_userbyid(relowner) = current_user
-    FROM pg_class WHERE relname = %s
-        AND (pg_table_is_visible(oid) OR starts_with(obj_description(oid, 'pg_class'), %s))
-"""
 _REWRITTEN = """
     SELECT oid::regclass::text FROM pg_class WHERE oid = ANY(%s::oid[])
         AND relkind = 'r' AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)
@@ -82,8 +78,8 @@ class FirstCopy:
         self._destination = destination
         self._beside = beside
         self._has_edges = any(has_edges(table.mapper.entries) for table in catalogue.tables)
-        self._name = f"{slot.name}_copy"
-        self._table: sql.Composable = sql.Identifier(self._name)
+        self._table = OwnTable(self._database, f"{slot.name}_copy", _CLAIMED)
+        self._held = HeldTable(self._database, slot.name)
 
     def complete(self) -> None:
         """Do whatever is left of it. Until a row has been sent, each try starts afresh."""
@@ -95,10 +91,10 @@ class FirstCopy:
             self._apply(self._index())
             return
         self._admit(self._has_edges)  # for a slot that an earlier release began
-        if self._find_own() and (index := self._index()):
+        if self._table.find() and (index := self._index()):
             lsn = index[0][1]
             if self._stream.applied >= (lsn, 0):
-                self._drop()
+                self._table.drop()
             elif self._stream.bookmarked[0] >= lsn - 1:  # or it was staged for a later slot
                 self._apply(index)
 
@@ -116,7 +112,7 @@ class FirstCopy:
     def _claim(self) -> None:
         """Move the bookmark, which stops any process that still holds an earlier copy."""
         claim = memo_of(self._stream).copy or secrets.randbits(63)
-        found = self._database.execute(_TABLES, [self._name, _CLAIMED]).fetchall()
+        found = self._table.namesakes()
         comments = {comment if is_own else "" for _, comment, is_own in found}
         if self._slot.confirmed_lsn() is not None and comments != {f"{_CLAIMED}{claim}"}:
             raise SourceError(
@@ -127,7 +123,7 @@ class FirstCopy:
         # Another cluster's copy is of no use without its slot.
         if not all(comment.startswith(_CLAIMED) for comment in comments):
             raise SourceError(
-                f"the table {self._name} is in the way: drop it, or name another slot"
+                f"the table {self._table.name} is in the way: drop it, or name another slot"
             )
         remember(self._stream, copy=claim)
         self._send_up_to(0, self._stream.bookmarked[1] + 1)
@@ -137,34 +133,33 @@ class FirstCopy:
         room = self._destination.submit(self._destination.sender.room()).result()
         most = min(SMALL_BATCH_ROWS, max(_LEAST_STAGED_ROWS, room // _STAGED_IN_THE_ROOM))
         self._slot.drop()
-        if self._find_own():
-            self._drop()
+        self._table.drop()
         publish(self._database, self._slot.name, self._catalogue.tables)
         check_published(self._database, self._slot.name, self._catalogue.tables)
         with self._database.transaction():
-            self._execute("SET LOCAL synchronous_commit = on")
-            self._execute("CREATE TABLE {} (number bigint PRIMARY KEY, lsn bigint, batch bytea)")
-            comment = f"{_CLAIMED}{memo_of(self._stream).copy}"
-            self._execute(f"COMMENT ON TABLE {{}} IS '{comment}'")
-        self._find_own()
+            self._table.execute("SET LOCAL synchronous_commit = on")
+            columns = "number bigint PRIMARY KEY, lsn bigint, batch bytea"
+            self._table.create(columns, memo_of(self._stream).copy)
         logger.info("copying the tables")
         try:
             self._stage(most, *self._slot.create())
             self._admit(self._has_edges)
         except (BadRecord, NotAdmitted):  # no reason to keep the server's log meanwhile
             self._slot.drop()
-            self._drop()
+            self._table.drop()
             raise
 
     def _stage(self, most: int, lsn: int, snapshot: str) -> None:
         """All or nothing, in batches of up to `most` updates."""
         with reading(self._database, self._catalogue.tables, snapshot):
-            self._execute("SET LOCAL synchronous_commit = on")
+            self._table.execute("SET LOCAL synchronous_commit = on")
             shape = self._catalogue.shape()
             if found := self._database.execute(_REWRITTEN, [list(shape.parts)]).fetchone():
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
+            entries = (each for table in self._catalogue.tables for each in table.mapper.entries)
+            self._held.begin(any(isinstance(each, Edges) and each.time for each in entries))
             for table in self._catalogue.tables:
                 for batch, checksums, letters in self._batches(table, most):
                     self._insert(digests, lsn, batch)
@@ -172,9 +167,10 @@ class FirstCopy:
                         self._insert(digests, None, msgspec.msgpack.encode(letters))
                     rows = added(rows, table.lane, checksums)
         remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
+        remember(self._stream, held=self._held.total)
 
     def _insert(self, index: list[tuple[Any, ...]], lsn: int | None, content: bytes) -> None:
-        self._execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), lsn, content)
+        self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), lsn, content)
         index.append((len(index), lsn, sha256(content).digest()))
 
     def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int, list[_Letter]]]:
@@ -182,19 +178,22 @@ class FirstCopy:
         out = BatchBuilder(self._destination.schema, self._destination.accepts_time)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
         count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
-        for rows in read_rows(self._database, table, max(1, count), markers):
-            letters: list[_Letter] = []
+        held_rows = HeldRows([table], self._held.counts)
+        for number, rows in enumerate(read_rows(self._database, table, max(1, count), markers)):
+            letters, held = list[_Letter](), Counter[HeldEdge]()
             for row in rows:
                 if markers:
                     refuse_soft_delete(row, table)
-                try:
-                    table.mapper.change(None, row, out)
-                except InvalidInput as error:
+                steps, error = held_rows.change(table.mapper, None, row, out)
+                if error:
+                    held.update(steps)
                     record = table.as_record(None, row)
                     reason = f"{error}, in {record.decode():.200}"
                     if self._destination.dead_letters is None:
                         self._destination.reject(table.name, _WHERE, reason, record)
                     letters.append((table.name, reason, record))
+            self._held.add((0, number), held)
+            self._held.insert()
             yield out.take(out.length()), sum(map(table.checksum, rows)), letters
 
     def _apply(self, index: list[tuple[Any, ...]]) -> None:
@@ -204,14 +203,14 @@ class FirstCopy:
         lsn = index[0][1]
         for number, is_batch, digest in index:
             if stream.reach((lsn - 1, number)):  # just before the first change that is streamed
-                found = self._execute("SELECT batch FROM {} WHERE number = %s", number)
+                found = self._table.execute("SELECT batch FROM {} WHERE number = %s", number)
                 self._require_intact([sha256(batch).digest() for (batch,) in found] == [digest])
                 if is_batch:
                     stream.out.extend(decode(found[0][0], stream.out.schema))
                 else:
                     self._reject(msgspec.msgpack.decode(found[0][0], type=list[_Letter]))
         self._send_up_to(lsn, 0)
-        self._drop()
+        self._table.drop()
 
     def _reject(self, letters: list[_Letter]) -> None:
         self._stream.flush(even_if_empty=True)  # a batch precedes them, so this names the copy
@@ -222,8 +221,8 @@ class FirstCopy:
     def _require_intact(self, is_intact: bool) -> None:
         if not is_intact:
             raise SourceError(
-                f"the table {self._name} no longer holds the copy that was staged in it. Follow a "
-                "new slot into an empty cluster"
+                f"the table {self._table.name} no longer holds the copy that was staged in it. "
+                "Follow a new slot into an empty cluster"
             )
 
     def _send_up_to(self, lsn: int, number: int) -> None:
@@ -231,25 +230,8 @@ class FirstCopy:
         self._stream.flush(even_if_empty=True)
         self._stream.wait()
 
-    def _find_own(self) -> bool:
-        """Reading a table or view that another role has made could run that role's code."""
-        for schema, _, is_own in self._database.execute(_TABLES, [self._name, _CLAIMED]):
-            if is_own:
-                self._table = sql.SQL(".").join([sql.SQL(schema), sql.Identifier(self._name)])
-                return True
-        return False
-
     def _index(self) -> list[tuple[Any, ...]]:
-        return self._execute("SELECT number, lsn, sha256(batch) FROM {} ORDER BY number")
-
-    def _drop(self) -> None:
-        self._execute("DROP TABLE {}")
-
-    def _execute(self, template: str, *values: object) -> list[tuple[Any, ...]]:
-        """With the staging table's name in place of `{}`."""
-        query = sql.SQL(template).format(self._table)
-        cursor = self._database.execute(query, values or None, binary=bool(values))
-        return cursor.fetchall() if cursor.description else []
+        return self._table.execute("SELECT number, lsn, sha256(batch) FROM {} ORDER BY number")
 
 
 def _digest(index: list[tuple[Any, ...]]) -> int:

@@ -10,13 +10,15 @@ from itertools import chain
 from msgspec import convert
 from msgspec.structs import replace
 
-from graphtide.connectors.postgres.bounds import is_outside
+from graphtide.connectors.postgres.bounds import is_within
 from graphtide.connectors.postgres.catalogue import (
     ShapeChanged,
     ShapeChecksums,
     TableCatalogue,
     TableShape,
 )
+from graphtide.connectors.postgres.held_rows import HeldRows, Steps
+from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.pgoutput import (
@@ -56,6 +58,7 @@ class SlotFollower:
         self,
         catalogue: TableCatalogue,
         stream: Stream,
+        held: HeldTable,
         shape: TableShape,
         compared_lsn: int,
         oldest_xid: int | None,
@@ -85,7 +88,8 @@ class SlotFollower:
             self._by_type[source.type].append(source)
         self._net_rows: dict[VertexTable, NetRows] = {}
         self._warning = ""
-        stream.check_source = self.check_shape
+        self._held, self._held_rows = held, HeldRows(catalogue.tables, held.counts)
+        stream.check_source = self._prepare_bookmark
         stream.finish_memo = self._name_waiting_commit
 
     def redo_if_keys_differ(self, splits: list[tuple[int, ShapeChecksums | None]]) -> None:
@@ -126,6 +130,10 @@ class SlotFollower:
             logger.warning("%s", warning)
         self._warning = warning
 
+    def _prepare_bookmark(self) -> None:
+        self.check_shape()
+        self._held.save()
+
     def _take_change(self, change: Change) -> None:
         self._check_partition(change)
         if change.lacks_old_row and change.key_of and self._is_whole(change):
@@ -153,12 +161,15 @@ class SlotFollower:
             reason = "a truncation names no rows, so use DELETE"
             for each in change.truncated:
                 self._reject(change.offset, each, reason, b"TRUNCATE")
+            self._hold(change.offset, self._held_rows.truncation(change.truncated))
         elif change.lacks_old_row:
             self.unequal_lanes = {*self.unequal_lanes, table.lane}
             with suppress(InvalidInput):  # it is set aside either way
                 mapper.change(old, new, self._stream.out)
             reason = "it lacks the old row: give the table and its partitions REPLICA IDENTITY FULL"
             self._reject(change.offset, table, reason, table.as_record(old, new, key=old or ()))
+            steps = self._held_rows.without_old_row(table, new, self._stream.out.schema)
+            self._hold(change.offset, steps)
         else:
             self._map(change.offset, table, mapper, old, new)
 
@@ -242,7 +253,10 @@ class SlotFollower:
         if change.offset[0] < self.summed_lsn and self._has_true_sum(change.table):
             return True
         database, old = self._catalogue.database, change.old or {}
-        return all(is_outside(database, each, old) for each in change.key_of)
+        verdicts = {is_within(database, each, old) for each in change.key_of}
+        if True in verdicts or None not in verdicts:
+            return True not in verdicts
+        return any(is_within(database, each, old) for each in change.row_of)
 
     def _has_true_sum(self, table: MappedTable) -> bool:
         return table.lane not in self.unequal_lanes and self._memo.compared is not Compared.ACCEPTED
@@ -319,10 +333,15 @@ class SlotFollower:
         old: Row | None,
         new: Row | None,
     ) -> None:
-        try:
-            mapper.change(old, new, self._stream.out)
-        except InvalidInput as error:
-            self._reject(offset, table, str(error), table.as_record(old, new))
+        steps, problem = self._held_rows.change(mapper, old, new, self._stream.out)
+        if problem:
+            self._reject(offset, table, str(problem), table.as_record(old, new))
+        self._hold(offset, steps)
+
+    def _hold(self, offset: Offset, steps: Steps) -> None:
+        self._held.add(offset, steps)
+        if self._held.total != self._memo.held and offset >= self._stream.bookmarked:
+            self._stream.memo = self._memo = replace(self._memo, held=self._held.total)
 
     def _reject(self, offset: Offset, table: MappedTable, reason: str, record: bytes) -> None:
         where = f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"

@@ -8,6 +8,8 @@ from graphtide.connectors.postgres.catalogue import ShapeChecksums
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums
 from graphtide.connectors.streams import Stream
 
+MOST_HELD = 127  # that a memo counts, in one byte
+
 
 class Compared(IntEnum):
     """What the last comparison found, until the stream has reached the moment of it."""
@@ -20,7 +22,7 @@ class Compared(IntEnum):
 class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """As of the bookmark's end. Bookmarks from before there were memos have only the defaults.
 
-    A bookmark holds two of these, and then has only 3 bytes to spare.
+    A bookmark holds two of these, and then has only a byte to spare.
     """
 
     mapping: int = 0  # a checksum of its entries
@@ -31,6 +33,7 @@ class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     commit_us: int = 0
     xid: int = 0  # of the last that queries could not see yet, or else of that one
     compared: Compared = Compared.PASSED
+    held: int = 0  # the total of `HeldTable`
 
 
 def memo_of(stream: Stream) -> SlotMemo:

@@ -43,6 +43,7 @@ class Change(msgspec.Struct, gc=False):
     lacks_old_row: bool = False  # then `old` has at most a key
     is_doubtful: bool = False  # that is so only if it is from an earlier transaction's partition
     key_of: tuple[int, ...] = ()  # if `old` came as a whole row: the partitions whose key it may be
+    row_of: tuple[int, ...] = ()  # and then those whose whole row it may be
     partition: int | None = None  # if it was announced with this change
     truncated: tuple[MappedTable, ...] = ()  # if it is a truncation: `table`, and any others
 
@@ -79,6 +80,7 @@ class Decoder:
         self._announced: _Relation | None = None  # last, and since the last change
         # By table, the keys of those of its partitions that send no more than that.
         self._keys: dict[int, dict[int, _Key]] = {oid: {} for oid in self._tables}
+        self._partitions: dict[int, set[int]] = {oid: set() for oid in self._tables}  # announced
 
     def take(self, message: bytes) -> Change | TransactionCommit | None:
         kind = message[0]
@@ -109,6 +111,7 @@ class Decoder:
             return change
         if self._announced and self._announced.oid != table.oid:
             change.partition = self._announced.oid
+            self._partitions[table.oid].add(change.partition)
             self._keys[table.oid].pop(change.partition, None)
             if self._announced.key is not None:
                 self._keys[table.oid][change.partition] = _Key(
@@ -143,7 +146,9 @@ class Decoder:
                 key.transaction is self.transaction for key in keys.values()
             )
             change.is_doubtful = change.lacks_old_row and not is_sure
-            change.key_of = tuple(keys) if is_whole else ()
+            if is_whole:
+                others = self._partitions[change.table.oid] - self._keys[change.table.oid].keys()
+                change.key_of, change.row_of = tuple(keys), () if change.partition else (*others,)
         change.old = row
         if message[0] == _UPDATE:
             change.new = row | _row(message, end + 1, columns)[0]

@@ -23,6 +23,7 @@ from graphtide.connectors.postgres.comparison import (
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
 from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollower
+from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
@@ -156,16 +157,17 @@ class PostgresSource:
         """Returns one for a shape under which the graph is in step with the tables."""
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
+        (held := HeldTable(catalogue.database, self._slot)).load(stream)
         causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
         if memo_of(stream).compared and not causes:
             causes = ["there was a migration"]
         if not (cause := self._doubt or "; ".join(causes)):
-            return SlotFollower(catalogue, stream, shape, 0, slot.oldest_xid())
+            return SlotFollower(catalogue, stream, held, shape, 0, slot.oldest_xid())
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
             raise ShapeChanged(shape.difference(found.shape))
         self._doubt, self._unequal_lanes = "", {}
-        return SlotFollower(catalogue, stream, found.shape, found.lsn, slot.oldest_xid())
+        return SlotFollower(catalogue, stream, held, found.shape, found.lsn, slot.oldest_xid())
 
     def _answer(
         self, follower: SlotFollower, catalogue: TableCatalogue, slot: Slot, stream: Stream

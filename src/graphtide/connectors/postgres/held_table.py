@@ -1,0 +1,130 @@
+"""The table that lets the counts of held rows outlive a process. A bookmark has no room for them.
+
+It has each change's steps, under that change's offset, and gets them before a bookmark passes that.
+So the table fits a bookmark whether or not its batch was applied. The memo has their total, which
+shows if the table has been lost.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from psycopg.errors import InsufficientPrivilege, InvalidSchemaName
+
+from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.held_rows import HeldEdge, Steps
+from graphtide.connectors.postgres.memo import MOST_HELD, memo_of
+from graphtide.connectors.postgres.own_table import OwnTable
+from graphtide.connectors.streams import BEGINNING, Offset, SourceError, Stream
+
+_PURPOSE = "The rows that a Graphtide connector has set aside"
+_COLUMNS = """lsn bigint, number bigint, relation bigint, digest bytea, is_doubtful boolean,
+    step bigint, PRIMARY KEY (lsn, number, relation, digest, is_doubtful)"""
+_INSERT = """
+    INSERT INTO {} SELECT * FROM
+        unnest(%s::int8[], %s::int8[], %s::int8[], %s::bytea[], %s::bool[], %s::int8[])
+"""
+_DELETE = "DELETE FROM {} WHERE (lsn, number) = (%s, %s)"
+_LATER = "SELECT * FROM {} WHERE (lsn, number) >= (%s, %s)"
+_COUNTS = """
+    SELECT relation, digest, is_doubtful, sum(step)::int8 FROM {} WHERE (lsn, number) < (%s, %s)
+    GROUP BY 1, 2, 3 HAVING sum(step) <> 0
+"""
+_FORGET_SETTLED = """
+    DELETE FROM {0} WHERE (lsn, number) < (%s, %s) AND (relation, digest, is_doubtful) IN (
+        SELECT relation, digest, is_doubtful FROM {0} WHERE (lsn, number) < (%s, %s)
+        GROUP BY 1, 2, 3 HAVING sum(step) = 0)
+"""
+
+
+class HeldTable:
+    """For one connection, which has the slot's lock. Any call may raise `SourceError`."""
+
+    def __init__(self, database: Database, slot: str) -> None:
+        self.counts = Counter[HeldEdge]()
+        self._database = database
+        self._table = OwnTable(database, f"{slot}_held", _PURPOSE)
+        self._total = 0
+        self._bookmarked = BEGINNING
+        self._later: dict[Offset, Steps] = {}  # that are saved, of changes that will be read again
+        self._unsaved: list[tuple[object, ...]] = []
+
+    @property
+    def total(self) -> int:
+        """As the memo has it."""
+        return min(self._total, MOST_HELD)
+
+    def begin(self, is_likely_needed: bool) -> None:
+        """For a new slot. The role may lose its right to make tables after the first copy."""
+        self._table.drop()
+        if is_likely_needed:
+            self._create()
+
+    def load(self, stream: Stream) -> None:
+        """As of where the stream goes on."""
+        table, self._bookmarked = self._table, stream.bookmarked
+        if table.find():
+            found = table.execute(_COUNTS, *stream.applied)
+            self._count({HeldEdge(*edge): count for *edge, count in found})
+            for lsn, number, *edge, step in table.execute(_LATER, *stream.applied):
+                self._later.setdefault((lsn, number), {})[HeldEdge(*edge)] = step
+            with self._committing():
+                table.execute(_FORGET_SETTLED, *stream.applied, *stream.applied)
+        repeated = (
+            sum(steps.values()) for at, steps in self._later.items() if at < self._bookmarked
+        )
+        if min(self._total + sum(repeated), MOST_HELD) != memo_of(stream).held:
+            raise SourceError(
+                f"the table {table.name} no longer lists the rows that were set aside, or is "
+                "another role's, so deleting one of them could remove another row's edge. Put it "
+                "back, or follow a new slot into an empty cluster"
+            )
+
+    def add(self, offset: Offset, steps: Steps) -> None:
+        """For every change, once any dead letter of it is written."""
+        steps = {edge: step for edge, step in steps.items() if step}
+        saved = self._later.pop(offset, {})
+        if offset < self._bookmarked:
+            steps = saved
+        elif steps != saved:
+            if saved:  # an earlier connection took a row of nulls for a key
+                with self._committing():
+                    self._table.execute(_DELETE, *offset)
+            self._unsaved += ((*offset, *edge, step) for edge, step in steps.items())
+        self._count(steps)
+
+    def save(self) -> None:
+        if self._unsaved:
+            with self._committing():
+                self.insert()
+
+    def insert(self) -> None:
+        """As `save`, within the caller's transaction."""
+        if self._unsaved:
+            if not self._table.find():
+                self._create()
+            self._table.execute(_INSERT, *map(list, zip(*self._unsaved, strict=True)))
+            self._unsaved.clear()
+
+    def _count(self, steps: Steps) -> None:
+        self._total += sum(steps.values())
+        for edge, step in steps.items():
+            if count := self.counts.pop(edge, 0) + step:
+                self.counts[edge] = count
+
+    @contextmanager
+    def _committing(self) -> Iterator[None]:
+        """It must not wait for a synchronous standby, which may be this connector."""
+        with self._database.transaction():
+            self._database.execute("SET LOCAL synchronous_commit = local")
+            yield
+
+    def _create(self) -> None:
+        try:
+            self._table.create(_COLUMNS)
+        except (InsufficientPrivilege, InvalidSchemaName) as error:
+            raise SourceError(
+                f"a row that is set aside must be listed in the table {self._table.name}, which "
+                f"cannot be made: {error.diag.message_primary}. Grant the role CREATE on a schema "
+                "of its search path, until it has made that table"
+            ) from error

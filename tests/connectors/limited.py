@@ -1,0 +1,19 @@
+"""`graphtide`, but the cluster seems to take no time after `LATEST_TIME` in the environment.
+
+A real clock's limit moves by itself, so a test could not know on which side of it a row was read.
+"""
+
+import os
+
+from graphtide.__main__ import main as run_command
+from graphtide.connectors.exactly_once import Sender
+
+
+async def accepts_time(sender: Sender, time: int) -> bool:
+    sender.latest_time = int(os.environ["LATEST_TIME"])
+    return time <= sender.latest_time
+
+
+if __name__ == "__main__":
+    Sender.accepts_time = accepts_time
+    run_command()

@@ -1,0 +1,91 @@
+"""A row that was set aside takes no other row's edge when it is updated or deleted."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.connectors import limited
+from tests.connectors.databases import Server, open_server
+from tests.connectors.following import Connector, dead_letters
+from tests.connectors.postgres.shop import EDGES, Shop
+from tests.e2e.rig import Rig
+from tests.e2e.test_times import timed_rig
+
+TIMED_EDGES = EDGES.replace("}", ', time = "at", time_unit = "ms"}')
+Follow = Callable[[int], Connector]
+
+
+@pytest.fixture(scope="module")
+def cluster_and_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Rig, Server]]:
+    with open_server() as server:
+        for rig in timed_rig(tmp_path_factory.mktemp("shops"), "manual"):
+            yield rig, server
+
+
+@pytest.fixture
+def follow(shop: Shop, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Follow:
+    """Replaces the connector by one that may add times up to the given one."""
+    shop.run("DELETE FROM views; ALTER TABLE views ADD at int DEFAULT 15, ADD note int")
+
+    def follow(latest_time: int) -> Connector:
+        for connector in shop.connectors.started[-1:]:
+            shop.kill(connector)
+        monkeypatch.setenv("LATEST_TIME", str(latest_time))
+        words = "--dead-letter", tmp_path / "dead.jsonl"
+        shop.catches_up(
+            new := shop.connectors.start(shop.mapping(TIMED_EDGES), *words, script=limited.__file__)
+        )
+        return new
+
+    return follow
+
+
+def insert(n: int, dst: int, month: int = 1) -> str:
+    return f"INSERT INTO views VALUES ({n}, {month}, v(0), {dst});"
+
+
+def dsts_after(shop: Shop, statements: str) -> list[int]:
+    shop.run(statements)
+    assert shop.catches_up(connector := shop.connectors.started[-1]), connector.output()
+    return sorted(dst for _, dst, _ in shop.graph().edges.elements())
+
+
+def test_a_row_that_was_too_far_ahead_is_added_by_an_update_and_its_delete_removes_nothing(
+    shop: Shop, follow: Follow
+) -> None:
+    shop.run(insert(1, 1) + insert(2, 2))  # for the first copy
+    follow(10)
+    assert dsts_after(shop, f"{insert(3, 3)} {insert(4, 4)} UPDATE views SET note = 1") == []
+    follow(20)
+    assert dsts_after(shop, insert(5, 2) + insert(6, 4)) == [2, 4]
+    assert dsts_after(shop, "DELETE FROM views WHERE n IN (2, 4)") == [2, 4]
+    assert dsts_after(shop, "UPDATE views SET note = 2") == [1, 2, 3, 4]
+    follow(20)
+    assert dsts_after(shop, "UPDATE views SET note = 3; DELETE FROM views WHERE b < 3") == [3, 4]
+    assert shop.run("SELECT FROM SLOT_held") == []
+
+
+def test_it_stops_without_its_list_and_a_truncation_empties_that(
+    shop: Shop, follow: Follow
+) -> None:
+    shop.run(insert(1, 1))
+    follow(10)
+    shop.run("ALTER TABLE SLOT_held RENAME TO away")
+    assert "no longer lists the rows that were set aside" in follow(20).last_words()
+    shop.run("ALTER TABLE away RENAME TO SLOT_held")
+    follow(20)
+    assert dsts_after(shop, f"TRUNCATE views; {insert(2, 1)} UPDATE views SET note = 1") == [1]
+
+
+def test_a_row_whose_update_lacked_its_old_row_takes_no_other_rows_edge(
+    shop: Shop, follow: Follow, tmp_path: Path
+) -> None:
+    follow(20)
+    dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert dsts_after(shop, insert(1, 1, month=3) + insert(2, 2)) == [1, 2]
+    assert dsts_after(shop, "UPDATE views SET b = 2") == [1, 2]
+    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    assert dsts_after(shop, "UPDATE views SET note = 1; DELETE FROM month_3") == [1, 2]
+    assert "None was removed" in dead_letters(tmp_path / "dead.jsonl")[-1]["reason"]
+    assert dsts_after(shop, "DELETE FROM views") == [1]
