@@ -13,7 +13,7 @@ For edges, every key that has one must still have a record, and a gap over such 
 
 **Cost.** A request each second for each topic, and a second reading at the first such gap after a start. Edges no longer stop just because a day has passed.
 
-**Still open.** Without a state, a vertex's replaced row looks like a purged one. So that topic now stops if compaction overtakes the connector while it is away.
-`test_a_vertexs_row_may_be_replaced_while_the_connector_is_away` is expected to fail. So does any topic stop whose rows retention has also taken.
+**Still open.** Without a state, a vertex's replaced row looks like a purged one. So that topic now stops if compaction overtakes the connector while [no process watches](debezium_stops_though_nothing_is_lost.md).
+One case of `test_a_vertexs_row_may_be_replaced_while_the_connector_is_away` is expected to fail. So does any topic stop whose rows retention has also taken.
 
 **Options.** Trusting the setting until the first end of the partition would leave the same loss after a crash during the first read. Counting rows for edges too was tried first, and the seeded histories showed that it stopped without need.

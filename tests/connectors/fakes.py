@@ -45,6 +45,7 @@ class Record:
     raw_key: bytes | None
     raw_value: bytes | None
     header: str | None = None
+    published_s: float = 0
     cleaned_s: float | None = None  # when compaction first passed over it
 
     def offset(self) -> int:
@@ -60,7 +61,7 @@ class Record:
         return [(self.header, b"{}")] if self.header else None
 
     def timestamp(self) -> tuple[int, int]:
-        return 1, 0
+        return 1, int(1000 * self.published_s)
 
     def error(self) -> None:
         return None
@@ -81,7 +82,7 @@ class Topic:
             for each in (key, value)
         )
         number = murmur2(key or b"", len(self.records)) if to < 0 else to
-        self.records[number].append(Record(self.ends[number], key, value, header))
+        self.records[number].append(Record(self.ends[number], key, value, header, self.now_s))
         self.ends[number] += 1
 
     def compact(self, number: int) -> None:
@@ -246,6 +247,7 @@ class Scene:
             copies={TOPIC: self.copy},
             accepted_losses=places_in(accept_loss),
             has_snapshot=self.has_snapshot,
+            now_s=lambda: topic.now_s,
         )
         committed = TopicPartition(TOPIC, number, OFFSET_INVALID)
         return Member(KafkaPartition(group, committed, self.entries), topic, number)

@@ -102,6 +102,18 @@ def test_a_column_that_only_looks_like_a_mark_of_deletion_can_be_ignored(make: M
     assert scene.cluster.features == {1: [4]}
 
 
+def test_more_columns_may_be_ignored_later_but_none_fewer(make: Make) -> None:
+    (scene := make(replace(USERS, ignore=["op"]))).follow()
+    for pk, ignore in enumerate([["is_active"], ["status", "is_active"]]):
+        scene.entries = [replace(USERS, ignore=ignore)]
+        put(scene, pk, 4, after={"x": 4, "is_active": False})
+        scene.follow()
+    assert scene.cluster.features == {0: [4], 1: [4]}
+    for ignore in None, ["status"]:
+        scene.entries = [replace(USERS, ignore=ignore)]
+        assert "the `ignore` of t is not the one" in stop_of(scene)
+
+
 @pytest.mark.parametrize("entry", [FOLLOWS, USERS])
 @pytest.mark.parametrize(
     ("op", "source", "lsn"),
@@ -196,13 +208,21 @@ def test_compaction_is_harmless_to_edges_until_a_tombstone_has_expired(make: Mak
     assert dsts(scene) == [5, 9]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka_purged_tombstone_leaves_its_edge.md")
-def test_a_vertexs_row_may_be_replaced_while_the_connector_is_away(make: Make) -> None:
+STOPS = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/kafka_purged_tombstone_leaves_its_edge.md"
+)
+
+
+@pytest.mark.parametrize("unwatched_s", [0, pytest.param(60, marks=STOPS)])
+def test_a_vertexs_row_may_be_replaced_while_the_connector_is_away(
+    make: Make, unwatched_s: int
+) -> None:
     scene = make(USERS)
     for turn in range(2):
         for feature in 2, 3 + turn:
             put(scene, 1, feature)
         scene.topic.compact(0)
+        scene.topic.now_s += unwatched_s
         scene.follow()
     assert scene.cluster.features == {1: [4]}
 

@@ -9,6 +9,7 @@ import pytest
 import xxhash
 
 from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka import keyed_state
 from graphtide.connectors.mapping import MappingEntry
 from graphtide.protocol.schema import Schema
 from tests.connectors.envelopes import FOLLOWS, USERS, Make, dsts, put, stop_of
@@ -212,14 +213,55 @@ def test_a_row_with_only_a_vertex_may_gain_an_edge_or_go_while_it_is_compacted(m
     assert (dsts(scene), scene.cluster.features) == ([4], {1: [4]})
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/debezium_made_up_key_passes_once_its_delete_is_compacted.md",
-)
 def test_a_made_up_key_stops_it_though_only_its_tombstone_is_left(make: Make) -> None:
     put(scene := make(FOLLOWS), 1, 2, source=POSTGRES)
     put(scene, 0, None, before={"pk": 0, "login": "first"}, source=POSTGRES)
     scene.topic.publish({"pk": 0}, None)
     scene.topic.compact(0)
     assert "whose key has a 0" in stop_of(scene)
+    assert "whose key has a 0" in stop_of(scene)  # at a restart too
+    scene.entries = [replace(FOLLOWS, replica_identity_has_key=True)]
+    scene.follow()
+
+
+@pytest.mark.parametrize("entry", [FOLLOWS, USERS])
+@pytest.mark.parametrize("source", [MYSQL, POSTGRES])
+def test_a_lone_tombstones_database_is_told_by_any_partition(
+    make: Make, entry: MappingEntry, source: dict
+) -> None:
+    scene = make(entry, partitions=2)
+    put(scene, 0, None, source=source)
+    scene.topic.publish({"pk": 0}, None)
+    number = 0 if scene.topic.records[0] else 1
+    for pk in range(1, 9):
+        put(scene, pk, 2, source=source)
+    scene.topic.records[number][:] = scene.topic.records[number][1:2]
+    if source is POSTGRES:
+        assert "whose key has a 0" in stop_of(scene)
+    else:
+        scene.follow()
+        assert len(dsts(scene) or scene.cluster.features) == len(scene.topic.records[1 - number])
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_the_oldest_deleted_keys_are_forgotten_and_their_repeats_still_pass(
+    make: Make, monkeypatch: pytest.MonkeyPatch, loses_disk: bool
+) -> None:
+    monkeypatch.setattr(keyed_state, "MOST_DELETED", 2)
+    put(scene := make(FOLLOWS), 9, 2, after={"a": None, "b": 2})
+    for pk in range(5, 0, -1):
+        scene.topic.now_s += 10
+        put(scene, pk, 2)
+        put(scene, pk, None)
+        scene.follow()
+    put(scene, 8, 2)
+    scene.follow()
+    with closing(sqlite3.connect(*scene.files())) as file:
+        assert [int(key) for (key,) in file.execute("SELECT key FROM edges")] == [1, 2, 8, 9]
+    if loses_disk:
+        scene.lose_disk()
+    put(scene, 3, None, source={"ts_ms": 30_000})
+    for pk in 9, 7:
+        put(scene, pk, 3, "u", source={"ts_ms": 60_000})
+    assert "the key 7, which has had no row" in stop_of(scene)
+    assert dsts(scene) == [2, 3]

@@ -111,9 +111,6 @@ def test_accepting_what_a_record_shows_does_not_excuse_its_loss(make: Make) -> N
     assert "retention has deleted it" in stop_of(scene, accept_loss=words)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
-)
 def test_compaction_is_harmless_though_retention_has_taken_a_row_that_was_read(make: Make) -> None:
     put(scene := make(FOLLOWS), 1, 2)
     scene.follow()
@@ -125,9 +122,6 @@ def test_compaction_is_harmless_though_retention_has_taken_a_row_that_was_read(m
     assert dsts(scene) == [2, 4]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
-)
 def test_a_delete_may_be_repeated_after_its_rows_records_have_gone_unread(make: Make) -> None:
     put(scene := make(FOLLOWS), 1, 2)
     scene.topic.publish({"pk": 1}, None)
@@ -137,3 +131,50 @@ def test_a_delete_may_be_repeated_after_its_rows_records_have_gone_unread(make: 
     put(scene, 1, None)
     scene.follow()
     assert dsts(scene) == [3]
+    put(scene, 1000, None, source={"ts_ms": 1000 * (scene.topic.now_s + 2)})
+    assert "the key 1000, which has had no row" in stop_of(scene)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_unwatched_compaction_stops_it_once_retention_has_taken_a_row_that_was_read(
+    make: Make, is_deleted: bool
+) -> None:
+    """Both histories leave the same topic, and only one of them leaves that row in the table."""
+    put(scene := make(FOLLOWS), 1, 2)
+    scene.follow()
+    scene.topic.trim(0, 1)
+    scene.topic.publish({"pk": 1}, None) if is_deleted else put(scene, 2, 3)
+    put(scene, 2, 4)
+    scene.topic.purge(0)
+    assert [each.at for each in scene.topic.records[0]] == [2]
+    assert "compaction has removed" in stop_of(scene)
+
+
+@pytest.mark.parametrize("entry", [FOLLOWS, USERS])
+@pytest.mark.parametrize(("away_s", "look_s"), [(600, 1), (600, 2), (KEPT_S, 1)])
+def test_a_process_that_is_held_up_goes_on_if_it_has_watched_since_it_caught_up(
+    make: Make, entry: MappingEntry, away_s: int, look_s: int
+) -> None:
+    topic = (scene := make(entry)).topic
+    watch = topic.tombstones("t")
+    topic.tombstones = lambda _: watch
+
+    def wait(seconds: int) -> None:
+        for _ in range(seconds // look_s):
+            topic.now_s += look_s
+            watch.look()
+
+    for dst in 1, 2:
+        wait(2 * KEPT_S)
+        put(scene, 1, dst)
+        scene.follow()
+    topic.trim(0, 2)
+    for dst in 3, 4:
+        put(scene, 2, dst)
+    topic.compact(0)
+    wait(away_s)
+    if away_s < KEPT_S and look_s == 1:
+        scene.follow()
+        assert dsts(scene) == [2, 4] or scene.cluster.features == {1: [2], 2: [4]}
+    else:
+        assert "compaction has removed" in stop_of(scene)

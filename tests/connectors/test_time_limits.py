@@ -73,21 +73,17 @@ def test_a_row_that_was_too_far_ahead_is_added_by_its_next_record(
 def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
     long, short = 2**62, 2**31
     shape, sample = ShapeChecksums(long, long, long), RecordSample(short, short)
-    memos = [
-        SlotMemo(long, long, shape, (short,) * LANES, long, long, short, held=MOST_HELD),
-        PartitionMemo(
-            bytes(8), short, sample, long, long, long, short, bytes(16), short, long, short
-        ),
-    ]
-    for memo in memos:
-        offset = long, short
+    slot = SlotMemo(long, long, shape, (short,) * LANES, long, long, short, held=MOST_HELD)
+    with_state = PartitionMemo(
+        bytes(8), short, sample, long, None, long, short, bytes(16), short, long, short
+    )._replace(lacks_keys_before_s=short, caught_up_s=short, ignored=0xFFFF)
+    without_state = with_state._replace(rows_read=long, total=b"")
+    for memo, count in (slot, short), (with_state, 0), (without_state, 0):
+        offset = long, count
         bookmark = OffsetBookmark(1, long, long, offset, offset, memo, memo, TimeLimit(long, long))
         assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
 
 
-@pytest.mark.xfail(
-    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
-)
 def test_a_whole_topic_rebuilds_the_state_though_a_row_was_too_far_ahead(make: Make) -> None:
     scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
     scene.keep_dead_letters()
@@ -98,3 +94,24 @@ def test_a_whole_topic_rebuilds_the_state_though_a_row_was_too_far_ahead(make: M
         put(scene, pk, 2, after={"a": 1, "b": pk, "at": 15})
         scene.follow()
     assert dsts(scene) == [2]
+
+
+STOPS = pytest.mark.xfail(
+    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
+)
+
+
+@pytest.mark.parametrize("lag_ms", [0, pytest.param(100, marks=STOPS)])
+def test_it_does_so_among_later_rows_that_were_not(make: Make, lag_ms: int) -> None:
+    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
+    scene.keep_dead_letters()
+    scene.copy.id = 0
+    for pk, lead_ms in enumerate([5, 15, 5, 25, 5 + lag_ms]):
+        scene.topic.now_s, scene.cluster.latest_time = pk, 1000 * pk + 10 + lag_ms * (pk == 4)
+        put(scene, pk, 2, after={"a": 1, "b": pk, "at": 1000 * pk + lead_ms})
+        scene.follow()
+    scene.lose_disk()
+    put(scene, 1, 2, "u", after={"a": 1, "b": 1, "at": 1015})
+    put(scene, 2, None)
+    scene.follow()
+    assert dsts(scene) == [0, 1, 4]

@@ -31,7 +31,8 @@ _ALWAYS = (
     _Setting(
         "unlogged_deletes",
         ("false",),
-        "rows stay that go with a partition, or by MySQL's ON DELETE CASCADE",
+        "rows stay that go with a partition, by MySQL's ON DELETE CASCADE, or under REPLICA "
+        "IDENTITY USING INDEX",
     ),
 )
 _FOR_SHARED_TYPES = _Setting(

@@ -4,8 +4,10 @@ That needs each key to stay in one partition, each row to have one key, and each
 record. An update or a delete of a key that never had a row shows that one of these has failed.
 """
 
+import heapq
 from array import array
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -14,22 +16,30 @@ from confluent_kafka import Message, murmur2
 
 from graphtide.connectors.kafka.debezium import (
     KEY_CHANGE_HEADERS,
+    POSTGRESQL,
     DebeziumChange,
     DebeziumDecoder,
     OtherKey,
     Truncation,
 )
-from graphtide.connectors.kafka.keyed_state import NO_EDGES, Keyed, KeyedState
-from graphtide.connectors.kafka.keys import has_fraction, other_spellings
+from graphtide.connectors.kafka.keyed_state import NO_EDGES, Keyed, KeyedState, deleted_at, has_row
+from graphtide.connectors.kafka.keys import has_filler, has_fraction, other_spellings
 from graphtide.connectors.kafka.memo import CHANGES, PartitionMemo
 from graphtide.connectors.mapping import MappingEntry
-from graphtide.connectors.rows import BatchBuilder
+from graphtide.connectors.rows import BatchBuilder, Row
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
 
 NEW_TOPIC = "Have Debezium fill a new topic, and follow that into an empty cluster"
 
 _SPELL_TWO_WAYS = ("mysql", "mariadb")
+_MOST_REFUSED = 100_000  # rows too far ahead, that a state can be rebuilt without
+_MADE_UP = (
+    "it is a delete whose key has a 0 or is empty, as Debezium makes it up under REPLICA IDENTITY "
+    "USING INDEX. If the table's is DEFAULT or FULL, give the topic's entries "
+    f"replica_identity_has_key = true. Otherwise make it so. {NEW_TOPIC}"
+)
 
 
 class Unprovable(SourceError):
@@ -52,6 +62,7 @@ class DebeziumChanges:
         self._partition, self._partitions = partition, partitions
         self._state, self._accept = state, accept
         self._has_snapshot = has_snapshot
+        self._database: str | None = None  # once it has been looked for
         self._logs_keys = all(each.replica_identity_has_key for each in entries)
         self._may_be_deferrable = any(each.key_is_deferrable is not False for each in entries)
 
@@ -77,12 +88,13 @@ class DebeziumChanges:
         problems: list[InvalidInput] = []
         if self._state:
             offset, held = record.offset() or 0, self._held(change)
-            if not held and change.op in ("u", "d") and not memo.may_lack_keys(offset):
+            is_unknown = not held and change.op in ("u", "d")
+            if is_unknown and not memo.may_lack_keys(offset, change.committed_ms):
                 self._explain_unknown_key(change)
             for key, old in (held | {change.key: held.get(change.key)}).items():
                 row = change.row if key == change.key else None
                 new, found = self._decoder.replace_edges(old, row, out)
-                self._state.put(offset, key, old, new or NO_EDGES)
+                self._state.put(offset, key, old, new or _without_edges(record, change, key))
                 problems += found
         problems += self._decoder.set_vertices(change, out)
         problem = change.problem or next(iter(problems), None)
@@ -90,22 +102,61 @@ class DebeziumChanges:
 
     def replay(self, records: Iterable[Message], discarded: BatchBuilder) -> Iterator[Keyed]:
         """What records that have been applied did to the state, which must take each in turn."""
-        for _, change in self._read_again(records):
-            yield from ((key, NO_EDGES) for key in self._held(change) if key != change.key)
+        for record, change in self._read_again(records):
+            for key in self._held(change).keys() - {change.key}:
+                yield key, _without_edges(record, change, key)
             edges, _ = self._decoder.replace_edges(None, change.row, discarded)
-            yield change.key, edges or NO_EDGES
+            yield change.key, edges or _without_edges(record, change, change.key)
             discarded.clear()
 
+    def refusals(self, records: Iterable[Message], schema: Schema) -> Iterator[Keyed]:
+        """What keys would hold had their last records been too far ahead, the likeliest first."""
+        leads: dict[bytes, tuple[int, int, Row | None]] = {}  # over publication, and the time
+        times: list[int] = []
+
+        def note(time: int) -> bool:
+            times.append(time)
+            return False
+
+        def farthest() -> list[bytes]:
+            return heapq.nlargest(_MOST_REFUSED, leads, key=lambda key: leads[key][0])
+
+        discarded = BatchBuilder(schema, note)
+        for record, change in self._read_again(records):
+            self._decoder.replace_edges(None, change.row, discarded)
+            leads.pop(change.key, None)
+            if times:
+                leads[change.key] = max(times) - record.timestamp()[1], max(times), change.row
+            if len(leads) > 2 * _MOST_REFUSED:
+                leads = {key: leads[key] for key in farthest()}
+            times.clear()
+            discarded.clear()
+        for key in farthest():
+            _, time, row = leads[key]
+            discarded.accepts_time = time.__gt__
+            yield key, self._decoder.replace_edges(None, row, discarded)[0] or NO_EDGES
+
+    def check_lone_tombstone(self, record: Message, topic: Iterable[Message]) -> None:
+        """For one whose delete is gone, which alone could show that its key is real."""
+        with suppress(InvalidInput):  # `add` reports it
+            if self._logs_keys or not has_filler(self._decoder.read(record.key(), None).key):
+                return
+            if self._database is None:
+                databases = (change.database for _, change in self._read_again(topic))
+                self._database = next((each for each in databases if each is not None), None)
+            if self._database in (None, POSTGRESQL):
+                raise Unprovable(_MADE_UP)
+
     def find_rows(self, records: Iterable[Message]) -> list[int] | None:
-        """As `FindRows`, given all that the partition has."""
+        """As `FindRows`, given all that the partition has. None if a row is missing."""
         assert self._state
         found, tombstones = array("Q"), []
         for record, change in self._read_again(records):
-            if self._state.get(change.key):
+            if has_row(self._state.get(change.key)):
                 found.append(xxhash.xxh3_64_intdigest(change.key))
                 if record.value() is None:
                     tombstones.append(record.offset() or 0)
-        held = sum(bool(edges) for _, edges in self._state.rows())
+        held = sum(has_row(edges) for _, edges in self._state.rows())
         return tombstones if len(np.unique(found)) == held else None
 
     def _read_again(self, records: Iterable[Message]) -> Iterator[tuple[Message, DebeziumChange]]:
@@ -149,11 +200,7 @@ class DebeziumChanges:
                 f"another key or partition. {NEW_TOPIC}"
             )
         if change.key_may_be_made_up and not self._logs_keys:
-            raise Unprovable(
-                "it is a delete whose key has a 0 or is empty, as Debezium makes it up under "
-                "REPLICA IDENTITY USING INDEX. If the table's is DEFAULT or FULL, give the topic's "
-                f"entries replica_identity_has_key = true. Otherwise make it so. {NEW_TOPIC}"
-            )
+            raise Unprovable(_MADE_UP)
         is_backfill = change.op == "r" and change.snapshot is None
         may_be_elsewhere = self._partitions > 1 and change.database in _SPELL_TWO_WAYS
         if is_backfill and may_be_elsewhere and has_fraction(change.key):
@@ -180,3 +227,9 @@ class DebeziumChanges:
                 "snapshot",
             )
         return change.snapshot
+
+
+def _without_edges(record: Message, change: DebeziumChange, key: bytes) -> bytes:
+    """For a spelling of its key. A row that is only marked as deleted may yet be updated."""
+    is_gone = change.op == "d" or key != change.key
+    return deleted_at(record.timestamp()[1]) if is_gone else NO_EDGES

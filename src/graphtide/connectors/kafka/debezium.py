@@ -10,13 +10,14 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
-from graphtide.connectors.kafka.keyed_state import ONLY_VERTICES
+from graphtide.connectors.kafka.keyed_state import ONLY_VERTICES, has_row
 from graphtide.connectors.kafka.keys import may_be_made_up, units_of
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
 
+POSTGRESQL = "postgresql"
 KEY_CHANGE_HEADERS = ("__debezium.newkey", "__debezium.oldkey")
 
 # The fields of `source` that differ among the rows of one snapshot. Any other tells two apart.
@@ -42,6 +43,7 @@ class DebeziumChange(NamedTuple):
     row: Row | None  # None for a delete or a tombstone
     snapshot: int | None  # a hash of an ordinary snapshot's place in the database's log
     database: str | None  # such as "mysql". None for a tombstone, which does not say.
+    committed_ms: int  # by the database's clock, or 0 if it does not say
     key_may_be_made_up: bool
     problem: InvalidInput | None  # for which the row was taken as deleted, or lost a column
 
@@ -58,6 +60,7 @@ class _Envelope(msgspec.Struct, gc=False):
 
 class _Source(msgspec.Struct, gc=False):
     connector: str = ""
+    ts_ms: Any = None
 
 
 _SOURCE = msgspec.json.Decoder(_Source | None)
@@ -93,7 +96,7 @@ class DebeziumDecoder:
         source = parsed(_SOURCE, bytes(envelope.source)) or _Source()
         database = None if value is None else source.connector
         is_doubtful = False
-        if (op, database) == ("d", "postgresql"):
+        if (op, database) == ("d", POSTGRESQL):
             before = parsed(_BEFORE, bytes(envelope.before))
             is_doubtful = may_be_made_up(before or {}, self._key_columns)
         snapshot = _snapshot_of(envelope) if op == "r" else None
@@ -108,8 +111,9 @@ class DebeziumDecoder:
                 f"{unsent[0]} holds Debezium's placeholder for a value that the database did not "
                 "log. In PostgreSQL, give the table REPLICA IDENTITY FULL"
             )
+        committed_ms = source.ts_ms if isinstance(source.ts_ms, int) else 0
         return DebeziumChange(
-            op, values, form, units, row, snapshot, database, is_doubtful, problem
+            op, values, form, units, row, snapshot, database, committed_ms, is_doubtful, problem
         )
 
     def set_vertices(self, change: DebeziumChange, out: BatchBuilder) -> list[InvalidInput]:
@@ -137,7 +141,7 @@ class DebeziumDecoder:
         A key's edges are a JSON list, with each entry's values or null. Without edges it is
         `ONLY_VERTICES` if the row has a vertex, and otherwise None.
         """
-        olds = msgspec.json.decode(old or ONLY_VERTICES) or [None] * len(self._edges)
+        olds = (has_row(old) and msgspec.json.decode(old)) or [None] * len(self._edges)
         news, problems = [], []
         for mapper, before in zip(self._edges, olds, strict=True):
             columns = mapper.columns

@@ -1,5 +1,6 @@
 """What all the partitions of a member of a consumer group share."""
 
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,3 +29,4 @@ class ConsumerGroup:
     has_snapshot: bool = True
     keep_alive: KeepAlive = lambda: None
     fetched_until: Callable[[Key], int] = lambda _: 0  # the member has all that it will get before
+    now_s: Callable[[], float] = time.time

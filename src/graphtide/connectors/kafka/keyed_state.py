@@ -3,7 +3,7 @@
 The file is trusted only if its sum, of a hash of each key with its edges, is the bookmark's. So a
 lost, old, foreign or damaged file can cost time or stop the connector, but gives no wrong edge.
 A key that has no edges, or none any more, is kept too, and adds nothing to the sum, unless its
-row has a vertex.
+row has a vertex. Of the keys whose rows were deleted, only the latest are kept.
 
 A batch's changes are saved before it is sent, with what undoes them. So whether or not the cluster
 applied that batch, the file is at most one step from the bookmark, and needs no record read again.
@@ -18,7 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 import msgspec
 import xxhash
@@ -31,19 +31,37 @@ Keyed = tuple[bytes, bytes | None]  # a key and its edges. None if it has never 
 
 NO_EDGES = b""
 ONLY_VERTICES = b"[]"  # a row that has no edges, but whose delete still matters
+MOST_DELETED = 1_000_000  # keys that a partition keeps, to recognise their repeats
 SUM_BYTES = 16
 LOCK_WAIT_S = 5.0
 SYNCHRONOUS = "FULL"
 
 _SUMS = 2 ** (8 * SUM_BYTES)
 _ROWS_AT_ONCE = 10_000
-_TABLES = """
+_LATEST_S = 2**32 - 2  # that a bookmark has room for
+_IS_DELETED = "edges >= x'30' AND edges < x'3a'"  # as `is_deleted`
+_TABLES = f"""
     CREATE TABLE IF NOT EXISTS edges (key BLOB PRIMARY KEY, edges BLOB NOT NULL) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS deleted ON edges (edges) WHERE {_IS_DELETED};
     CREATE TABLE IF NOT EXISTS head (
         one INTEGER PRIMARY KEY, owner BLOB, first INTEGER, end INTEGER, undo BLOB
     );
     INSERT OR IGNORE INTO head VALUES (1, NULL, 0, 0, x'90');
 """
+
+
+def deleted_at(time_ms: int) -> bytes:
+    """In place of the edges of a row that is gone: the time in seconds, as digits that sort."""
+    return b"%010d" % min(max(0, time_ms // 1000), _LATEST_S)
+
+
+def is_deleted(edges: bytes | None) -> bool:
+    return edges is not None and edges.isdigit()
+
+
+def has_row(edges: bytes | None) -> TypeGuard[bytes]:
+    """Whether the graph has anything of the key."""
+    return bool(edges) and not is_deleted(edges)
 
 
 class KeyChange(NamedTuple):
@@ -73,6 +91,8 @@ class KeyedState:
         self.path = path
         self._owner = secrets.token_bytes(16)
         self._total = 0  # of the file's rows
+        self._deleted = 0  # among those
+        self.forgotten_s: int | None = None  # the time of the last deleted key that it has dropped
         self._saved_until = 0
         self._unsaved = deque[KeyChange]()
         self._latest: dict[bytes, tuple[int, bytes | None]] = {}  # of each key among those
@@ -116,9 +136,15 @@ class KeyedState:
                 if self._total == wanted:
                     self._saved_until = offset
                     self._set_head(offset, [])
+                    query = f"SELECT count(*) FROM edges WHERE {_IS_DELETED}"
+                    [(self._deleted,)] = self._file.execute(query)
                     return True
             self._file.execute("ROLLBACK TO found")
             return False
+
+    def has_sum(self, total: bytes) -> bool:
+        """Also in the middle of `restore`."""
+        return self._total == int.from_bytes(total)
 
     def learn(self, changes: Iterable[Keyed]) -> bytes:
         """Take these for the keys that it has no edges for. Returns the new sum."""
@@ -168,8 +194,13 @@ class KeyedState:
             changes[last.key] = last._replace(old=changes.get(last.key, last).old)
             if self._latest[last.key][0] == last.offset:
                 del self._latest[last.key]
-        olds = {key: each.old for key, each in changes.items() if each.old != each.new}
         with self._transaction():
+            query = f"SELECT key, edges FROM edges WHERE {_IS_DELETED} ORDER BY edges LIMIT ?"
+            for key, old in self._file.execute(query, [max(0, self._deleted - MOST_DELETED)]):
+                if key not in changes and key not in self._latest:
+                    changes[key] = KeyChange(key, end - 1, old, None)
+                    self.forgotten_s = max(int(old), self.forgotten_s or 0)
+            olds = {key: each.old for key, each in changes.items() if each.old != each.new}
             self._write(olds, {key: changes[key].new for key in olds})
             self._set_head(end, list(olds.items()))
         return self._total.to_bytes(SUM_BYTES), list(changes.values())
@@ -189,6 +220,7 @@ class KeyedState:
         self._file.executemany("DELETE FROM edges WHERE key = ?", gone)
         kept = [(key, new) for key, new in rows if new is not None]
         self._file.executemany("REPLACE INTO edges VALUES (?, ?)", kept)
+        self._deleted += sum(map(is_deleted, news.values())) - sum(map(is_deleted, olds.values()))
         gain = sum(_term(key, new) - _term(key, olds[key]) for key, new in rows)
         self._total = (self._total + gain) % _SUMS
 
@@ -224,4 +256,4 @@ def _undoing(undo: bytes) -> list[Keyed]:
 
 def _term(key: bytes, edges: bytes | None) -> int:
     """Neither holds a zero byte, since both are JSON."""
-    return xxhash.xxh3_128_intdigest(b"%b\0%b" % (key, edges)) if edges else 0
+    return xxhash.xxh3_128_intdigest(b"%b\0%b" % (key, edges)) if has_row(edges) else 0

@@ -28,6 +28,7 @@ class _KeySchema(msgspec.Struct):
     fields: list[_Field] = []
 
 
+_VALUES = msgspec.json.Decoder(list[Any])
 _KEY_SCHEMA = msgspec.json.Decoder(_KeySchema | None)
 
 
@@ -52,6 +53,11 @@ def may_be_made_up(before: Row, key_columns: list[str]) -> bool:
     return bool(logged.difference(key_columns)) and not logged.issuperset(
         before.keys() & key_columns
     )
+
+
+def has_filler(key: bytes) -> bool:
+    """Whether Debezium may have made up a value of a tombstone's key. Raises `InvalidInput`."""
+    return any(map(_is_filler, parsed(_VALUES, b"[%b]" % key)))
 
 
 @lru_cache(maxsize=64)

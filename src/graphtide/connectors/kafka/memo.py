@@ -1,5 +1,8 @@
 """What a partition keeps in its bookmark, and how that of an earlier release is read. No I/O."""
 
+import math
+from collections.abc import Iterable
+from itertools import combinations, islice
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -14,6 +17,7 @@ from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 CHANGES = -1  # in place of a snapshot, once a change has followed it
 EVERYWHERE = -1  # in place of the offset until which keys may be lacking
 
+_MOST_SUBSETS = 1024  # of the ignored columns, that are tried against an earlier digest
 _FIELDS_OF_FORMAT_10: Final = 8
 _ROWS_READ = 4  # its place, where log formats 8 to 10 have a list that is no longer used
 _EARLIER_SAMPLE = 5  # its place in the memos of log formats 4 to 7, which begin with a number
@@ -32,20 +36,30 @@ class PartitionMemo(NamedTuple):
     key_units: int | None = None
     lacks_keys_until: int | None = None  # None if an earlier release kept only keys with edges
     copy: int = 0  # the id of the `StateCopy`, while that has all of the state
+    lacks_keys_before_s: int | None = None  # as may repeats of changes committed before this time
+    caught_up_s: int | None = None  # as `GapJudge` gives it
+    ignored: int = 0  # its `digest_of_ignored`
 
     def stored(self) -> tuple[Any, ...]:
         """Without the last fields if it has no use for them, as earlier releases refuse those."""
         short = self[:_FIELDS_OF_FORMAT_10]
         return short if PartitionMemo(*short) == self else self
 
-    def may_lack_keys(self, offset: int) -> bool:
+    def may_lack_keys(self, offset: int, committed_ms: int) -> bool:
         """Whether the record there may have had earlier ones, of which the state knows nothing."""
-        until = self.lacks_keys_until
+        until, before_s = self.lacks_keys_until, self.lacks_keys_before_s
+        if before_s is not None and committed_ms <= 1000 * before_s:
+            return True
         return until is None or until == EVERYWHERE or offset < until
 
-    def lacking_keys(self, until: int) -> "PartitionMemo":
+    def lacking_keys(self, until: int, now_s: float) -> "PartitionMemo":
         both = until, self.lacks_keys_until or 0
-        return self._replace(lacks_keys_until=EVERYWHERE if EVERYWHERE in both else max(both))
+        memo = self.lacking_keys_before(now_s) if until > 0 else self
+        return memo._replace(lacks_keys_until=EVERYWHERE if EVERYWHERE in both else max(both))
+
+    def lacking_keys_before(self, time_s: float) -> "PartitionMemo":
+        before_s = max(math.floor(time_s) + 1, self.lacks_keys_before_s or 0)
+        return self._replace(lacks_keys_before_s=before_s)
 
 
 def read_memo(stored: Any) -> PartitionMemo:
@@ -79,6 +93,26 @@ def require_mapping(topic: str, digest: bytes, bookmark: OffsetBookmark) -> None
             "Put that back, or follow the topic into an empty cluster. To apply it as another "
             "source, give its entries an alias"
         )
+
+
+def digest_of_ignored(topic: str, entries: list[MappingEntry], earlier: int) -> int:
+    """Raises `SourceError` unless they include those of the `earlier` digest.
+
+    More may be ignored later, since each row that those had marked was reported as a bad record.
+    """
+    names = sorted({name for entry in entries for name in entry.ignore or ()})
+    subsets = (each for size in range(len(names), 0, -1) for each in combinations(names, size))
+    if earlier and earlier not in map(_digest_of_names, islice(subsets, _MOST_SUBSETS)):
+        raise SourceError(
+            f"the `ignore` of {topic} is not the one with which its earlier records were applied, "
+            "so rows that are marked as deleted would stay in the graph. Put that back, or follow "
+            "the topic into an empty cluster"
+        )
+    return _digest_of_names(names) if names else 0
+
+
+def _digest_of_names(names: Iterable[str]) -> int:
+    return xxhash.xxh32_intdigest(msgspec.json.encode(list(names))) % 0xFFFF + 1
 
 
 def _meaning(entry: MappingEntry, schema: Schema) -> bytes:

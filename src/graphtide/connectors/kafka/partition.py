@@ -1,5 +1,6 @@
 """One partition: where it begins, and that its records follow on from those that were applied."""
 
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
@@ -9,7 +10,7 @@ from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.changes import NEW_TOPIC, DebeziumChanges, Unprovable
 from graphtide.connectors.kafka.earlier_records import NO_END
 from graphtide.connectors.kafka.formats import decoder_for, may_be_from_a_table, needs_inserts
-from graphtide.connectors.kafka.gaps import Gap, GapJudge
+from graphtide.connectors.kafka.gaps import Gap, GapJudge, Missing
 from graphtide.connectors.kafka.group import ConsumerGroup
 from graphtide.connectors.kafka.keyed_state import KeyedState
 from graphtide.connectors.kafka.losses import Loss, place_of
@@ -17,6 +18,7 @@ from graphtide.connectors.kafka.memo import (
     EVERYWHERE,
     PartitionMemo,
     digest_of,
+    digest_of_ignored,
     in_order,
     read_memo,
     require_mapping,
@@ -67,7 +69,7 @@ class KafkaPartition:
             self._confirm()
             self._kept_from = self._require_next_offset()
             find_rows = self._find_rows if self._is_debezium else None
-            self._gaps = GapJudge(group, self._key, self._first, find_rows)
+            self._gaps = GapJudge(group, self._key, self._first, find_rows, self._memo.caught_up_s)
             failure.pop_all()
         if self._is_debezium:
             partitions = self._memo.partitions
@@ -91,13 +93,13 @@ class KafkaPartition:
             self._memo = recovery.recover(self._state, self._memo)
             self._copy_id = self._memo.copy
             if self._kept_from > self._first:  # which was accepted
-                self._memo = self._memo.lacking_keys(EVERYWHERE)
+                self._memo = self._memo.lacking_keys(EVERYWHERE, self._group.now_s())
             self._bookmark_memo()
 
     def add(self, record: Message) -> None:
         offset: Any = record.offset()
         if offset != self._next:
-            self._skip_to(offset)
+            self._skip_to(offset, record)
         self._unsampled, self._has_begun = record, True
         if not self._memo.sample:
             self._confirm()  # so that the first bookmark can tell the topic
@@ -201,6 +203,9 @@ class KafkaPartition:
             memo = memo._replace(partitions=topics.confirm(topic))
         if self._is_debezium and not self._state and not self._has_begun:
             memo = memo._replace(rows_read=None if self._first else 0)
+        if self._is_debezium:
+            earlier = memo.ignored if self._has_begun else 0
+            memo = memo._replace(ignored=digest_of_ignored(topic, self._entries, earlier))
         return memo._replace(mapping=digest)
 
     def _require_next_offset(self) -> int:
@@ -232,9 +237,16 @@ class KafkaPartition:
         try:
             self._memo, problem = self._changes.add(record, self._memo, self.stream.out)
         except Unprovable as error:
-            self._drain()
-            raise SourceError(f"{self._name}, offset {self._next}: {error}") from error
+            raise self._stop(error, self._next) from error
         return problem
+
+    def _stop(self, error: Unprovable, offset: int) -> SourceError:
+        self._drain()
+        return SourceError(f"{self._name}, offset {offset}: {error}")
+
+    def _whole_topic(self) -> Iterator[Message]:
+        for number in range(self._memo.partitions):
+            yield from self._group.reread((self._key[0], number), 0, NO_END)
 
     def _mark(self, offset: int) -> None:
         """A batch may end at any mark, so `_finish_memo` is given the offset too."""
@@ -244,9 +256,13 @@ class KafkaPartition:
     def _finish_memo(self, marked: Any) -> tuple[Any, ...]:
         end, memo = marked
         finished: PartitionMemo = memo._replace(sample=self._memo.sample)
+        if self._is_debezium:
+            finished = finished._replace(caught_up_s=self._gaps.caught_up_s(end))
         if not self._state:
             return finished.stored()
         total, changes = self._state.save(end)
+        if self._state.forgotten_s is not None:
+            finished = finished.lacking_keys_before(self._state.forgotten_s)
         if self._copy_id and changes:
             self._require_lead()  # or a zombie would put old edges in the copy
             self._copy_id *= self._group.copies[self._key[0]].write(self._key[1], changes)
@@ -299,18 +315,21 @@ class KafkaPartition:
         if offset < self._next:
             raise another_source(f"{self._name} has gone back from offset {self._next}. It")
 
-    def _find_rows(self) -> list[int] | None:
+    def _find_rows(self) -> list[int] | Missing:
         """As `FindRows`. Without a state, a row that was replaced looks like one that is gone."""
         if self._state:
             self._drain()  # so that all its keys are in the file
-            return self._changes.find_rows(self._group.reread(self._key, 0, NO_END))
+            found = self._changes.find_rows(self._group.reread(self._key, 0, NO_END))
+            if found is not None:
+                return found
+            return Missing.UNKNOWN if self._group.topics.start(self._key) else Missing.DELETED
         if rows_read := self._memo.rows_read:
             records = self._group.reread(self._key, 0, self._next)
             rows_read -= sum(each.value() is not None for each in records)
-        return [] if rows_read == 0 else None
+        return [] if rows_read == 0 else Missing.UNKNOWN
 
-    def _skip_to(self, offset: int) -> None:
-        """The consumer was given no record before it."""
+    def _skip_to(self, offset: int, record: Message | None = None) -> None:
+        """The consumer was given no record before it. There it was given that one, if any."""
         self._require_no_return(offset)
         first, gap = max(self._next, self._memo.excused_until), Gap.CHECKED
         if not self._is_keyed_by_id:
@@ -321,8 +340,14 @@ class KafkaPartition:
         if gap is Gap.LOST:
             is_plain = not self._is_debezium and not has_edges(self._entries)
             self._accept(_COMPACTED + _IF_KEYED_BY_ID * is_plain)
+        if self._is_debezium and record is not None and record.value() is None:
+            try:
+                self._changes.check_lone_tombstone(record, self._whole_topic())
+            except Unprovable as error:
+                raise self._stop(error, offset) from error
         if gap is not Gap.CHECKED:
             end = self._group.topics.end(self._key)
             excused_until = end if gap is Gap.LOST else self._memo.excused_until
-            self._memo = self._memo.lacking_keys(end)._replace(excused_until=excused_until)
+            memo = self._memo.lacking_keys(end, self._group.now_s())
+            self._memo = memo._replace(excused_until=excused_until)
         self._mark(offset)

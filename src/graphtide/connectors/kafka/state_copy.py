@@ -31,6 +31,7 @@ _SETTINGS = {
     "allow.auto.create.topics": "false",
     "log_level": "3",  # or it would warn of each setting that is only for consumers
 }
+_FORGOTTEN = msgspec.msgpack.encode([0, None, None])  # what a tombstone stands for
 _VALUE = msgspec.msgpack.Decoder(tuple[int, bytes | None, bytes | None])
 
 logger = logging.getLogger(__name__)
@@ -76,7 +77,7 @@ class StateCopy:
                 producer = Producer(self._config | _SETTINGS)
             while not failures and (some := list(islice(rest, _RECORDS_AT_ONCE))):
                 for key, *value in some:
-                    encoded = msgspec.msgpack.encode(value)
+                    encoded = None if value[-1] is None else msgspec.msgpack.encode(value)
                     producer.produce(self._name, encoded, key, partition, on_delivery=note)
                 self._keep_alive()
                 while producer.flush(_POLL_S):
@@ -94,7 +95,7 @@ class StateCopy:
         key = self._name, partition
         try:
             for record in reread(self._config, key, 0, NO_END, self._keep_alive):
-                value = _VALUE.decode(record.value() or b"")
+                value = _VALUE.decode(record.value() or _FORGOTTEN)
                 yield KeyChange(record.key() or b"", *value).before(end)
         except KafkaException as error:
             self._give_up(error.args[0])

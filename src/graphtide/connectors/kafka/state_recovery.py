@@ -34,8 +34,8 @@ class StateRecovery:
         destination, copy_id = self._group.destination, self._copy.open()
         ways = [Rebuild(self._from_copy, is_whole=True)] if memo.copy == copy_id != 0 else []
         ways.append(Rebuild(partial(self._from_topic, destination.accepts_time)))
-        if destination.schema.has_times:  # up to log format 10, a refused time counted as added
-            ways.append(Rebuild(partial(self._from_topic, lambda _: True)))
+        if destination.schema.has_times:
+            ways.append(Rebuild(partial(self._guessing_refusals, state, memo.total)))
         if is_of_format_10 := memo.lacks_keys_until is None and self._end > 0:
             state.unlearn()
             ways = [Rebuild(partial(_edges_only, way)) for way in ways]
@@ -51,7 +51,7 @@ class StateRecovery:
         if copy_id not in (0, memo.copy):
             rows = (KeyChange(key, 0, edges, edges) for key, edges in state.rows())
             copy_id *= self._copy.write(self._key[1], rows)
-        return memo.lacking_keys(self._lacks_keys_until)._replace(copy=copy_id)
+        return memo.lacking_keys(self._lacks_keys_until, self._group.now_s())._replace(copy=copy_id)
 
     def _from_copy(self, _start: int) -> Iterator[Keyed]:
         self._lacks_keys_until = 0
@@ -60,6 +60,16 @@ class StateRecovery:
     def _from_topic(self, accepts_time: Callable[[int], bool], start: int) -> Iterator[Keyed]:
         discarded = BatchBuilder(self._group.destination.schema, accepts_time)
         return self._changes.replay(self._records(start), discarded)
+
+    def _guessing_refusals(self, state: KeyedState, total: bytes, start: int) -> Iterator[Keyed]:
+        """The topic does not show which rows were too far ahead, but the sum proves a guess.
+
+        The first is that none was, since up to log format 10 a refused time counted as added.
+        """
+        yield from self._from_topic(lambda _: True, start)
+        refusals = self._changes.refusals(self._records(start), self._group.destination.schema)
+        while not state.has_sum(total) and (refusal := next(refusals, None)):
+            yield refusal
 
     def _records(self, start: int) -> Iterator[Message]:
         """Keys without edges are not in the sum, so it cannot show that their records are gone."""
