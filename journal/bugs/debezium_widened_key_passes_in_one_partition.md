@@ -13,3 +13,6 @@
 **Cost.** Five bytes of each memo.
 
 **Options.** Hashing the whole schema would also stop `int` to `bigint`, which is harmless in one partition.
+
+**Still open.** Without schemas, a row under its new key has the same bytes as a new row wherever an unknown key is valid: in an incremental snapshot, under `no_data`, or behind a compacted gap.
+Only requiring schemas of every key would close that, and it would refuse most valid topics. `test_a_key_of_another_unit_without_a_schema_is_no_second_row` is expected to fail.

@@ -1,7 +1,7 @@
 """Keys and values that are not what they seem, and the state that tells which keys have rows."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 
 import msgspec
@@ -11,6 +11,7 @@ import xxhash
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka import keyed_state
 from graphtide.connectors.mapping import MappingEntry
+from graphtide.connectors.streams import SourceError
 from graphtide.protocol.schema import Schema
 from tests.connectors.envelopes import FOLLOWS, USERS, Make, dsts, put, stop_of
 from tests.connectors.fakes import Crash, Scene
@@ -265,3 +266,18 @@ def test_the_oldest_deleted_keys_are_forgotten_and_their_repeats_still_pass(
         put(scene, pk, 3, "u", source={"ts_ms": 60_000})
     assert "the key 7, which has had no row" in stop_of(scene)
     assert dsts(scene) == [2, 3]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/debezium_widened_key_passes_in_one_partition.md",
+)
+@pytest.mark.parametrize("op", ["r", "u"], ids=["backfill", "no_data"])
+def test_a_key_of_another_unit_without_a_schema_is_no_second_row(make: Make, op: str) -> None:
+    (scene := make(FOLLOWS)).has_snapshot = op == "r"
+    put(scene, 1_769_860_800_123, 2)
+    put(scene, 1_769_860_800_123_000, 2, op, source=BACKFILL)
+    with suppress(SourceError):
+        scene.follow()
+    assert dsts(scene) == [2]
