@@ -103,3 +103,42 @@ def test_a_tables_mapping_needs_a_time_with_keep_and_may_have_none_without():
         check(replace(CHANGES, time=None), TIMED)
     with pytest.raises(InvalidInput, match="no `keep`"):
         check(EDGES, PLAIN)
+
+
+@pytest.mark.parametrize("form", ["json", "arrow"])
+@pytest.mark.parametrize(
+    "more", [{"time": NOON_TEXT}, {"ts": 5}, {"meta": {"seen": datetime(2020, 1, 3)}}]
+)
+def test_a_plain_edges_time_is_not_left_unused(form, more):
+    entry, row = replace(EDGES, time=None, format=form), {"a": 1, "b": 2, "stars": 5} | more
+    table, text = pa.Table.from_pylist([row]), json.dumps(row, default=str)
+    value = arrow_streams.encode(table) if form == "arrow" else text.encode()
+    with pytest.raises(InvalidInput, match="holds a date or time"):
+        decoder_for([entry])(value, BatchBuilder(TIMED))
+    for each, schema in (entry, PLAIN), (replace(entry, ignore=list(more)), TIMED):
+        decoder_for([each])(value, out := BatchBuilder(schema))
+        assert out.additions() == 1
+
+
+NO_SCHEMA = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/debezium_time_column_changes_its_unit.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("unit", "name", "cell"),
+    [
+        ("us", "Timestamp", NOON + 123),
+        ("ms", "NanoTimestamp", (NOON + 124) * 10**6 - 1),
+        ("s", "MicroTimestamp", (NOON + 123) * 1000),
+        pytest.param("us", None, NOON + 123, marks=NO_SCHEMA),
+    ],
+)
+def test_debeziums_time_has_the_unit_that_its_schema_gives(unit, name, cell):
+    column = {"field": "at", "name": f"io.debezium.time.{name}"}
+    schema = name and {"fields": [{"field": "after", "fields": [column]}]}
+    value = {"schema": schema, "payload": {"op": "c", "after": {"a": 1, "b": 2, "at": cell}}}
+    decoder, out = DebeziumDecoder([replace(CHANGES, time_unit=unit)], 1), BatchBuilder(TIMED)
+    row = decoder.read(b'{"id": 1}', json.dumps(value).encode()).row
+    decoder.replace_edges(decoder.replace_edges(None, row, out)[0], None, out)
+    assert taken(out) == [(0, NOON + 123), (1, NOON + 123)]

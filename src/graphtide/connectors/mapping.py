@@ -149,6 +149,15 @@ def key_of(entries: list[MappingEntry]) -> set[str]:
     return set(entries[0].key or entries[0].key_columns)
 
 
+def lacks_time(entry: MappingEntry, schema: Schema) -> bool:
+    """Whether the model counts its edges by their times, and it names none."""
+    if not isinstance(entry, Edges) or entry.time or not (rules := schema.keep):
+        return False
+    if schema.is_typed and not entry.kind_column:
+        rules = (rules[edge_type_number(entry.kind, schema)],)
+    return bool(set(rules) - {KeepRule()})
+
+
 def check_mapping(mapping: Mapping, schema: Schema) -> None:
     """Raises `InvalidInput` unless it fits the graph, before every record can be found bad."""
     for source, entries in mapping.sources.items():
@@ -258,12 +267,9 @@ def _check_edges(entry: Edges, schema: Schema) -> None:
 
 
 def _check_time(entry: Edges, schema: Schema) -> None:
-    rules = schema.keep
-    if entry.time and not rules:
+    if entry.time and not schema.keep:
         raise InvalidInput(NO_KEEP)
-    if rules and schema.is_typed and not entry.kind_column:
-        rules = (rules[edge_type_number(entry.kind, schema)],)
-    if entry.has_deletes and not entry.time and set(rules) - {KeepRule()}:
+    if entry.has_deletes and lacks_time(entry, schema):
         raise InvalidInput(
             "the model has `keep`, so name the column of each row's `time`. Without one, old rows "
             "would count as new, and deleting a row could remove the edge of another"

@@ -293,6 +293,7 @@ def test_a_row_of_nulls_is_told_from_a_key_that_a_default_partition_sends_beside
     shop.run("INSERT INTO views VALUES (99, 1)")
     connector = shop.follow("--dead-letter", letters := tmp_path / "dead.jsonl")
     shop.run("CREATE TABLE others PARTITION OF views DEFAULT")
+    assert shop.catches_up(connector)
     shop.run(f"{views(1)} {views(3)} DELETE FROM others; UPDATE views SET a = 1 WHERE n = 99")
     assert shop.catches_up(connector)
     assert len({each["offset"] for each in dead_letters(letters)}) == 5
@@ -566,6 +567,7 @@ def test_a_row_that_is_marked_as_deleted_is_an_edge_only_if_the_mapping_says_so(
     ("table", "column"),
     [
         ("views", "status text DEFAULT 'deleted'"),
+        ("views", "listing_state text DEFAULT 'deleted'"),
         ("views", "is_deleted bool GENERATED ALWAYS AS (b > 0) STORED"),
         ("users", "deleted_at date DEFAULT '2026-01-31'"),
     ],
@@ -573,6 +575,20 @@ def test_a_row_that_is_marked_as_deleted_is_an_edge_only_if_the_mapping_says_so(
 def test_every_kind_of_mark_stops_it(shop: Shop, table: str, column: str) -> None:
     shop.run(f"ALTER TABLE {table} ADD {column}")
     assert f'put ignore = ["{column.split()[0]}"]' in shop.refusal()
+
+
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "ALTER TABLE views ALTER status TYPE text USING 'deleted'",
+        "ALTER PUBLICATION SLOT SET TABLE views (n, month, a, b), users",
+    ],
+)
+def test_a_mark_that_no_change_shows_stops_it(shop: Shop, migration: str) -> None:
+    shop.run("ALTER TABLE views ADD status int DEFAULT 3")
+    shop.kill(shop.follow())
+    shop.run(migration)
+    assert 'put ignore = ["status"]' in shop.refusal()
 
 
 def test_a_copy_that_is_given_up_has_written_no_dead_letter(shop: Shop, tmp_path: Path) -> None:

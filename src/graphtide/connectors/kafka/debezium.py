@@ -12,6 +12,7 @@ import xxhash
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
 from graphtide.connectors.kafka.keyed_state import ONLY_VERTICES, has_row
 from graphtide.connectors.kafka.keys import may_be_made_up, units_of
+from graphtide.connectors.kafka.time_units import in_units
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.change_markers import refuse_marked
@@ -55,6 +56,7 @@ class _Envelope(msgspec.Struct, gc=False):
     before: msgspec.Raw = msgspec.Raw(b"null")
     after: Row | None = None
     source: msgspec.Raw = msgspec.Raw(b"null")
+    schema: msgspec.Raw = msgspec.Raw(b"null")
     payload: "_Envelope | None" = None
 
 
@@ -78,6 +80,8 @@ class DebeziumDecoder:
         self._key_columns = sorted(key_of(entries))
         self._unjudged = unjudged_columns(entries)
         self._columns = RowMapper(entries).columns
+        timed = (each for each in entries if isinstance(each, Edges))
+        self._time_units = {x.time: x.time_unit for x in timed if x.time and x.time_unit}
         self._is_partitioned = partitions > 1
         self._edges = [RowMapper([each]) for each in entries if isinstance(each, Edges)]
         self._vertices = [RowMapper([each]) for each in entries if isinstance(each, Vertices)]
@@ -85,7 +89,7 @@ class DebeziumDecoder:
     def read(self, key: bytes | None, value: bytes | None) -> DebeziumChange:
         """Raises `InvalidInput`."""
         envelope = _TOMBSTONE if value is None else parsed(_ENVELOPE, value)
-        envelope = envelope.payload or envelope
+        schema, envelope = envelope.schema, envelope.payload or envelope
         if (op := envelope.op) == "t":
             raise Truncation("its table was truncated, and Debezium does not say which rows went")
         if op not in ("r", "c", "u", "d"):
@@ -101,6 +105,8 @@ class DebeziumDecoder:
             is_doubtful = may_be_made_up(before or {}, self._key_columns)
         snapshot = _snapshot_of(envelope) if op == "r" else None
         row, problem = None if op == "d" else envelope.after, None
+        if row and self._time_units:
+            row = in_units(row, bytes(schema), self._time_units)
         try:
             refuse_marked(row or {}, False, self._unjudged)
         except InvalidInput as error:

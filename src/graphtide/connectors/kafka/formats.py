@@ -8,13 +8,15 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphtide.connectors.mapping import Edges, MappingEntry
+from graphtide.connectors.kafka.unused_times import refuse_times
+from graphtide.connectors.mapping import Edges, MappingEntry, lacks_time
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import noticed_columns, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NO_TIME, time_in
 from graphtide.protocol.updates import (
     MAX_UPDATES,
@@ -82,7 +84,12 @@ class _Inserts(RowMapper):
             refuse_marked(row, self.has_edges, self._unjudged)
         except InvalidInput as error:
             raise InvalidInput(f"{error}, or list it in the entry's `ignore`") from error
+        if self.lacks_time(out.schema):
+            refuse_times(row, self._unjudged)
         self.change(None, row, out)
+
+    def lacks_time(self, schema: Schema) -> bool:
+        return schema.has_times and any(lacks_time(each, schema) for each in self.entries)
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
@@ -118,7 +125,8 @@ def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
 
 def _arrow_rows(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
     most_rows = most_updates(out.schema) // len(mapper.entries)
-    table = read_stream(value or b"", mapper.columns, most_rows)
+    columns = mapper.columns + ["time"] * mapper.lacks_time(out.schema)  # and any others of times
+    table = read_stream(value or b"", columns, most_rows)
     own = BatchBuilder(out.schema)  # so that it is added whole or not at all
     if unclear := [name for name in mapper.columns if table.column_names.count(name) != 1]:
         raise InvalidInput(f"there must be one column named {unclear[0]}")

@@ -18,6 +18,7 @@ from graphtide.connectors.postgres.pgoutput import Change, lsn_text
 from graphtide.connectors.postgres.row_order import RowOrder
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot, is_running
+from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
 from graphtide.connectors.postgres.tables import MappedTable, read_rows, reading
 from graphtide.connectors.streams import SourceError, Stream
@@ -127,7 +128,10 @@ def _compare(
     with reading(database, tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
         for table in tables:
-            for some in read_rows(database, table, SMALL_BATCH_ROWS):
+            markers = markers_among(table.unmapped, table)
+            for some in read_rows(database, table, SMALL_BATCH_ROWS, markers):
+                for each in some if markers else ():
+                    refuse_soft_delete(each, table)
                 checksums = list(map(table.checksum, some))
                 rows = added(rows, table.lane, sum(checksums))
                 copies.update(each for each in checksums if each in counted)

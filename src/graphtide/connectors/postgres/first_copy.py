@@ -28,11 +28,14 @@ from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
+from graphtide.connectors.postgres.soft_deletes import (
+    check_published,
+    markers_among,
+    refuse_soft_delete,
+)
 from graphtide.connectors.postgres.sums import NO_ROWS, added
 from graphtide.connectors.postgres.tables import (
     MappedTable,
-    check_published,
     publish,
     read_rows,
     reading,

@@ -27,9 +27,9 @@ from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.soft_deletes import require_sent_markers
+from graphtide.connectors.postgres.soft_deletes import check_published, require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
-from graphtide.connectors.postgres.tables import MappedTable, check_published, find_tables
+from graphtide.connectors.postgres.tables import MappedTable, find_tables
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
 from graphtide.protocol.errors import InvalidInput

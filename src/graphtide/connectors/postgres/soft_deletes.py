@@ -8,11 +8,14 @@ that it never had.
 from collections.abc import Iterable
 from functools import cache
 
-from graphtide.connectors.postgres.tables import MappedTable
+from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.tables import MappedTable, unpublished_columns
 from graphtide.connectors.rows import Row
 from graphtide.connectors.streams import BadRecord, SourceError
-from graphtide.protocol.change_markers import refuse_marked, rule_for
+from graphtide.protocol.change_markers import refuse_marked, rule_for, words_of
 from graphtide.protocol.errors import InvalidInput
+
+_STATUS = {"status", "state"}
 
 
 def markers_among(columns: Iterable[str], table: MappedTable) -> list[str]:
@@ -24,10 +27,20 @@ def markers_among(columns: Iterable[str], table: MappedTable) -> list[str]:
     return sorted(set(marking) - known)
 
 
-def require_sent_markers(table: MappedTable) -> None:
+def require_sent_markers(table: MappedTable, unpublished: Iterable[str] = ()) -> None:
     """Raises `SourceError` if a change could mark a row without showing it."""
     if names := markers_among(table.generated, table):
         raise SourceError(_complaint(names[0], table, "it is generated, and so not sent"))
+    if names := markers_among(unpublished, table):
+        raise SourceError(_complaint(names[0], table, "the publication leaves that column out"))
+
+
+def check_published(database: Database, publication: str, tables: list[MappedTable]) -> None:
+    """Raises `SourceError` unless it has every change, with every column that matters."""
+    for table, left_out in zip(
+        tables, unpublished_columns(database, publication, tables), strict=True
+    ):
+        require_sent_markers(table, left_out)
 
 
 def refuse_soft_delete(row: Row, table: MappedTable) -> None:
@@ -50,4 +63,4 @@ def _complaint(name: str, table: MappedTable, however: str) -> str:
 @cache
 def _is_marker(name: str) -> bool:
     rule = rule_for(name)
-    return rule is not None and not rule.is_for_words
+    return rule is not None and (not rule.is_for_words or bool(_STATUS & set(words_of(name))))

@@ -31,9 +31,9 @@ _TABLE = """
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
 """
-# Filters came with PostgreSQL 15, so their column is looked up by name.
+# Filters and lists of columns came with PostgreSQL 15, so they are looked up by name.
 _PUBLISHED_WHOLE = """
-    SELECT to_regclass(format('%%I.%%I', schemaname, tablename))::oid
+    SELECT to_regclass(format('%%I.%%I', schemaname, tablename))::oid, to_jsonb(t) -> 'attnames'
     FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
     WHERE pubname = %s AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
         AND to_jsonb(t) ->> 'rowfilter' IS NULL
@@ -129,13 +129,19 @@ def publish(database: Database, publication: str, tables: list[MappedTable]) -> 
         database.execute(command.format(sql.Identifier(publication), listed))
 
 
-def check_published(database: Database, publication: str, tables: list[MappedTable]) -> None:
-    published = {oid for (oid,) in database.execute(_PUBLISHED_WHOLE, [publication])}
+def unpublished_columns(
+    database: Database, publication: str, tables: list[MappedTable]
+) -> list[frozenset[str]]:
+    """Each table's unmapped ones. Raises `SourceError` if any changes are left out."""
+    published = dict[int, list[str] | None](
+        database.execute(_PUBLISHED_WHOLE, [publication]).fetchall()
+    )
     if missing := [table.name for table in tables if table.oid not in published]:
         raise SourceError(
             f"the publication {publication} lacks some changes of {missing[0]}. It must publish "
             "every kind of change, of every row, with publish_via_partition_root"
         )
+    return [each.unmapped.difference(published[each.oid] or each.unmapped) for each in tables]
 
 
 @contextmanager
