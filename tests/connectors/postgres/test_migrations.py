@@ -330,7 +330,7 @@ def test_a_backlog_of_keys_is_set_aside_without_a_connection_for_each(
     words = "--dead-letter", (letters := tmp_path / "dead.jsonl")
     assert shop.catches_up(connector := shop.accept(shop.refusal(), *words))
     assert len(dead_letters(letters)) == 5
-    assert connector.output().count("another partition's key") == 1
+    assert connector.output().count("another partition's key") == 0
 
 
 def test_a_dead_letter_holds_what_was_sent_and_a_vertex_needs_no_old_row(

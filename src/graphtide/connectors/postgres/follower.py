@@ -136,10 +136,11 @@ class SlotFollower:
 
     def _take_change(self, change: Change) -> None:
         self._check_partition(change)
-        if change.lacks_old_row and change.key_of and self._is_whole(change):
+        is_whole = self._is_whole(change) if change.lacks_old_row and change.key_of else None
+        if is_whole:
             change.old = dict.fromkeys(change.table.mapper.columns) | (change.old or {})
             change.lacks_old_row = False
-        if change.lacks_old_row:
+        if change.lacks_old_row and is_whole is None:
             self._check_lack(change)
         mapper = self._set_vertices_aside(change)
         if not self._stream.reach(change.offset, is_boundary=False):
@@ -245,10 +246,10 @@ class SlotFollower:
             name = change.table.name
             raise ShapeChanged(f"a new partition of {name} was truncated, detached or dropped")
 
-    def _is_whole(self, change: Change) -> bool:
+    def _is_whole(self, change: Change) -> bool | None:
         """Whether the nulls of an old row are its own, though it looks like a partition's key.
 
-        The sums take it for whole, so they would differ if it had had other values.
+        None if nothing tells. The sums take it for whole, so other values would make them differ.
         """
         if change.offset[0] < self.summed_lsn and self._has_true_sum(change.table):
             return True
@@ -256,7 +257,7 @@ class SlotFollower:
         verdicts = {is_within(database, each, old) for each in change.key_of}
         if True in verdicts or None not in verdicts:
             return True not in verdicts
-        return any(is_within(database, each, old) for each in change.row_of)
+        return any(is_within(database, each, old) for each in change.row_of) or None
 
     def _has_true_sum(self, table: MappedTable) -> bool:
         return table.lane not in self.unequal_lanes and self._memo.compared is not Compared.ACCEPTED
