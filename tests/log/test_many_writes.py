@@ -34,8 +34,14 @@ from tests.log.crowd import JumpingLoop
 
 BATCH = bytes(360_000)  # 20,000 rows
 STORE_S, APPLY_S = 0.005, 0.005  # for each, as on two cores
-SECONDS = 15
+TENFOLD_S = 0.05  # as `idle_s`: the log then stores ten times as fast as the workers apply
+SECONDS, LONG_S = 15, 40
 MOST_HELD_S = 5 + 2  # its allowance, and the requests that it makes
+
+
+@pytest.fixture(autouse=True)
+def seeded(monkeypatch) -> None:
+    monkeypatch.setattr("graphtide.log.record_batches.random", random.Random(0))
 
 
 class ModelCluster:
@@ -44,9 +50,8 @@ class ModelCluster:
         self._idle_s = idle_s
         self.saved = self.applied = 0  # positions
         self._now, self._tasks = asyncio.get_running_loop().time, tasks
-        self._admission = Admission(1 << 40)
-        self._admission.note_serving({0: 1})
-        self._leader = Leader("s", SequencerState([0] * len(SHARDS)), self._admission, 1e9, 0.0)
+        self._state = SequencerState([0] * len(SHARDS))
+        self._take_over()
         self._free_s = 0.0
         self._has_caught_up = asyncio.Event()
         self._numbers = itertools.count(1)
@@ -71,6 +76,15 @@ class ModelCluster:
         for each in self._loops:
             each.cancel()
 
+    def fail_over(self) -> None:
+        """A new sequencer makes the next cut, before any worker has reported to it."""
+        self._is_deposed = True
+
+    def _take_over(self) -> None:
+        self._admission, self._is_deposed = Admission(1 << 40), False
+        self._admission.note_serving({0: 1})
+        self._leader = Leader("s", self._state, self._admission, 1e9, self._now())
+
     async def _work(self, cost_s: float) -> None:
         self._free_s = max(self._free_s, self._now()) + cost_s
         await asyncio.sleep(self._free_s - self._now())
@@ -84,7 +98,10 @@ class ModelCluster:
 
     async def _cut(self) -> None:
         while True:
-            self._admission.note_progress(Progress(0, 0, self.applied), self._now())
+            if self._is_deposed:
+                self._take_over()
+            else:
+                self._admission.note_progress(Progress(0, 0, self.applied), self._now())
             cut, answers = self._leader.propose(self._now())
             await self._work(0.001)
             self._leader.confirm(cut, self._now())
@@ -135,28 +152,65 @@ def run(clients: int, tasks_each: int) -> Offered:
         return runner.run(offer(clients, tasks_each))
 
 
-def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused(monkeypatch) -> None:
-    monkeypatch.setattr("graphtide.log.record_batches.random", random.Random(0))
+def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused() -> None:
     usual, flooded = run(4, 4), run(40, 30)
     assert flooded.applied_per_s > 0.7 * usual.applied_per_s
     assert 0 < flooded.held_s < MOST_HELD_S
 
 
-@pytest.mark.parametrize(
-    "idle_s",
-    [
-        0.0,
-        pytest.param(
-            0.05,  # so the log stores ten times as fast as the workers apply
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/an_overload_first_stops_all_writes.md",
-            ),
-        ),
-    ],
-)
-def test_an_overload_does_not_stop_all_writes_for_4_s(monkeypatch, idle_s: float) -> None:
+class Overload(NamedTuple):
+    large_s: list[float]  # when each large batch was saved
+    small_s: list[float]  # and each of a writer that sends 100 bytes every 0.1 s
+
+
+def overload(idle_s: float, clients: int = 1, failover_s: float | None = None) -> Overload:
+    async def keep_writing(writer: LogWriter, batch: bytes, pause_s: float, saved_s: list) -> None:
+        now = asyncio.get_running_loop().time
+        while now() < LONG_S:
+            with contextlib.suppress(Overloaded):
+                await writer.write(batch, None, None, 30)
+                saved_s.append(now())
+            await asyncio.sleep(pause_s)
+
+    async def scenario() -> Overload:
+        saved = Overload([], [])
+        async with asyncio.TaskGroup() as tasks:
+            cluster = ModelCluster(tasks, idle_s)
+            if failover_s:
+                asyncio.get_running_loop().call_at(failover_s, cluster.fail_over)
+            writers = [LogWriter(cluster) for _ in range(clients)] * 8
+            await asyncio.gather(
+                *(keep_writing(each, BATCH, 0, saved.large_s) for each in writers),
+                keep_writing(LogWriter(cluster), bytes(100), 0.1, saved.small_s),
+            )
+            await cluster.finish()
+        return saved
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        return runner.run(scenario())
+
+
+def longest_gap_s(saved_s: list[float]) -> float:
+    return max(b - a for a, b in itertools.pairwise([*saved_s, LONG_S]))
+
+
+@pytest.mark.parametrize("clients", [1, 40])
+@pytest.mark.parametrize("failover_s", [None, 6, 30])
+def test_a_small_writer_is_not_held_up_by_an_overload(clients, failover_s) -> None:
+    saved = overload(TENFOLD_S, clients, failover_s)
+    assert longest_gap_s([each for each in saved.small_s if each > 3]) < 0.6
+    assert longest_gap_s(saved.large_s) < 4
+
+
+@pytest.mark.parametrize("failover_s", [6, 30], ids=["stopped", "paced"])
+def test_a_new_sequencer_does_not_admit_another_burst(failover_s) -> None:
+    saved_s = overload(TENFOLD_S, failover_s=failover_s).large_s
+    work_s = sum(0 < each - failover_s < 2 for each in saved_s) * (APPLY_S + TENFOLD_S)
+    assert 0 < work_s < 5
+
+
+@pytest.mark.parametrize("idle_s", [0.0, TENFOLD_S])
+def test_an_overload_does_not_stop_all_writes_for_4_s(idle_s: float) -> None:
     saved_s = []
 
     async def keep_writing(writer: LogWriter) -> None:
@@ -172,7 +226,6 @@ def test_an_overload_does_not_stop_all_writes_for_4_s(monkeypatch, idle_s: float
             await asyncio.gather(*map(keep_writing, [LogWriter(cluster)] * 8))
             await cluster.finish()
 
-    monkeypatch.setattr("graphtide.log.record_batches.random", random.Random(0))
     with asyncio.Runner(loop_factory=JumpingLoop) as runner:
         runner.run(scenario())
     assert max(b - a for a, b in itertools.pairwise([*saved_s, SECONDS])) < 4

@@ -254,6 +254,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     time_ms: int = NO_TIME  # as in the cut
     latest_time_ms: int = NO_TIME  # that an edge may be added with, from now on, if that is known
     clock_errors_ms: dict[str, int] = {}  # by how much each log node with a wrong clock is ahead
+    spare_bytes: int = 0  # a record batch of up to this size need not wait, though others must
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -299,6 +300,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     has_tick: bool = False  # a position that only moves the clock. With a mark, it is the mark's
     fence: int = 0  # the highest layout of any `FenceTables` so far
     oldest_tables: int = 0  # replicas with a lower `Layout.tables` are gone, and must not apply it
+    pace_bytes_per_s: int = 0  # at which the next sequencer is to accept writes, or 0 for any
 
     @property
     def first_batch(self) -> int:

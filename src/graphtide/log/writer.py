@@ -80,6 +80,7 @@ _SWITCHING = (
 )
 _HELD = (Verdict.WAIT, Verdict.PACED, Verdict.SWITCHING)
 _ENQUIRY_INTERVAL_S = 0.05
+_FRAMING_BYTES = 6  # the most that a record batch adds to its only batch
 _TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
@@ -105,6 +106,7 @@ class _Gate:
         self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
         self._room = ANY_ROOM
+        self._spare_bytes = 0
         self._reason = self._reason_to_wait = ""
         self._log = log
         self._commits: dict[Location, RequestGroup[Claim, Answer | None]] = {}  # not yet sent
@@ -154,6 +156,7 @@ class _Gate:
         if answer.share_bytes != self._share.limit_bytes:
             self._share.resize(answer.share_bytes)
         self._room, self._reason = answer.room, answer.reason or self._reason
+        self._spare_bytes = answer.spare_bytes
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait, self._reason_to_wait = True, self._reason
             self._is_open = False
@@ -251,12 +254,22 @@ class _Gate:
         is_overdrawn = self._share.used_bytes > max(self._share.limit_bytes, len(write.record))
         return is_overdrawn or self._holds_back(write)
 
+    def note_held(self, write: "_Write", location: Location) -> None:
+        """It was told to wait. If that was not for its size, being small is of no use to it."""
+        write.stored_bytes = location.size_bytes
+        write.may_be_spared &= not self._spares(write)
+
+    def _spares(self, write: "_Write") -> bool:
+        """Whether writes must wait, but this one is small enough not to."""
+        is_small = self._told_to_wait and write.stored_bytes <= self._spare_bytes
+        return is_small and write.may_be_spared and write.additions <= self._room
+
     def _stops(self, write: "_Write") -> bool:
-        return not self._is_open or self._lacks_room(write)
+        return not (self._is_open or self._spares(write)) or self._lacks_room(write)
 
     def _holds_back(self, write: "_Write") -> bool:
         """Whether the sequencer's last answer says that it would not be accepted."""
-        return self._told_to_wait or self._lacks_room(write)
+        return (self._told_to_wait and not self._spares(write)) or self._lacks_room(write)
 
     def _lacks_room(self, write: "_Write") -> bool:
         may_lack = self._is_open and most_additions(len(write.record)) > self._room
@@ -345,6 +358,8 @@ class _Write:
     last_call_s: float  # later, there may be no time to withdraw it
     began_s: float
     began_ms: int  # the log's clock was at least this then
+    stored_bytes: int  # of its record batch, or of one that has nothing else
+    may_be_spared: bool = True  # from waiting with others, if it is small
     unrefused_ms: int = 0  # its identity was not withdrawn between its beginning and this time
     refuse_at_s: float = math.inf  # if it is still being held back
     has_share: bool = False  # of what its client may store
@@ -412,6 +427,7 @@ class LogWriter:
             last_call_s=deadline_s - _WITHDRAWAL_S,
             began_s=began_s,
             began_ms=self._gate.clock.earliest_ms(began_s),
+            stored_bytes=len(record) + _FRAMING_BYTES,
         )
         self._pending_bytes += len(record)
         try:
@@ -495,6 +511,8 @@ class LogWriter:
             write.has_place = outcome is not None and outcome.pause_ms > 0
             if outcome is None:
                 write.may_be_applied = True
+            elif outcome.verdict is Verdict.WAIT:
+                self._gate.note_held(write, location)
             elif outcome.verdict is Verdict.PACED:
                 write.reason = BEHIND
             elif outcome.verdict is Verdict.GIANT:

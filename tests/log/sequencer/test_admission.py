@@ -116,3 +116,17 @@ def test_a_worker_that_is_behind_or_silent_has_not_passed_a_position():
     admission.note_progress(Progress(1, 0, 49), now_s=5.0)
     admission.note_progress(Progress(1, 1, 70), now_s=5.0)
     assert admission.workers_at(50, now_s=5.0) == 2
+
+
+def test_stuck_workers_get_at_most_a_quarter_more_and_then_nothing():
+    admission, position, last_s = Admission(None), 1, 0.0
+    admission.workers = {0: 1}
+    admission.note_cut(position, 1_000_000, now_s=0)
+    for now_s in np.arange(3, 60, 0.1):
+        admission.note_progress(Progress(0, 0, 0), now_s)
+        assert not admission.is_open(0, now_s)
+        while admission.trickle.take(500):
+            position, last_s = position + 1, now_s
+            admission.note_cut(position, 500, now_s)
+    assert 1_240_000 < admission.backlog_bytes <= 1_250_000
+    assert 32 < last_s <= 33

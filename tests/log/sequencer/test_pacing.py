@@ -1,9 +1,6 @@
-import pytest
-
 from graphtide.log.sequencer.pacing import Pacer
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/trouble_after_recovery_on_full_cores.md")
 def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up():
     pacer = Pacer()
     pacer.flow(True, 0.0)
@@ -12,3 +9,22 @@ def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up():
         pacer.flow(False, window / 10)
     pacer.draw_ticket(1 << 20)
     assert pacer.queue_s < 0.2
+
+
+def test_a_lull_does_not_end_the_pacing_of_busy_workers():
+    pacer = Pacer()
+    pacer.flow(True, 0.0)
+    for window in range(1, 7):  # of 1 s each
+        pacer.note_workers(5_000_000 * window, 5_000_000, window)
+        pacer.flow(False, window)
+    assert 5e6 < pacer.bytes_per_s < 6e6
+
+
+def test_an_outage_keeps_the_pace_for_10_s():
+    pacer, paces = Pacer(), []
+    pacer.inherit(2_000_000, 100.0)
+    for now_s in range(101, 112):
+        pacer.draw_ticket(3_000_000)
+        pacer.note_outage(now_s)
+        paces.append(pacer.bytes_per_s)
+    assert paces == [2e6] * 9 + [0, 0]

@@ -1,9 +1,11 @@
 """Whether the log should take more writes. No I/O, and time is an argument.
 
-While some replica is whole and reporting, writes stop when even the best one lags too far. From
-then on they are paced at its rate, so that the backlog stays at a few seconds of its work. While
-none is whole, writes go on, so that a fault costs writers nothing, until the backlog is as large as
-the workers can replay in reasonable time. That grows with the graph, as the time to restart does.
+While some replica is whole and reporting, writes stop when even the best one lags too far, but for a
+trickle. From then on they are paced at its rate, so that the backlog stays at a few seconds of its
+work.
+
+While none is whole, writes go on, so that a fault costs writers nothing, until the backlog is as
+large as the workers can replay in reasonable time. That grows with the graph, as a restart does.
 
 Additions, the updates that may grow the graph, also need room. Each worker reports how many it can
 take after some position, and all that were admitted since then count against that. While no replica
@@ -11,6 +13,7 @@ is whole, the last report stands. Removals need no room, and have some of the ba
 """
 
 import bisect
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple, Protocol
@@ -19,6 +22,7 @@ from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
 from graphtide.log.messages import ANY_ROOM, Progress, least_room
 from graphtide.log.sequencer.pacing import Pacer
+from graphtide.log.sequencer.trickle import Trickle
 from graphtide.protocol.updates import most_additions
 
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
@@ -67,6 +71,7 @@ class Admission:
         outline: GraphOutline | None = None,
     ) -> None:
         self.pacer = Pacer()
+        self.trickle = Trickle()
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
@@ -86,6 +91,13 @@ class Admission:
         self._applied_bytes = 0  # by the best replica, when one was last whole
         self._reports: defaultdict[int, dict[int, tuple[Progress, float]]] = defaultdict(dict)
         self._applied: deque[tuple[float, int]] = deque()  # the best replica's bytes, over time
+        self._stopped_at_bytes: int | None = None  # `_size_bytes` when this stop for lag began
+        self._resumed_s = -math.inf  # when the workers last reached the beginning of a stop
+
+    @property
+    def is_trickling(self) -> bool:
+        """Whether the last `is_open` said no only for lag, so that the `trickle` is accepted."""
+        return self._stopped_at_bytes is not None
 
     @property
     def backlog_bytes(self) -> int:
@@ -161,16 +173,31 @@ class Admission:
         self._health.log_bytes = self._log_bytes(stored_bytes)
         if refusal := self.why_full(stored_bytes):
             self.reason = refusal
+            self._end_stop(0.0, now_s)
             return False
         if waiting is None:
             self.reason = _OUTAGE
-            self.pacer.note_outage()
+            self.pacer.note_outage(now_s)
+            self._end_stop(self.pacer.bytes_per_s, now_s)
             return not self._backlog_exceeds(REMOVAL_BYTES_PER_CORE)
         self.reason = BEHIND
         self.pacer.note_workers(self._applied_bytes, self.backlog_bytes, now_s)
+        if self._stopped_at_bytes is not None and self._applied_bytes >= self._stopped_at_bytes:
+            self._stopped_at_bytes, self._resumed_s = None, now_s
         is_stopped = waiting < len(self._cuts) and self._is_too_far(waiting, has_giant, now_s)
         self.pacer.flow(is_stopped, now_s)
+        if not is_stopped:
+            self._end_stop(self.pacer.bytes_per_s, now_s)
+        elif self.is_trickling:
+            self.trickle.flow_stopped(now_s)
+        else:
+            self._stopped_at_bytes = self._size_bytes
+            self.trickle.begin_stop(self.backlog_bytes, now_s)
         return not is_stopped
+
+    def _end_stop(self, bytes_per_s: float, now_s: float) -> None:
+        self._stopped_at_bytes = None
+        self.trickle.flow_paced(bytes_per_s, now_s)
 
     def _log_bytes(self, stored_bytes: int) -> int:
         return 0 if self.trimmed_bytes is None else stored_bytes - self.trimmed_bytes
@@ -180,7 +207,9 @@ class Admission:
         allowed_bytes = BURST_BYTES + 2 * self._recently_applied(oldest.size_bytes, now_s)
         allowed_s = MAX_PACED_LAG_S if self.pacer.bytes_per_s else MAX_LAG_S
         allowed_s = MAX_LAG_AFTER_A_GIANT_S if has_giant else allowed_s
-        return now_s - oldest.at_s > allowed_s or self.backlog_bytes > allowed_bytes
+        # What trickled in is old by now. If that counted, each stop would bring about the next.
+        lag_s = now_s - max(oldest.at_s, self._resumed_s)
+        return lag_s > allowed_s or self.backlog_bytes > allowed_bytes
 
     def applied_position(self, now_s: float) -> int | None:
         """That all whole replicas which keep up have reached, or else the best, if any."""

@@ -96,6 +96,7 @@ class _Stored:
     giants: Collection[int]  # slots
     latest_times: Mapping[int, int]  # of the edges that are added, by each slot that has times
     ticket: int | None = None  # the pacer's
+    has_credit: bool = False  # from the trickle
 
 
 class _Uncommitted:
@@ -152,6 +153,7 @@ class _Draft:
     """What has been decided for the cut being made."""
 
     is_open: bool
+    is_trickling: bool  # it is not open, but takes what the trickle has credit for
     end: int
     room: int  # for additions
     latest_time_ms: int  # as in `Answer`
@@ -229,6 +231,7 @@ class Leader:
         self._pause_s = 0.0
         self._proposed_additions = 0
         admission.inherit(state.position, state.backlog_bytes, state.room, now_s)
+        admission.pacer.inherit(state.pace_bytes_per_s, now_s)
 
     def note_stored(
         self,
@@ -294,12 +297,13 @@ class Leader:
         is_open = self._admission.is_open(self._stored_bytes, now_s, self._giants.is_at_work)
         is_timeless = self._timekeeper.is_lost(now_s)
         is_open &= not is_timeless
-        room = self._admission.room(now_s) if is_open else 0
+        is_trickling = self._admission.is_trickling and not is_timeless
+        room = self._admission.room(now_s) if is_open or is_trickling else 0
         tick_replies, time_ms = self._next_time(now_s)
         has_tick = bool(tick_replies)
         latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
         end = state.position + (mark is not None or has_tick)
-        draft = _Draft(is_open, end, room, latest_ms, state.fence)
+        draft = _Draft(is_open, is_trickling, end, room, latest_ms, state.fence)
         decided = self._decide_queued(draft, now_s)
         for reply in filter(None, (mark_reply, *tick_replies)):
             decided.append(_Decision(reply, [Outcome(Verdict.DONE, state.position + 1)]))
@@ -332,11 +336,13 @@ class Leader:
             has_tick=has_tick,
             fence=draft.fence,
             oldest_tables=self._tables.oldest_tables,
+            pace_bytes_per_s=self._admission.pacer.lasting_bytes_per_s,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s(draft.writers, len(draft.positions), now_s)
-        reason = BEHIND if is_open and self._is_queue_full() else self._admission.reason
+        is_behind = is_trickling or (is_open and self._is_queue_full())
+        reason = BEHIND if is_behind else self._admission.reason
         answer = functools.partial(
             Answer,
             clock_ms=cut.clock_ms,
@@ -353,10 +359,16 @@ class Leader:
             latest_time_ms=latest_ms,
             clock_errors_ms=self._timekeeper.errors_ms,
         )
-        answers = [
-            (reply, answer(outcomes, usage=usage if enquires else None, sources=sources))
-            for reply, outcomes, enquires, sources in decided
-        ]
+        answers = []
+        for reply, outcomes, enquires, sources in decided:
+            spare_bytes = self._spare_bytes(draft, enquires, now_s)
+            own = answer(
+                outcomes,
+                usage=usage if enquires else None,
+                sources=sources,
+                spare_bytes=spare_bytes,
+            )
+            answers.append((reply, own))
         return Proposal(cut, answers)
 
     def confirm(self, cut: Cut, now_s: float) -> None:
@@ -368,7 +380,17 @@ class Leader:
             size_bytes = sum(each.location.size_bytes for each in cut.placements)
             self._admission.note_cut(cut.end, size_bytes, now_s, self._proposed_additions)
 
+    def _spare_bytes(self, draft: _Draft, is_waiting: bool, now_s: float) -> int:
+        if not (draft.is_open or draft.is_trickling):
+            return 0
+        trickle, writers = self._admission.trickle, self._census.count(now_s)
+        if is_waiting and draft.is_trickling:
+            return trickle.offer_bytes(writers, now_s)
+        return trickle.part_bytes(writers)
+
     def _share_bytes(self, now_s: float) -> int:
+        if self._admission.is_trickling:
+            return self._admission.trickle.part_bytes(self._census.count(now_s))
         if rate := self._admission.pacer.bytes_per_s:
             return int(rate * QUEUE_S / max(1, self._paced.count(now_s)))
         return ANY_ROOM
@@ -486,6 +508,7 @@ class Leader:
         outcomes, slots, stored = [], list[int](), self._find(commit.location)
         unclaimed = dict(enumerate(stored.additions)) if stored else {}  # additions, by slot
         is_one = stored is not None and self._is_one_new_run(commit, stored, draft)
+        is_closed = not (draft.is_open or draft.is_trickling)
         for claims in [commit.claims] if is_one else ([each] for each in commit.claims):
             claim, identity = claims[0], claims[0].identity
             additions = sum([unclaimed.get(each.slot, 0) for each in claims])
@@ -494,7 +517,7 @@ class Leader:
                 or self._tables.judge(claim.tables, draft.fence)
             ):
                 outcomes += [outcome] * len(claims)
-            elif not draft.is_open or draft.additions + additions > draft.room:
+            elif is_closed or draft.additions + additions > draft.room:
                 outcomes += [Outcome(Verdict.WAIT)] * len(claims)
             elif stored is None or claim.slot not in unclaimed:
                 outcomes += [Outcome(Verdict.MISSING)] * len(claims)
@@ -559,14 +582,25 @@ class Leader:
 
     def _delay(self, claim: Claim, stored: _Stored, now_s: float) -> Outcome | None:
         """None if the batch has its turn."""
+        trickle = self._admission.trickle
+        if self._admission.is_trickling:
+            if claim.slot in stored.giants:
+                return Outcome(Verdict.WAIT)
+            stored.has_credit = stored.has_credit or trickle.take(stored.location.size_bytes)
+            return None if stored.has_credit else Outcome(Verdict.WAIT)
         if claim.slot in stored.giants:
             verdict, pause_s = Verdict.GIANT, self._giants.pause_s(claim.identity, now_s)
         else:
             pacer = self._admission.pacer
             if stored.ticket is None:
-                if pacer.queue_s > LONGEST_QUEUE_S:
+                size_bytes = stored.location.size_bytes
+                if size_bytes <= trickle.part_bytes(self._census.count(now_s)):
+                    stored.has_credit = trickle.take(size_bytes)
+                elif pacer.queue_s > LONGEST_QUEUE_S:
                     return Outcome(Verdict.WAIT)
-                stored.ticket = pacer.draw_ticket(stored.location.size_bytes)
+                stored.ticket = pacer.draw_ticket(size_bytes)  # so that the pace counts it too
+            if stored.has_credit:
+                return None
             verdict = Verdict.PACED
             if pause_s := min(pacer.pause_s(stored.ticket), _LONGEST_PACED_PAUSE_S):
                 self._paced.note(claim.identity.writer, now_s)

@@ -6,6 +6,7 @@ bucket. Its rate is the workers' own, raised or lowered so that a window holds `
 
 Each record batch draws a *ticket*, which is a count of the bytes before it. So it keeps its place
 while its writer waits, and what has been stored is seldom refused.
+An overload does not end with a fault, so the pace outlives a sequencer, and a short outage.
 `journal/pacing-writes.md` has the reasons.
 """
 
@@ -21,6 +22,10 @@ _SPAN_S = 4.0  # over which their rate is averaged
 _LEAST_GAIN, _MOST_GAIN = 0.5, 2.0  # the pace, over their rate
 _CREDIT_S = 0.1  # that builds up while nobody waits
 _CALM_S = 8.0  # without a wait, after which pacing ends
+_EASY_CALM_S = 1.0  # instead, if the workers have had little to do for `_EASY_S`
+_EASY_S = 2.0
+_EASY_WINDOW_S = WINDOW_S / 2
+_OUTAGE_S = 10.0  # for which the pace is kept while no replica is whole: the time of a restart
 _LONG_WINDOW_S = 1.0
 _RETRY_S = 30.0  # after pacing has been given up, since it did not shorten the windows
 _MOST_WINDOWS = 40
@@ -45,7 +50,23 @@ class Pacer:
         self._issued_bytes = 0
         self._served_bytes = 0.0
         self._flowed_s = 0.0
+        self._is_stopped = False
+        self._rate = 0.0  # the workers' own, over those windows
         self._waited_s = self._given_up_s = -math.inf  # when that last happened
+        self._strained_s = self._reported_s = -math.inf  # likewise
+
+    @property
+    def lasting_bytes_per_s(self) -> int:
+        """The pace to go on with when the workers' reports end, or 0 for none."""
+        if self._is_stopped and not self.bytes_per_s and self._rate:
+            return int(max(self._rate * _MOST_GAIN, LEAST_BYTES_PER_S))
+        return int(self.bytes_per_s)
+
+    def inherit(self, bytes_per_s: int, now_s: float) -> None:
+        """Go on with the last sequencer's `lasting_bytes_per_s`."""
+        if bytes_per_s:
+            self.bytes_per_s = bytes_per_s
+            self._flowed_s = self._waited_s = self._strained_s = self._reported_s = now_s
 
     @property
     def queue_s(self) -> float:
@@ -62,24 +83,29 @@ class Pacer:
 
     def note_workers(self, applied_bytes: int, backlog_bytes: int, now_s: float) -> None:
         before, self._applied_bytes = self._applied_bytes, applied_bytes
+        self._reported_s = now_s
         if before is not None and applied_bytes > before and now_s > self._busy_since_s:
             window = _Window(now_s - self._busy_since_s, applied_bytes - before)
-            rate = self._mean_rate_with(window)
+            self._rate = self._mean_rate_with(window)
             if self._is_in_vain_after(window):
                 self._given_up_s = now_s
                 self._end()
             if now_s - self._waited_s < _CALM_S and now_s - self._given_up_s > _RETRY_S:
-                self._follow(rate, backlog_bytes)
+                self._follow(self._rate, backlog_bytes)
+        if now_s - self._busy_since_s > _EASY_WINDOW_S or backlog_bytes > self._rate * WINDOW_S:
+            self._strained_s = now_s
         if applied_bytes != before or not backlog_bytes:
             self._busy_since_s = now_s
         if not backlog_bytes:  # nobody waits for workers that have nothing to do
             self._served_bytes = max(self._served_bytes, self._issued_bytes)
 
     def flow(self, is_stopped: bool, now_s: float) -> None:
-        """`is_stopped` if the workers are so far behind that nothing is accepted."""
+        """`is_stopped` if the workers are so far behind that no ticket is served."""
+        self._is_stopped = is_stopped
+        calm_s = _EASY_CALM_S if now_s - self._strained_s >= _EASY_S else _CALM_S
         if is_stopped or self.queue_s:
             self._waited_s = now_s
-        elif now_s - self._waited_s >= _CALM_S:
+        elif now_s - self._waited_s >= calm_s:
             self._end()
         if not is_stopped:
             served_bytes = self._served_bytes + self.bytes_per_s * (now_s - self._flowed_s)
@@ -88,10 +114,18 @@ class Pacer:
             )
         self._flowed_s = now_s
 
-    def note_outage(self) -> None:
-        """No replica is whole."""
-        self._applied_bytes = None
-        self._end()
+    def note_outage(self, now_s: float) -> None:
+        """No replica is whole. This takes the place of `note_workers` and `flow`."""
+        self._applied_bytes, self._strained_s = None, now_s
+        self._set_pace(self.lasting_bytes_per_s)
+        if now_s - self._reported_s >= _OUTAGE_S:
+            self._end()
+        self.flow(False, now_s)
+
+    def _set_pace(self, bytes_per_s: float) -> None:
+        if not self.bytes_per_s:
+            self._served_bytes = self._issued_bytes
+        self.bytes_per_s = bytes_per_s
 
     def _end(self) -> None:
         """Pace no more, until writes have been stopped again."""
@@ -123,9 +157,7 @@ class Pacer:
         )
 
     def _follow(self, rate: float, backlog_bytes: int) -> None:
-        if not self.bytes_per_s:
-            self._served_bytes = self._issued_bytes
         gain = math.sqrt(rate * WINDOW_S / max(1, backlog_bytes))  # half way, since rates are noisy
         gain = min(max(_LEAST_GAIN, gain), _MOST_GAIN)
         kept = self.bytes_per_s if gain == _MOST_GAIN else 0.0  # they had too little to do
-        self.bytes_per_s = max(rate * gain, kept, LEAST_BYTES_PER_S)
+        self._set_pace(max(rate * gain, kept, LEAST_BYTES_PER_S))
