@@ -49,6 +49,7 @@ class ModelCluster:
         """Workers that are slow by themselves take `idle_s` more for each batch."""
         self._idle_s = idle_s
         self.saved = self.applied = 0  # positions
+        self._sizes: list[float] = []  # of the batch at each, over that of `BATCH`
         self._now, self._tasks = asyncio.get_running_loop().time, tasks
         self._state = SequencerState([0] * len(SHARDS))
         self._take_over()
@@ -106,6 +107,7 @@ class ModelCluster:
             await self._work(0.001)
             self._leader.confirm(cut, self._now())
             self.saved = cut.end
+            self._sizes += [round(p.location.size_bytes / len(BATCH), 4) for p in cut.placements]
             for reply, answer in answers:
                 self._answers.pop(reply).set_result(encode_answer(answer, reply.nonce))
             await asyncio.sleep(0.02)
@@ -113,9 +115,9 @@ class ModelCluster:
     async def _apply(self) -> None:
         """A window takes all that waits, so the workers advance in bursts."""
         while True:
-            for _ in range(self.applied, end := self.saved):
-                await self._work(APPLY_S)
-                await asyncio.sleep(self._idle_s)
+            for size in self._sizes[self.applied : (end := self.saved)]:
+                await self._work(APPLY_S * size)
+                await asyncio.sleep(self._idle_s * size)
             self.applied = end
             if end == self.saved:
                 self._has_caught_up.set()
@@ -195,14 +197,14 @@ def longest_gap_s(saved_s: list[float]) -> float:
 
 
 @pytest.mark.parametrize("clients", [1, 40])
-@pytest.mark.parametrize("failover_s", [None, 6, 30])
+@pytest.mark.parametrize("failover_s", [None, 6, 36])
 def test_a_small_writer_is_not_held_up_by_an_overload(clients, failover_s) -> None:
     saved = overload(TENFOLD_S, clients, failover_s)
     assert longest_gap_s([each for each in saved.small_s if each > 3]) < 0.6
     assert longest_gap_s(saved.large_s) < 4
 
 
-@pytest.mark.parametrize("failover_s", [6, 30], ids=["stopped", "paced"])
+@pytest.mark.parametrize("failover_s", [6, 36], ids=["stopped", "paced"])
 def test_a_new_sequencer_does_not_admit_another_burst(failover_s) -> None:
     saved_s = overload(TENFOLD_S, failover_s=failover_s).large_s
     work_s = sum(0 < each - failover_s < 2 for each in saved_s) * (APPLY_S + TENFOLD_S)

@@ -122,11 +122,11 @@ def test_stuck_workers_get_at_most_a_quarter_more_and_then_nothing():
     admission, position, last_s = Admission(None), 1, 0.0
     admission.workers = {0: 1}
     admission.note_cut(position, 1_000_000, now_s=0)
-    for now_s in np.arange(3, 60, 0.1):
+    for now_s in np.arange(3, 90, 0.1):
         admission.note_progress(Progress(0, 0, 0), now_s)
         assert not admission.is_open(0, now_s)
         while admission.trickle.take(500):
             position, last_s = position + 1, now_s
             admission.note_cut(position, 500, now_s)
     assert 1_240_000 < admission.backlog_bytes <= 1_250_000
-    assert 32 < last_s <= 33
+    assert 62 < last_s <= 63

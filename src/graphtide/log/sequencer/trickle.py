@@ -11,7 +11,7 @@ Each writer is offered an equal part of the credit, so large writes leave some f
 import math
 
 STOP_SHARE = 0.25  # of the backlog, that one stop may add to it
-STOP_SPAN_S = 30.0  # over which that is given out. A longer stop is complete
+STOP_SPAN_S = 60.0  # over which that is given out. A longer stop is complete
 
 _PACED_SHARE = 0.1  # of the pace
 _ADVANCE_S = 1.0  # of credit: what a stop begins with, and the most that builds up while paced
