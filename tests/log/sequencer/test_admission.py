@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from graphtide.log.graph_outline import GraphOutline, PartitionOutline
-from graphtide.log.messages import Progress
+from graphtide.log.messages import Claim, Commit, Identity, Location, Progress, ReplyTo, Room
 from graphtide.log.sequencer.admission import BURST_BYTES, Admission
+from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.state import SequencerState
 from graphtide.metadata.membership import Member
 
 TICK_S = 0.02
@@ -130,3 +132,18 @@ def test_stuck_workers_get_at_most_a_quarter_more_and_then_nothing():
             admission.note_cut(position, 500, now_s)
     assert 1_240_000 < admission.backlog_bytes <= 1_250_000
     assert 62 < last_s <= 63
+
+
+def test_a_new_sequencer_does_not_take_inherited_removals_for_additions():
+    def leader_of(state: SequencerState) -> tuple[Leader, Admission]:
+        admission = Admission(None)
+        admission.workers = {0: 1}
+        admission.note_progress(Progress(0, 0, 0, room=Room(0, 1000, "")), 0)
+        return Leader("s", state, admission, 1e9, 0), admission
+
+    state, location = SequencerState([0]), Location(0, 0, 0, 1_000_000)
+    first, _ = leader_of(state)
+    first.note_stored(location, 0, [300])
+    first.receive(ReplyTo("", b""), Commit(location, [Claim(0, Identity("w", 0))], 0), 0)
+    first.confirm(first.propose(0).cut, 0)
+    assert leader_of(state)[1].room(0) == 700

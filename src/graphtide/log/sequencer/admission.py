@@ -89,6 +89,7 @@ class Admission:
         self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
         self._recoveries: dict[tuple[int, int], deque[float]] = {}  # the times of the last few
         self._applied_bytes = 0  # by the best replica, when one was last whole
+        self._applied_additions = 0  # likewise
         self._reports: defaultdict[int, dict[int, tuple[Progress, float]]] = defaultdict(dict)
         self._applied: deque[tuple[float, int]] = deque()  # the best replica's bytes, over time
         self._stopped_at_bytes: int | None = None  # `_size_bytes` when this stop for lag began
@@ -103,6 +104,11 @@ class Admission:
     def backlog_bytes(self) -> int:
         """Of the batches that no replica was known to have applied at the last `is_open`."""
         return self._size_bytes - self._applied_bytes
+
+    @property
+    def backlog_additions(self) -> int:
+        """In those batches."""
+        return self._additions - self._applied_additions
 
     @property
     def crash_looping(self) -> tuple[str, ...]:
@@ -123,10 +129,13 @@ class Admission:
         ]
         return tuple(nodes[:_MOST_NAMED])
 
-    def inherit(self, position: int, backlog_bytes: int, room: int, now_s: float) -> None:
+    def inherit(
+        self, position: int, backlog_bytes: int, room: int, now_s: float, additions: int = ANY_ROOM
+    ) -> None:
         """Go on from what the last sequencer's last cut said."""
         if backlog_bytes:
-            self.note_cut(position, backlog_bytes, now_s, most_additions(backlog_bytes))
+            additions = min(additions, most_additions(backlog_bytes))
+            self.note_cut(position, backlog_bytes, now_s, additions)
         self._most_additions, self._measured_additions = self._additions + room, self._additions
 
     def note_serving(self, workers: dict[int, int]) -> None:
@@ -167,8 +176,7 @@ class Admission:
         position = self._best_position(now_s)
         waiting = None if position is None else self._first_after(position)
         if waiting is not None:
-            is_done = waiting == len(self._cuts)
-            self._applied_bytes = self._size_bytes if is_done else self._cuts[waiting].size_bytes
+            self._applied_bytes, self._applied_additions = self._totals_before(waiting)
         self._health.backlog_bytes = self.backlog_bytes
         self._health.log_bytes = self._log_bytes(stored_bytes)
         if refusal := self.why_full(stored_bytes):
@@ -268,8 +276,13 @@ class Admission:
         return waiting < len(self._cuts) and now_s - self._cuts[waiting].at_s > MAX_LAG_S
 
     def _additions_by(self, position: int) -> int:
-        waiting = self._first_after(position)
-        return self._cuts[waiting].additions if waiting < len(self._cuts) else self._additions
+        return self._totals_before(self._first_after(position))[1]
+
+    def _totals_before(self, cut: int) -> tuple[int, int]:
+        """Of bytes, and of additions."""
+        if cut == len(self._cuts):
+            return self._size_bytes, self._additions
+        return self._cuts[cut].size_bytes, self._cuts[cut].additions
 
     def _forget_others(self) -> None:
         """Drop what is known of replicas that do not serve. Those that are joining report again."""

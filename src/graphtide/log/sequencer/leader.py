@@ -231,7 +231,9 @@ class Leader:
         self._proposed_s = now_s - HEARTBEAT_S
         self._pause_s = 0.0
         self._proposed_additions = 0
-        admission.inherit(state.position, state.backlog_bytes, state.room, now_s)
+        admission.inherit(
+            state.position, state.backlog_bytes, state.room, now_s, state.backlog_additions
+        )
         admission.pacer.inherit(state.pace_bytes_per_s, now_s)
 
     def note_stored(
@@ -339,6 +341,7 @@ class Leader:
             fence=draft.fence,
             oldest_tables=self._tables.oldest_tables,
             pace_bytes_per_s=self._admission.pacer.lasting_bytes_per_s,
+            backlog_additions=self._admission.backlog_additions + draft.additions,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))

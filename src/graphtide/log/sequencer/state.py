@@ -130,6 +130,7 @@ class SequencerState(msgspec.Struct):
     backlog_bytes: int = 0
     room: int = ANY_ROOM
     pace_bytes_per_s: int = 0
+    backlog_additions: int = ANY_ROOM
     cut_bytes: int = 0  # roughly how much room all cuts have taken
     marks: int = 0
     active_writers: dict[str, Writer] = {}  # in order of `active_ms`, so a sweep can stop early
@@ -250,7 +251,7 @@ class SequencerState(msgspec.Struct):
         self.position, self.clock_ms, self.time_ms = cut.end, cut.clock_ms, cut.time_ms
         self.trim_offsets, self.stored_bytes = cut.trim_offsets, cut.stored_bytes
         self.backlog_bytes, self.room, self.fence = cut.backlog_bytes, cut.room, cut.fence
-        self.pace_bytes_per_s = cut.pace_bytes_per_s
+        self.pace_bytes_per_s, self.backlog_additions = cut.pace_bytes_per_s, cut.backlog_additions
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
         self.cut_bytes += len(cut.inherited.writers) if cut.inherited else 0
