@@ -1,8 +1,7 @@
 """Whether the log should take more writes. No I/O, and time is an argument.
 
-While some replica is whole and reporting, writes stop when even the best one lags too far, but for a
-trickle. From then on they are paced at its rate, so that the backlog stays at a few seconds of its
-work.
+While some replica is whole and reporting, writes stop when even the best one lags too far, but for
+a trickle. From then on they are paced at its rate, so the backlog stays at a few seconds of work.
 
 While none is whole, writes go on, so that a fault costs writers nothing, until the backlog is as
 large as the workers can replay in reasonable time. That grows with the graph, as a restart does.
