@@ -249,7 +249,7 @@ def ingest_here(rig: Rig, path: Path, batch_rows: int, is_named: bool = True) ->
     async def run() -> None:
         async with connected(access(rig.folder, None, None), Role.WRITE) as log:
             with open_input(path) as source:
-                ingester = Ingester(log, Schema(WIDTH), batch_rows, None)
+                ingester = Ingester(log, rig.client.schema, batch_rows, None)
                 await ingester.ingest(source, str(path) if is_named else None, lambda: None)
 
     asyncio.run(run())

@@ -7,20 +7,27 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from typer.testing import CliRunner
 
 from graphtide import InvalidInput
+from graphtide.cli.main import app
 from graphtide.cli.options import access, connected
 from graphtide.connectors import copies
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, writer_name
+from graphtide.log.messages import AddSources
+from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.tokens import Role
+from tests.connectors.following import restored_from
 from tests.connectors.test_ingest import NOTHING, ingest, ingest_here, start
 from tests.e2e.rig import WIDTH, Rig, open_rig
+from tests.e2e.test_times import HOUR, now, timed_rig, times_at
 
 VERTICES = itertools.count(7000)
 
@@ -29,6 +36,16 @@ VERTICES = itertools.count(7000)
 def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
     with open_rig(tmp_path_factory.mktemp("once"), workers=1) as rig:
         yield rig
+
+
+@pytest.fixture(scope="module")
+def timed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    yield from timed_rig(tmp_path_factory.mktemp("timed"), None)
+
+
+def as_admin(rig: Rig, *words: object) -> str:
+    done = CliRunner().invoke(app, list(map(str, ("ingest", "--dir", rig.folder, *words))))
+    return str(done.exception or done.output)
 
 
 def targets(rig: Rig, vertex: int) -> list[int]:
@@ -54,12 +71,9 @@ def test_a_last_line_that_grows_replaces_its_half(rig: Rig, tmp_path: Path) -> N
         assert targets(rig, src) == expected
 
 
-@pytest.mark.parametrize("is_sent", [False, True])
-@pytest.mark.parametrize("fatal", [0, 1])
-def test_it_does_so_once_whichever_run_is_killed(
-    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fatal: int, is_sent: bool
-) -> None:
-    src, path, write = next(VERTICES), tmp_path / "0.csv", LogWriter.write
+def grow(rig: Rig, path: Path, parts: list[str], fatal: int, is_sent: bool) -> None:
+    """Ingest after each part. The run `fatal` dies before or after it has sent its batch."""
+    write = LogWriter.write
 
     async def die(self, record, writer, sequence, *rest):
         if sequence < fatal or is_sent:
@@ -68,15 +82,38 @@ def test_it_does_so_once_whichever_run_is_killed(
             raise EOFError
         return position
 
-    for run, more in enumerate([f"src,dst\n{src},5\n{src},1", "2", "3\n"]):
+    for run, more in enumerate(parts):
         append(path, more)
         if run != fatal:
             ingest_here(rig, path, 10)
             continue
-        with monkeypatch.context() as patch, pytest.raises(EOFError):
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(EOFError):
             patch.setattr(LogWriter, "write", die)
             ingest_here(rig, path, 10)
+
+
+@pytest.mark.parametrize("is_sent", [False, True])
+@pytest.mark.parametrize("fatal", [0, 1])
+def test_it_does_so_once_whichever_run_is_killed(
+    rig: Rig, tmp_path: Path, fatal: int, is_sent: bool
+) -> None:
+    src = next(VERTICES)
+    grow(rig, tmp_path / "0.csv", [f"src,dst\n{src},5\n{src},1", "2", "3\n"], fatal, is_sent)
     assert targets(rig, src) == [5, 123]
+
+
+@pytest.mark.parametrize(
+    ("fatal", "is_sent"), [(-1, True), *itertools.product([0, 1], [False, True])]
+)
+def test_half_an_edge_without_a_time_costs_no_older_copy(
+    timed: Rig, tmp_path: Path, fatal: int, is_sent: bool
+) -> None:
+    src, older, newer = next(VERTICES), now() - 2 * HOUR, now() - HOUR
+    timed.client.add_edges([src] * 2, [1, 12], time=older)
+    grow(timed, tmp_path / "0.csv", [f"src,dst\n{src},1", "2", "3\n"], fatal, is_sent)
+    grow(timed, tmp_path / "1.csv", [f"src,dst,time\n{src},7,\n{src},1,", str(newer)], -1, True)
+    assert targets(timed, src) == [1, 1, 7, 12, 123]
+    assert times_at(timed, src)[2:] == [newer, older, older]
 
 
 def test_a_last_line_that_was_rewritten_is_not_taken_for_one_that_grew(
@@ -153,11 +190,76 @@ def test_a_file_of_the_loaded_graph_is_not_applied_again(rig: Rig, tmp_path: Pat
         assert "the same 300 edges as a file of the graph" in ingest(rig, path)
 
 
-@pytest.mark.xfail(strict=True, reason="a row that the graph has may be meant as a second copy")
+def test_nor_is_it_after_a_restore(rig: Rig, tmp_path: Path) -> None:
+    with restored_from(rig, tmp_path) as restored:
+        said = ingest(restored, rig.folder.parent / "graph/edges/0.parquet")
+    assert "the same 300 edges as a file of the graph" in said
+
+
+def test_nor_are_some_of_its_rows_in_another_order(rig: Rig, tmp_path: Path) -> None:
+    some = pq.read_table(rig.folder.parent / "graph/edges/0.parquet")[100:].sort_by("dst")
+    pq.write_table(some, path := tmp_path / "0.parquet")
+    assert "already has 32 of the 32 edges" in as_admin(rig, path)
+
+
 def test_rows_that_the_graph_got_in_another_way_are_not_doubled(rig: Rig, tmp_path: Path) -> None:
-    rig.client.add_edges([src := next(VERTICES)], [1])
-    ingest(rig, append(tmp_path / "0.csv", f"src,dst\n{src},1\n"))
-    assert targets(rig, src) == [1]
+    rig.client.add_edges([src := next(VERTICES)] * 2, [1, 2])
+    path = append(tmp_path / "0.csv", f"src,dst\n{src},2\n{src},1\n")
+    assert "already has 2 of the 2 edges" in as_admin(rig, path)
+    assert targets(rig, src) == [1, 2]
+    as_admin(rig, path, "--writer", "meant")
+    assert targets(rig, src) == [1, 1, 2, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="a write token may not look at the graph")
+def test_nor_are_they_with_a_write_token(rig: Rig, tmp_path: Path) -> None:
+    rig.client.add_edges([src := next(VERTICES)] * 2, [1, 2])
+    ingest(rig, append(tmp_path / "0.csv", f"src,dst\n{src},2\n{src},1\n"))
+    assert targets(rig, src) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("src,dst V,1", [1, 1, 2]),
+        ("src,dst V,1 V,2 V,3", [1, 1, 2, 2, 3]),
+        ("src,dst,kind V,1,1 V,2,1", [1, 1, 2, 2]),
+        ("op,src,dst 4,V,1 4,V,2 0,V,1 0,V,2", [1, 2]),
+    ],
+)
+def test_second_copies_and_replacements_are_applied(
+    rig: Rig, tmp_path: Path, text: str, expected: list[int]
+) -> None:
+    rig.client.add_edges([src := next(VERTICES)] * 2, [1, 2])
+    path = append(tmp_path / "0.csv", text.replace("V", str(src)).replace(" ", "\n") + "\n")
+    assert "Ingested" in as_admin(rig, path)
+    assert targets(rig, src) == expected
+
+
+def test_a_connectors_rows_are_not_doubled(timed: Rig, tmp_path: Path) -> None:
+    async def follow() -> None:
+        async with connected(access(timed.folder, None, None), Role.WRITE) as log:
+            known = (await ask_until_answered(log, AddSources({}, []))).sources
+            await ask_until_answered(log, AddSources({"kafka/views": True}, list(known)))
+
+    def file(name: str, time: np.datetime64) -> Path:
+        return append(tmp_path / name, f"src,dst,time\n{src},1,{time}\n{src},2,{time}\n")
+
+    asyncio.run(follow())
+    timed.client.add_edges([src := next(VERTICES)] * 2, [1, 2], time=(time := now()))
+    assert "from kafka/views. Give the admin token" in ingest(timed, same := file("0.csv", time))
+    assert "already has 2 of the 2 edges" in as_admin(timed, same)
+    assert targets(timed, src) == [1, 2]
+    assert "Ingested 2 rows" in as_admin(timed, file("1.csv", time - HOUR))
+
+
+def test_a_file_may_begin_with_the_only_edge_of_another(rig: Rig, tmp_path: Path) -> None:
+    text = f"src,dst,order\n{(src := next(VERTICES))},1,"
+    as_admin(rig, append(tmp_path / "0.csv", f"{text}a"))
+    as_admin(rig, append(tmp_path / "1.csv", f"{text}b\n{src},2,c\n"))
+    for name, rest in ("copy.csv", "a"), ("grown.csv", f"a\n{src},3,d\n"):
+        assert "begins with the 1 rows" in as_admin(rig, append(tmp_path / name, text + rest))
+    assert targets(rig, src) == [1, 1, 2]
 
 
 def test_a_stream_stops_before_the_line_that_makes_it_a_list_both_ways(rig: Rig) -> None:

@@ -5,6 +5,7 @@ import logging
 import re
 import signal
 import time
+from contextlib import AsyncExitStack
 from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -17,13 +18,13 @@ from graphtide.cli.column_uses import UsePrinter
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
 from graphtide.protocol.column_choices import ColumnChoices
-from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.tokens import Role
 
 if TYPE_CHECKING:
     from graphtide.cluster.bootstrap import Report
     from graphtide.connectors.ingest import Ingester
+    from graphtide.connectors.stored_edges import StoredEdges
 
 PLAIN_PROGRESS_S = 10.0
 
@@ -181,15 +182,17 @@ def _ingest_files(
     from graphtide.cli.display import progress_bar
     from graphtide.connectors.files import bounded_memory
     from graphtide.connectors.ingest import Ingester, Tally, with_served_tables
+    from graphtide.connectors.stored_edges import StoredEdges
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
 
     async def run(report: "Report") -> Tally:
-        async with shared.connected(cluster, Role.WRITE) as connection:
+        async with shared.connected(cluster, Role.WRITE) as connection, AsyncExitStack() as stack:
             schema = (await read_description(Registry(connection))).schema
             schema = await with_served_tables(connection, schema)
             ingester = Ingester(connection, schema, batch_rows, rate)
-            await _ingest_all(ingester, schema, files, choices, writer, report)
+            stored = StoredEdges(cluster, connection, schema, stack)
+            await _ingest_all(ingester, stored, files, choices, writer, report)
             return ingester.tally
 
     with progress_bar("connecting", PLAIN_PROGRESS_S) as report, bounded_memory():
@@ -264,7 +267,7 @@ def _input_name(path: Path, writer: str | None) -> str | None:
 
 async def _ingest_all(
     ingester: "Ingester",
-    schema: Schema,
+    stored: "StoredEdges",
     files: list[Path],
     choices: ColumnChoices,
     writer: str | None,
@@ -282,6 +285,7 @@ async def _ingest_all(
     from graphtide.log.registry import Registry
     from graphtide.metadata.loaded_files import read_loaded
 
+    schema = ingester.schema
     choices = await asyncio.to_thread(settled_choices, files, schema, choices.for_schema(schema))
     await asyncio.to_thread(refuse_mirrored, files, schema, choices)
     loaded = await read_loaded(Registry(ingester.log))
@@ -305,7 +309,7 @@ async def _ingest_all(
             with finished_bytes(path, source, written) as size_bytes:
                 finished = source if size_bytes is None else source.cut_at(size_bytes)
                 if not is_meant and not (name and await ingester.has_begun(writer_name(name))):
-                    await asyncio.to_thread(refuse_loaded, finished, loaded, schema)
+                    await refuse_loaded(finished, loaded, stored, schema)
                 if name and path.is_file():
                     await refuse_copy(ingester, path, name, choices, is_meant, size_bytes)
                 await ingester.ingest(finished, name, on_progress)

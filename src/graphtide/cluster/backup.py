@@ -38,6 +38,7 @@ from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
+from graphtide.metadata.loaded_files import Beginning, read_loaded
 from graphtide.metadata.topology import (
     Replica,
     current_topology,
@@ -76,6 +77,7 @@ class BackupManifest(FileList, frozen=True, kw_only=True):
     tokens: tuple[str, ...] = ()  # fingerprints: of its cluster's, and those it was restored from
     clock: ClockMode | None = None  # if edges have times
     clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
+    loaded: tuple[Beginning, ...] = ()  # of its cluster, and of those it was restored from
     checksum: str = ""  # of the file's bytes, with this left empty
 
     def encoded(self) -> bytes:
@@ -149,6 +151,12 @@ def used_tokens(folder: Path, token: str) -> tuple[str, ...]:
     return manifest.tokens if manifest else ()
 
 
+def loaded_before(folder: Path) -> tuple[Beginning, ...]:
+    """If it is a backup, how the files begin that its edges were first loaded from."""
+    manifest = _manifest_in(folder)
+    return manifest.loaded if manifest else ()
+
+
 def clock_in(folder: Path, *, is_mode_chosen: bool) -> int | None:
     """If it is a backup with times, its clock. Raises `InvalidInput` if the mode is in doubt."""
     manifest = _manifest_in(folder)
@@ -189,6 +197,7 @@ async def _attempt_patiently(
         async with asyncio.timeout(patience_s):
             replica = (await read_topology(Registry(log))).serving[0]
             description = await read_description(Registry(log))
+            loaded = await read_loaded(Registry(log))
             (draft / MODEL).write_bytes(await read_model(Registry(log), replica.model))
         schema = replica.layout.schema_of(description.schema)
         schema = await asyncio.to_thread(_schema_of_files, schema, draft)
@@ -216,6 +225,7 @@ async def _attempt_patiently(
             tokens=(*earlier, token_fingerprint(token)),
             clock=description.clock if schema.has_times else None,
             clock_ms=clock,
+            loaded=tuple(sorted(loaded)),
             **msgspec.structs.asdict(files),
         )
     raise ClusterError(

@@ -21,6 +21,7 @@ import xxhash
 
 from graphtide.connectors.files import InputBuffer, open_input
 from graphtide.connectors.ingest import Ingester, writer_name
+from graphtide.connectors.stored_edges import StoredEdges
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
 from graphtide.metadata.loaded_files import MOST_ROWS, Beginning
@@ -65,15 +66,22 @@ async def refuse_copy(
         await _take_alias(log, samples[-1], writer)
 
 
-def refuse_loaded(source: InputBuffer, loaded: Collection[Beginning], schema: Schema) -> None:
-    """Raise `InvalidInput` if the input begins as a file did that the cluster was loaded from."""
-    if loaded and (batch := _first_updates(source, MOST_ROWS, schema)):
-        for rows in {each.rows for each in loaded if each.rows <= len(batch.op)}:
-            if Beginning.of(batch, schema, rows) in loaded:
-                raise InvalidInput(
-                    f"{source.name} begins with the same {rows:,} edges as a file of the graph "
-                    "that this cluster was loaded from. To add them again, give a --writer"
-                )
+async def refuse_loaded(
+    source: InputBuffer, loaded: Collection[Beginning], stored: StoredEdges, schema: Schema
+) -> None:
+    """Raise `InvalidInput` if the input begins with rows that the graph got in another way."""
+    if not (batch := await asyncio.to_thread(_first_updates, source, MOST_ROWS, schema)):
+        return
+    held = len(batch.op)
+    for rows in {each.rows for each in loaded if 1 < each.rows < held or each.rows == held}:
+        if Beginning.of(batch, schema, rows) in loaded:
+            raise InvalidInput(
+                f"{source.name} begins with the same {rows:,} edges as a file of the graph "
+                "that this cluster was loaded from. To add them again, ingest it by itself "
+                "with a --writer"
+            )
+    if not source.is_streamed or held == MOST_ROWS:  # a live stream is like a client's writes
+        await stored.refuse_again(source.name, batch)
 
 
 def _first_updates(source: InputBuffer, most: int, schema: Schema) -> Batch | None:
@@ -93,11 +101,14 @@ def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
     if not (batch := _first_updates(source, MOST_ROWS, schema)):
         return []
     with open_bytes(path) as file:
-        # Today's table of vertices often begins with all of yesterday's, and Parquet never grows.
-        if file.read(len(MAGIC)) == MAGIC and (batch.op == Op.SET_FEATURES).all():
-            return _samples_of_bytes(path)
+        text: bytes = file.read(_SAMPLE_BYTES)
+    # Today's table of vertices often begins with all of yesterday's, and Parquet never grows.
+    if text.startswith(MAGIC) and (batch.op == Op.SET_FEATURES).all():
+        return _samples_of_bytes(path)
     ends = range(1, min(len(batch.op), _SAMPLE_ROWS) + 1)
-    return [pack(*slices_at(batch, schema, [end])) for end in ends]
+    samples = [pack(*slices_at(batch, schema, [end])) for end in ends]
+    # Other files may begin with the same update, so a file of only one is known by its text.
+    return samples if samples[1:] else [*samples, text.removesuffix(b"\n") + b"\n"]
 
 
 def _samples_of_bytes(path: Path) -> list[bytes]:
@@ -154,5 +165,5 @@ async def _require_other_rows(ingester: Ingester, source: InputBuffer, originals
         raise InvalidInput(
             f"{source.name} begins with the {rows:,} rows that were ingested from another path, or "
             "with a --writer. To go on after them, give the same as then. To apply them again, "
-            "give a new --writer"
+            "ingest it by itself with a new --writer"
         )

@@ -90,10 +90,13 @@ def open_destination(
         name = options.tables or tables_name(description.schema)
         tables = KnownTables(await with_served_tables(log, description.schema), name)
         sender = Sender(log, tables, options.batch_rows, options.rows_per_s)
-        founding = description.founding  # which the oldest clusters did not record
-        is_loaded = founding is None or (founding.graph, founding.loaders) != (None, None)
         return Destination(
-            loop, sender, description.schema, dead_letters, is_loaded, description.identity
+            loop,
+            sender,
+            description.schema,
+            dead_letters,
+            description.is_loaded,
+            description.identity,
         )
 
     with ExitStack() as stack:

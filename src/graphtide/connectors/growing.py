@@ -1,7 +1,8 @@
 """A text file whose last line has no end. It may be finished, or only half of that line is there.
 
 While a program has it open for writing, that line is left for later. Otherwise it is applied, and
-if it does grow, `ingest` puts the whole line in its place.
+if it does grow, `ingest` puts the whole line in its place. A removal finds one certain copy only by
+its time, so such a line's edge is never left to get its time from the cluster.
 """
 
 import os
@@ -36,6 +37,16 @@ def finished_bytes(
     except InvalidInput as error:
         raise InvalidInput(f"{error}. But {_UNFINISHED}") from error
     raise InvalidInput(f"{path} was applied but for its last line, which has no end: {_UNFINISHED}")
+
+
+def lacks_last_time(batch: Batch) -> bool:
+    """Whether its last update adds an edge that would get the clock's time."""
+    return bool(batch.time[-1:].tolist() == [NO_TIME] and batch.op[-1] == Op.ADD_EDGE)
+
+
+def with_last_time(batch: Batch, time: int) -> Batch:
+    """The same batch if the time is `NO_TIME`."""
+    return batch if time == NO_TIME else batch._replace(time=np.append(batch.time[:-1], time))
 
 
 def undoing(half: Batch) -> list[Batch]:

@@ -20,6 +20,7 @@ import xxhash
 
 from graphtide.cluster.loading import mirrors
 from graphtide.connectors.exactly_once import (
+    RETRY_PAUSE_S,
     SMALL_BATCH_ROWS,
     BookmarkedWriter,
     Overtaken,
@@ -28,12 +29,19 @@ from graphtide.connectors.exactly_once import (
     share_of,
 )
 from graphtide.connectors.files import InputBuffer, refuse_balanced
-from graphtide.connectors.growing import leaves_a_trace, trace_of, undoing
+from graphtide.connectors.growing import (
+    lacks_last_time,
+    leaves_a_trace,
+    trace_of,
+    undoing,
+    with_last_time,
+)
 from graphtide.log.connection import Log
-from graphtide.log.messages import checksum
+from graphtide.log.messages import Enquiry, checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
+from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -55,9 +63,9 @@ class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     run: str = ""  # of the process that has taken it over, until its first batch
     abandoned: int = 0  # or mended batches, so far
     unended_bytes: int = 0  # the size of the file, if its last line had no end
-    mends_bytes: int = (
-        0  # if the batch first undoes half of its row, the file's size with that half
-    )
+    mends_bytes: int = 0  # if the batch first undoes half of its row, the file's size then
+    unended_time: int = NO_TIME  # that the edge of a line without an end was given, if it had none
+    mends_time: int = NO_TIME  # likewise, of the half that is undone
 
     @property
     def sequence(self) -> int:
@@ -85,6 +93,10 @@ class _Reading:
             held = await asyncio.to_thread(self.source.fill, most)
             if held >= least or self.source.is_ended:
                 return min(held, most)
+
+    async def has_just(self, rows: int) -> bool:
+        """Whether the input ends after so many more rows."""
+        return await self.gather(rows + 1, rows + 1) == rows
 
     async def peek(self, rows: int) -> Batch:
         return await asyncio.to_thread(self.source.peek, rows, self.schema)
@@ -136,12 +148,15 @@ class _Part(NamedTuple):
         others = "", abandoned, reading.source.unended_bytes
         return _Part(Bookmark(2 if abandoned else 1, *named, *others), batch)
 
-    def mending(self, size_bytes: int, undone: Sequence[Batch]) -> "_Part":
-        bookmark = msgspec.structs.replace(self.bookmark, format=3, mends_bytes=size_bytes)
+    def mending(self, size_bytes: int, time: int, undone: Sequence[Batch]) -> "_Part":
+        bookmark = msgspec.structs.replace(
+            self.bookmark, format=3, mends_bytes=size_bytes, mends_time=time
+        )
         return _Part(bookmark, self.batch, undone) if size_bytes else self
 
     def record(self) -> bytes:
-        return encode(concatenated([*self.undoing, self.batch]) if self.undoing else self.batch)
+        batch = with_last_time(self.batch, self.bookmark.unended_time)
+        return encode(concatenated([*self.undoing, batch]) if self.undoing else batch)
 
 
 @dataclass
@@ -183,6 +198,7 @@ class Ingester:
             await self._require_near_times(source, part)
             await self._sender.pace(part.bookmark.rows)
             if writer:
+                part = await self._undoable(reading, part)
                 await writer.move(msgspec.json.encode(part.bookmark))
             last = await self._apply(reading, writer, part)
             self.tally.rows += last.rows
@@ -232,6 +248,30 @@ class Ingester:
                 return await _Part.of(reading, first_row, most, last.abandoned)
         return part
 
+    async def _undoable(self, reading: _Reading, part: _Part) -> _Part:
+        """An edge with neither a time nor a line end is sent by itself, with the clock's time."""
+        old, rows = part.bookmark, part.bookmark.rows
+        if not (old.unended_bytes and lacks_last_time(part.batch) and await reading.has_just(rows)):
+            return part
+        if rows > 1:
+            return await _Part.of(reading, old.first_row, rows - 1, old.abandoned)
+        while (time := (await ask_until_answered(self.log, Enquiry())).time_ms) == NO_TIME:
+            logger.debug("waiting for the cluster's clock")
+            await asyncio.sleep(RETRY_PAUSE_S)
+        return part._replace(bookmark=msgspec.structs.replace(old, unended_time=time))
+
+    async def _cut(
+        self, reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int
+    ) -> _Part:
+        """Put the first rows of a batch in its place, unless it turns out to have been applied."""
+        old = part.bookmark
+        smaller = await _Part.of(reading, old.first_row, rows, old.abandoned + 1)
+        smaller = await self._undoable(reading, smaller)
+        smaller = smaller.mending(old.mends_bytes, old.mends_time, part.undoing)
+        if writer and not await writer.replace(msgspec.json.encode(smaller.bookmark), old.sequence):
+            return part
+        return smaller
+
     async def _require_near_times(self, source: InputBuffer, part: _Part) -> None:
         """Once a batch is bookmarked, its rows can no longer be corrected."""
         if self.schema.has_times:
@@ -252,7 +292,7 @@ class Ingester:
                     await self._sender.write(part.record(), None, None, True)
             except TooLarge as refusal:
                 self._fitting_rows = share_of(refusal.room)
-                part = await _cut(reading, writer, part, self._fitting_rows)
+                part = await self._cut(reading, writer, part, self._fitting_rows)
             else:
                 reading.drop(part.bookmark.rows, part.batch)
                 return part.bookmark
@@ -275,7 +315,7 @@ class Ingester:
             return await self._mend(reading, writer, bookmark, undone)
         part = _Part(bookmark, batch, undone)
         if bookmark.rows > self._batch_rows:
-            part = await _cut(reading, writer, part, self._batch_rows)
+            part = await self._cut(reading, writer, part, self._batch_rows)
         applied = await self._apply(reading, writer, part)
         if applied == bookmark:
             self.tally.earlier_rows += applied.rows
@@ -290,13 +330,13 @@ class Ingester:
         source, rows = reading.source, bookmark.rows
         before = self._as_it_was(source, bookmark.unended_bytes)
         batch = await self._read_up_to(before, bookmark, lambda _: None)
-        is_last = batch is not None and await before.gather(rows + 1, rows + 1) == rows
+        is_last = batch is not None and await before.has_just(rows)
         if batch is None or not is_last or await reading.gather(rows, rows) < rows:
             raise _differs(source)
         grown = await _Part.of(reading, bookmark.first_row, rows, bookmark.abandoned)
         await self._require_near_times(source, grown)
         sent = _Part(bookmark, batch, undone)
-        if (part := await _cut(reading, writer, sent, rows)) is not sent:
+        if (part := await self._cut(reading, writer, sent, rows)) is not sent:
             applied = await self._apply(reading, writer, part)
             self.tally.rows += applied.rows
             return applied
@@ -304,7 +344,7 @@ class Ingester:
         if rows > 1:
             await reading.take(rows - 1)
         self.tally.earlier_rows += rows - 1
-        half = take(batch, np.array([rows - 1]), self.schema)
+        half = take(with_last_time(batch, bookmark.unended_time), np.array([rows - 1]), self.schema)
         return await self._replace_half(reading, writer, bookmark, half)
 
     async def _replace_half(
@@ -313,7 +353,8 @@ class Ingester:
         """Apply the next row in place of `half`, which was the end of the `last` batch."""
         row = last.first_row + last.rows - 1
         part = await _Part.of(reading, row, 1, last.abandoned + 1)
-        part = part.mending(last.unended_bytes, undoing(half))
+        part = await self._undoable(reading, part)
+        part = part.mending(last.unended_bytes, last.unended_time, undoing(half))
         if leaves_a_trace(half, part.batch):  # said first, since a crash must not hide it
             logger.error("%s: row %d: %s", reading.source.name, row, trace_of(half, self.schema))
             self.tally.false_rows += 1
@@ -327,9 +368,9 @@ class Ingester:
             return []
         before = self._as_it_was(source, bookmark.mends_bytes)
         await self._skip(before, bookmark.first_row, lambda _: None)
-        if await before.gather(2, 2) != 1:
+        if not await before.has_just(1):
             raise _differs(source)
-        return undoing(await before.peek(1))
+        return undoing(with_last_time(await before.peek(1), bookmark.mends_time))
 
     def _as_it_was(self, source: InputBuffer, size_bytes: int) -> _Reading:
         with contextlib.suppress(InvalidInput):
@@ -366,16 +407,6 @@ def _differs(source: InputBuffer) -> InvalidInput:
         f"{source.name} differs from what was ingested under its name before; "
         "to apply it as a new input, give a new --writer"
     )
-
-
-async def _cut(reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int) -> _Part:
-    """Put the first rows of a batch in its place, unless it turns out to have been applied."""
-    old = part.bookmark
-    smaller = await _Part.of(reading, old.first_row, rows, old.abandoned + 1)
-    smaller = smaller.mending(old.mends_bytes, part.undoing)
-    if writer and not await writer.replace(msgspec.json.encode(smaller.bookmark), old.sequence):
-        return part
-    return smaller
 
 
 async def _take_over(writer: BookmarkedWriter) -> Bookmark:

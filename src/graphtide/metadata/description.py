@@ -86,6 +86,12 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     clock: ClockMode = "real"  # if the schema has times
     start_clock: int = 0  # at position 0, in milliseconds since 1970
 
+    @property
+    def is_loaded(self) -> bool:
+        """Whether it began with a graph, or may have: the oldest clusters did not record that."""
+        founding = self.founding
+        return founding is None or (founding.graph, founding.loaders) != (None, None)
+
 
 class Identities(msgspec.Struct, frozen=True):
     """That part of a description, whatever its format."""

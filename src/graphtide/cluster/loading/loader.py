@@ -192,6 +192,7 @@ class _Loader:
         self._sources: asyncio.Future[Sources] = asyncio.get_running_loop().create_future()
         self._writers: list[bytes] = []  # of a backup, if it is for this part to restore them
         self._beginnings: dict[Path, Beginning] = {}  # of its files of edges
+        self._loaded_before: tuple[Beginning, ...] = ()
         self._is_over = threading.Event()
         self._serving = ExitStack()
 
@@ -269,7 +270,7 @@ class _Loader:
             workers = orders.layout.workers
             rows = CheckedRows(self._scratch, described.schema, workers, described.partitioner)
             bulletin.sample = (await asyncio.to_thread(self._route, orders, rows)).tobytes()
-            own = self._beginnings.values()
+            own = {*self._beginnings.values(), *self._loaded_before}
             await record_loaded(Registry(self._log), orders.layout.number, bulletin.part, own)
             bulletin.awaits_sources = True
             sources = await self._sources
@@ -324,6 +325,7 @@ class _Loader:
         self._bulletin.backup_clock = backup.clock_in(folder, is_mode_chosen=orders.is_clock_chosen)
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
+            self._loaded_before = backup.loaded_before(folder)
         self._bulletin.used_tokens = backup.used_tokens(folder, self._token)
 
     def _require_own_rows(self, pieces: list[FilePiece], orders: Orders) -> None:

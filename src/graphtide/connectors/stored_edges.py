@@ -1,0 +1,135 @@
+"""Noticing that a new input has edges which the loaded graph or a connector gave already.
+
+Those came in another order and form, so only the graph itself can tell. A sample of the input's
+first edges is looked up in it. That needs the admin token. Without it, a connector's rows cannot
+be told from others, so the user must say that the input is meant, as a connector does by `beside`.
+"""
+
+import asyncio
+import logging
+from contextlib import AsyncExitStack
+
+import numpy as np
+
+from graphtide.client.asynchronous import AsyncClient, connect_async
+from graphtide.client.read.inspection import EdgesResult
+from graphtide.connectors.exactly_once import ATTEMPT_S, RETRY_PAUSE_S
+from graphtide.log.connection import Log
+from graphtide.log.messages import AddSources, Enquiry
+from graphtide.log.registry import Registry
+from graphtide.log.sequencer.sources import FILES
+from graphtide.log.sequencer_client import ask_until_answered
+from graphtide.metadata.description import read_description
+from graphtide.protocol.access import Access
+from graphtide.protocol.arrays import Bools
+from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
+from graphtide.protocol.tokens import Role, role_claimed
+from graphtide.protocol.type_names import triple
+from graphtide.protocol.updates import MAX_ID, Batch, Op, take
+
+_SAMPLED_EDGES = 32
+_FEWEST_EDGES = 2  # one edge that is there already is an ordinary second copy
+_STORED_FRACTION = 0.9  # of the sample, since a few may have been removed
+_MOST_COPIES = 10_000  # that are fetched for one vertex
+
+logger = logging.getLogger(__name__)
+
+
+class StoredEdges:
+    """It connects to the workers only once it needs them, and `stack` closes that connection."""
+
+    def __init__(self, cluster: Access, log: Log, schema: Schema, stack: AsyncExitStack) -> None:
+        self._cluster, self._log, self._schema, self._stack = cluster, log, schema, stack
+        self._client: AsyncClient | None = None
+
+    async def refuse_again(self, name: str, first: Batch) -> None:
+        """Raise `InvalidInput` if an input with these first updates may double another source."""
+        if len(edges := _sample(first, self._schema)) < _FEWEST_EDGES:
+            return
+        sources = (await ask_until_answered(self._log, AddSources({}, []))).sources
+        followed = ", ".join(each for each in sources if each != FILES)
+        if role_claimed(self._cluster.token) < Role.ADMIN:
+            if followed:
+                raise InvalidInput(
+                    f"{name} may have edges that the graph has from {followed}. Give the admin "
+                    "token to have them compared. Or if it has only other rows, ingest it by "
+                    "itself with a --writer"
+                )
+        elif followed or (await read_description(Registry(self._log))).is_loaded:
+            found = [each for each in await self._look_up(edges) if each is not None]
+            if sum(found) >= max(_FEWEST_EDGES, _STORED_FRACTION * len(found)):
+                raise InvalidInput(
+                    f"{name}: the graph already has {sum(found)} of the {len(found)} edges that "
+                    f"were looked up, perhaps from {followed or 'what it was loaded with'}. To add "
+                    "a second copy of each, ingest it by itself with a --writer"
+                )
+
+    async def _look_up(self, edges: list[Batch]) -> list[bool | None]:
+        """After all that has been acknowledged. Waits for the workers without limit."""
+        [newest] = (await ask_until_answered(self._log, Enquiry())).outcomes
+        while True:
+            try:
+                if self._client is None:
+                    connecting = connect_async(self._cluster.urls, token=self._cluster.token)
+                    self._client = await self._stack.enter_async_context(connecting)
+                return await self._until_enough_lack(self._client, edges, newest.position)
+            except Unavailable as error:
+                logger.warning(
+                    "waiting to compare rows with the graph, which --writer leaves out: %s", error
+                )
+                await asyncio.sleep(RETRY_PAUSE_S)
+
+    async def _until_enough_lack(
+        self, client: AsyncClient, edges: list[Batch], position: int
+    ) -> list[bool | None]:
+        found = list[bool | None]()
+        for edge in edges:
+            found.append(await self._has(client, edge, position))
+            if len(edges) - found.count(False) < _STORED_FRACTION * len(edges):
+                break
+        return found
+
+    async def _has(self, client: AsyncClient, edge: Batch, position: int) -> bool | None:
+        """None if both of its ends have too many edges to tell."""
+        schema = self._schema
+        for end in int(edge.src[0]), int(edge.dst[0]):
+            type_name = schema.type_names[end >> TYPE_SHIFT if schema.is_typed else 0]
+            stored = await client.edges(
+                _own_id(end, schema), type_name, _MOST_COPIES, at_least=position, timeout=ATTEMPT_S
+            )
+            if (
+                is_found := _are_copies(stored, edge, schema).any()
+            ) or stored.count <= _MOST_COPIES:
+                return bool(is_found)
+        return None
+
+
+def _sample(first: Batch, schema: Schema) -> list[Batch]:
+    """Different edges, or none if the input removes any, and so may be replacing them."""
+    if not np.isin(first.op, (Op.ADD_EDGE, Op.SET_FEATURES)).all():
+        return []
+    rows = np.flatnonzero(first.op == Op.ADD_EDGE)
+    keys = np.stack([first.src, first.dst, first.kind], axis=1)[rows]
+    rows = rows[np.unique(keys, axis=0, return_index=True)[1]]
+    chosen = np.random.default_rng(0).permutation(rows)[:_SAMPLED_EDGES]
+    return [take(first, each, schema) for each in chosen[:, np.newaxis]]
+
+
+def _own_id(vertex: int, schema: Schema) -> int:
+    return vertex & (MAX_TYPED_ID if schema.is_typed else MAX_ID)
+
+
+def _are_copies(stored: EdgesResult, edge: Batch, schema: Schema) -> Bools:
+    """An edge without a time is like a copy of any time."""
+    src, dst = (_own_id(int(ids[0]), schema) for ids in (edge.src, edge.dst))
+    are_same: Bools = (stored.src == src) & (stored.dst == dst)
+    if (number := int(edge.kind[0])) in schema.undirected_kinds:
+        are_same |= (stored.src == dst) & (stored.dst == src)
+    if schema.has_times and edge.time[0] != NO_TIME:
+        are_same &= stored.time.view(np.int64) == edge.time[0]
+    kind = triple(schema.edge_types[number]) if schema.is_typed else number
+    for row in np.flatnonzero(are_same):
+        has_attributes = np.array_equal(stored.attributes[row], edge.attributes.ravel())
+        are_same[row] = stored.kind[row] == kind and has_attributes
+    return are_same
