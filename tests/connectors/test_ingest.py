@@ -29,6 +29,7 @@ from graphtide.log.connection import Log
 from graphtide.log.messages import Answer, Request
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, list_writers, move_bookmark
 from graphtide.log.writer import LogWriter
+from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.protocol.updates import count_additions
@@ -248,7 +249,7 @@ def test_a_bookmark_from_before_attributes_still_fits_and_a_new_one_covers_them(
 def ingest_here(rig: Rig, path: Path, batch_rows: int, is_named: bool = True) -> None:
     async def run() -> None:
         async with connected(access(rig.folder, None, None), Role.WRITE) as log:
-            with open_input(path) as source:
+            with open_input(path, NO_CHOICES.for_schema(rig.client.schema)) as source:
                 ingester = Ingester(log, rig.client.schema, batch_rows, None)
                 await ingester.ingest(source, str(path) if is_named else None, lambda: None)
 

@@ -48,6 +48,11 @@ def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_C
         b'Report id,17\n"Top 10 of 2026\nsrc,dst\n1,2\n3,4\n',
         b"Edges by src and dst and time\nsrc,dst\n1,2\n3,4\n",
         b"Follows\n1,2\n3,4\n",
+        b"# source,target\n1,2\n3,4\n",
+        b"# node1\tnode2\n1\t2\n3\t4\n",
+        b"# my graph\n1 2\n3 4\n",
+        b"# edges, from our shop\n1,2\n3,4\n",
+        b"firm,src,dst\nShell,1,2\nTotal,3,4\n",
         b"Follows;\n;\n1;2\n3;4\n",
         b'"src" "dst"\n1 2\n3 4\n',
         b'"dst" "src" "note"\n"1" 2 1 "a b"\n"2" 4 3 "c"\n',
@@ -83,6 +88,12 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b'x,id,features\n"a\nb",1,1 2\nx,id,features\nc,2,3 4\n', "row 1: id .* not 'id'"),
         (b"1 2 # the first\n3 4\n5 6\n", "line 1 could be a title or a row"),
         (b"name,src,dst\na,1,2\nTotal,1,2\n", "totals"),
+        (b"name,src,dst\na,1,2\nb,3,4\nSumme,4,6\n", "totals"),
+        (b"name,src,dst\na,1,7\nb,3,4\nTotal,2,2\n", "totals"),
+        (b"# target,source\n2,1\n", "comments leave in doubt"),
+        (b"# Ziel;Quelle\n2;1\n", "comments leave in doubt"),
+        (b"# to from\n2 1\n", "comments leave in doubt"),
+        (b"# follows, exported today\n0,1\n30,31\n", "could be a header or data"),
         (b"src;dst\n40;41\n42;43\n82;84\n", "totals"),
         (b"# each line is dst and then src\n2 1\n", "comments leave in doubt"),
         (b"1.0e+00 2.0e+00\n", "fmt='%d'"),
@@ -153,6 +164,10 @@ def test_users_say_what_a_doubtful_first_row_is(
         (b"nan,\n3,4\n", "row 0: features must be finite"),
         (b"nan,nan\n3,4\n", "row 0: features must be finite"),
         (b"x,2020\n3,4\n", "could be a header or data"),
+        (b"2019,2020\n3,4\n", "could be a header or data"),
+        (b"1,2\n0.5,4\n", "could be a header or data"),
+        (b"1,2,3\n7,0,4\n", "could be a header or data"),
+        (b"1,2\r\r\n\r\r\n3,4\r\r\n", "row 1: it is empty"),
     ],
 )
 def test_no_row_is_passed_over_where_rows_number_the_vertices(
@@ -173,6 +188,15 @@ def test_no_row_is_passed_over_where_rows_number_the_vertices(
 def test_a_first_row_of_another_shape_is_no_title(tmp_path: Path, content: bytes) -> None:
     with pytest.raises(InvalidInput, match="line 1 could be a title or a row"):
         read(tmp_path / "0.csv", content, ColumnChoices({"src": ["1"], "dst": ["2"]}))
+
+
+@pytest.mark.parametrize(
+    "content",
+    [b"1,2\r\r\n3,4\r\r\n", b"a,b\r\r\n1,2\r\r\n3,4\r\r\n", b"# features\n\n1,2\n3,4\n\n"],
+)
+def test_blank_lines_that_can_be_no_rows_are_passed_over(tmp_path: Path, content: bytes) -> None:
+    batch = read(tmp_path / "0.csv", content, NUMBERED)
+    assert (batch.src.tolist(), batch.features.tolist()) == ([0, 1], [[1, 2], [3, 4]])
 
 
 def test_a_columns_number_is_not_taken_for_pandas_name_of_the_next(tmp_path: Path) -> None:
@@ -246,3 +270,13 @@ def test_piped_json_lines_that_come_at_once_are_checked_for_edges_both_ways() ->
         with pytest.raises(InvalidInput, match="listed both ways"):
             refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
         assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 3, 2, 4]
+
+
+def test_standard_input_is_read_from_where_the_shell_left_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (path := tmp_path / "0.csv").write_text("1,2\n3,4\n5,6\n")
+    with path.open() as file:
+        os.read(file.fileno(), 4)
+        monkeypatch.setattr("sys.stdin", file)
+        assert read(Path("-")).src.tolist() == [3, 5]

@@ -16,8 +16,10 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.connectors.files import open_input
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.arrow import updates_from_table
+from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.schema import MAX_TIME, MIN_TIME, NO_TIME
 from graphtide.protocol.updates import check
 from tests.connectors.test_files import read
@@ -166,14 +168,27 @@ def test_edges_without_a_time_are_refused_if_another_column_may_be_it(
         "created": [1.58e12],
         "ds": [20200131],
         "t": [36],
+        "seconds": [1_580_472_000, 0, 874_965_758],
+        "millis": [1.58e12],
+        "nanos": [1_580_472_000 * 10**9],
+        "digits": [20200131120000],
+        "fr": ["31 mai 2026", "1er août 2026"],
+        "es": ["lunes, 31 de mayo de 2026"],
+        "ja": ["2026年1月31日"],
+        "apache": ["[31/Jan/2026:10:00:00 +0000]"],
     }
     for name, cells in unused.items():
         with pytest.raises(InvalidInput, match=f"{name} holds dates or times"):
             way(table := edges(name, cells), tmp_path)
+        with pytest.raises(InvalidInput, match=f"{name} holds dates or times"):
+            way(table.append_column("time", pa.nulls(len(cells), "timestamp[ms]")), tmp_path)
         timed = table.append_column("time", pa.array([NOON] * len(cells), "timestamp[ms]"))
         assert way(timed, tmp_path) == [NOON] * len(cells)
     others = {
-        "order": [1_580_472_000],
+        "order_id": [1_580_472_000],
+        "hash": [1_580_472_000, 1_280_472_000, 80_472_000],
+        "phone": [4_155_550_123],
+        "price": [2020],
         "watch_time": [35],
         "version": ["1.2.3"],
         "host": ["10.10.10.10"],
@@ -184,10 +199,29 @@ def test_edges_without_a_time_are_refused_if_another_column_may_be_it(
         assert way(edges(name, cells), tmp_path) == [NO_TIME] * len(cells)
 
 
-@pytest.mark.xfail(strict=True, reason="a bare number cannot be told from an id")
-def test_a_bare_number_under_a_neutral_name_is_not_dropped() -> None:
-    with pytest.raises(InvalidInput):
-        as_table(edges("x", [1_580_472_000]))
+@pytest.mark.parametrize("text", ["src,dst\n1,2\n", '{"src": 1, "dst": 2}'])
+def test_a_date_in_several_folders_is_not_dropped(text: str, tmp_path: Path) -> None:
+    (folder := tmp_path / "y=2020/m=01/d=31").mkdir(parents=True)
+    (folder / "0.txt").write_text(text)
+    with pytest.raises(InvalidInput, match="y holds dates or times"):
+        read(folder / "0.txt", TIMED)
+
+
+@pytest.mark.parametrize("period", ["2026", "2026-01", "2026-01-31", "2026-02-01"])
+def test_a_folder_may_have_a_rows_year_month_or_local_day(period: str, tmp_path: Path) -> None:
+    (folder := tmp_path / f"time={period}").mkdir()
+    assert as_csv(edges("time", ["2026-02-01T01:00+13:00"]), folder) == [NOON]
+    with pytest.raises(InvalidInput, match="not that of its folder"):
+        as_csv(edges("time", ["2025-12-31T09:00Z"]), folder)
+
+
+@pytest.mark.parametrize("way", [as_table, as_parquet])
+def test_an_index_may_be_parsed_from_the_column_of_times(way: Any, tmp_path: Path) -> None:
+    frame = pd.DataFrame({"src": [1], "dst": 2, "time": "2026-01-31T12:00:00Z"})
+    index = pd.to_datetime(frame["time"])
+    assert way(pa.table(frame.set_index(index)), tmp_path) == [NOON]
+    with pytest.raises(InvalidInput, match="column time and its index"):
+        way(pa.table(frame.set_index(index + timedelta(hours=1))), tmp_path)
 
 
 @pytest.mark.parametrize("way", [as_table, as_parquet])
@@ -200,3 +234,12 @@ def test_a_frames_index_is_judged_with_its_columns(way: Any, tmp_path: Path) -> 
         with pytest.raises(InvalidInput, match="column src and its index"):
             way(pa.table(frame.set_axis(index)), tmp_path)
     assert way(pa.table(frame.set_index("src", drop=False)), tmp_path) == [NO_TIME] * 3
+
+
+@pytest.mark.parametrize("write", [pyarrow.csv.write_csv, pq.write_table])
+def test_an_empty_time_among_others_is_the_default_in_any_batch(write: Any, tmp_path: Path) -> None:
+    table = edges("time", [None, "2026-01-31"]).append_column("seen", [["2026-02-01"] * 2])
+    write(table, path := tmp_path / "edges")
+    with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
+        source.fill(1)
+        assert source.peek(1, TIMED).time.tolist() == [NO_TIME]

@@ -125,7 +125,8 @@ def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> 
         return _JsonLines(
             name, _Bytes(head, read, is_ready, size_bytes), folder, not path.is_file()
         )
-    if not file.seekable():  # other formats are not read just once, from start to end
+    # Other formats are read again from their start, which is where the file was when we got it.
+    if not file.seekable() or os.lseek(file.fileno(), 0, os.SEEK_CUR) != len(head):
         kept = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
         kept.write(head)
         shutil.copyfileobj(file, kept)
@@ -283,7 +284,7 @@ class _Table:
             if self.choices.has_moments:  # or it would be taken for a time that is not used
                 table = table.drop([x for x in table.column_names if x.strip().lower() == "at"])
             try:
-                updates = updates_from_table(table, schema)
+                updates = updates_from_table(table, schema, self.file.is_timed)
                 columns = our_names(table.column_names)
                 batch = check(self._typed_by_folder(updates, columns, schema), schema)
                 self.folder.require_agreement(batch, schema)

@@ -4,6 +4,7 @@ A partitioned data set keeps some columns in its folders' names, such as `kind=3
 a folder for each type. Either gives the rows what they lack, and must agree with what they have.
 """
 
+import re
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -20,7 +21,7 @@ from graphtide.protocol.column_choices import ColumnChoices, ColumnUse
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import EDGE_OPS, OPS, Update
-from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
 from graphtide.protocol.times import time_in
 from graphtide.protocol.type_names import (
     SEPARATOR,
@@ -36,6 +37,8 @@ Cell = int | str | None
 
 _NULL = "__HIVE_DEFAULT_PARTITION__"
 _DAY_MS = 86_400_000
+_FURTHEST_EAST_MS, _FURTHEST_WEST_MS = 14 * 3_600_000, 12 * 3_600_000  # of time zones, from UTC
+_YEAR_OR_MONTH = re.compile(r"[0-9]{4}(-(0[1-9]|1[012]))?")
 _ONLY_IF_CHOSEN = ("id", "features", "attributes")  # a folder so named is likelier an experiment's
 
 
@@ -182,9 +185,14 @@ def _differ(batch: Batch, field: str, cell: int | str, schema: Schema) -> Bools:
 
 
 def _are_outside(times: Int64s, field: str, cell: int | str) -> Bools:
-    """A folder often has the day, and its rows the time of day too."""
-    start = time_in(f"its folder's {field}", cell)
-    return (times < start) | (times >= start + _DAY_MS)
+    """A folder has a year, a month or a day. That may be local, unless the rows are dates too."""
+    if _YEAR_OR_MONTH.fullmatch(str(cell)):
+        start, end = (np.datetime64(str(cell)) + np.arange(2)).astype("M8[ms]").view(np.int64)
+    else:
+        end = (start := time_in(f"its folder's {field}", cell)) + _DAY_MS
+    if (times[times != NO_TIME] % _DAY_MS).any():
+        start, end = start - _FURTHEST_EAST_MS, end + _FURTHEST_WEST_MS
+    return np.asarray((times < start) | (times >= end))
 
 
 def _disagreement(field: str, folder: str) -> str:

@@ -64,8 +64,11 @@ def written_updates(given: Any, schema: Schema) -> Updates:
     return updates
 
 
-def updates_from_table(given: Any, schema: Schema) -> Updates:
-    """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`."""
+def updates_from_table(given: Any, schema: Schema, is_timed: bool = False) -> Updates:
+    """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`.
+
+    It `is_timed` if it is part of a file whose column `time` is known not to be empty.
+    """
     table = with_our_names(as_table(given, noticed_columns(schema.has_times)))
     op, names = ops(table), table.column_names
     is_edge, is_copy, has_features = are_edges(op), op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
@@ -80,8 +83,11 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         refuse_marked_rows(table.select([names.index("type")]), op == Op.ADD_EDGE, is_edge & False)
     if is_edge.any():
         refuse_unused(names, schema)
-    if schema.has_times and "time" not in names:
+    time = times(table, "time", is_copy) if schema.has_times and "time" in names else None
+    if schema.has_times and time is None:
         refuse_unused_times(table.select(unused), is_copy)
+    elif time is not None and not is_timed and np.isnat(time).all():
+        refuse_unused_times(table.select(unused), op == Op.ADD_EDGE)  # removals mean the oldest
     kind: Names | None = None
     if "kind" in names:
         kind = (_names if schema.is_typed else integers)(table, "kind", is_edge)
@@ -95,7 +101,7 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         if "attributes" in names
         else None,
         _names(table, "type", ~is_edge) if "type" in names else None,
-        times(table, "time", is_copy) if schema.has_times and "time" in names else None,
+        time,
     )
 
 

@@ -72,8 +72,8 @@ def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
     is_wanted = [name in columns or name.strip().lower() in columns for name in table.column_names]
     if is_wanted and all(is_wanted):
         return table
-    lacks_time = "time" in columns and "time" not in (x.strip().lower() for x in table.column_names)
-    others = watched(table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist()), lacks_time)
+    unused = table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist())
+    others = watched(unused, with_times="time" in columns)
     if len(table) and not any(is_wanted):  # a table that is built of no columns has no rows
         raise InvalidInput(
             f"none of its columns {table.column_names!s:.200} is one that is read, "

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.times import NO_TIME, time_in, time_text
+from graphtide.protocol.times import NO_TIME, as_times, time_in, time_text
 
 _UNCONVERTIBLE = (pa.ArrowException, OverflowError, ValueError, TypeError)
 
@@ -63,10 +63,18 @@ def require_same_as_indexes(
     for name, index in hidden.items():
         cells = table[index] if isinstance(index, str) else index[first_row:][: len(table)]
         is_same = isinstance(index, str) and table[name].equals(cells)
-        if not is_same and not np.array_equal(table[name].to_numpy(), np.asarray(cells)):
+        if not is_same and not _are_equal(name, table[name].to_numpy(), np.asarray(cells)):
             raise InvalidInput(
                 f"its column {name} and its index of that name differ: drop or rename one of them"
             )
+
+
+def _are_equal(name: str, column: np.ndarray, index: np.ndarray) -> bool:
+    """An index of times is often parsed from a column of text, which stays."""
+    if name.strip().lower() in ("time", "at"):
+        every_row = np.ones(len(column), bool)
+        column, index = (as_times(name, each, len(each), every_row) for each in (column, index))
+    return np.array_equal(column, index)
 
 
 def _indexes(columns: pa.Schema, rows: int) -> dict[str, str | range]:

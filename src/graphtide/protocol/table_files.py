@@ -7,6 +7,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import partial, reduce
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -56,12 +57,10 @@ class TableFile(ABC):
         self.columns = pa.schema(
             zip(our_names(table.column_names), table.schema.types, strict=True), found.metadata
         )
-        unused = (x for x in found if x.name not in used and x.name not in self._spoken_for)
-        lacks_time = choices.has_times and "time" not in self.columns.names
+        self._unused = [x for x in found if x.name not in used and x.name not in self._spoken_for]
+        self.is_timed = False  # until a row has been read that has a time
         self._hidden = hidden_indexes(found, rows or 0, used)
-        indexes = (each for each in self._hidden.values() if isinstance(each, str))
-        needed = *self._used, *indexes, *watched_names(unused, lacks_time)
-        self._needed = list(dict.fromkeys(needed))
+        self._needed = self._names_to_read(choices.has_times)
 
     @property
     def use(self) -> ColumnUse:
@@ -74,6 +73,7 @@ class TableFile(ABC):
     def read(self, groups: Sequence[int], first_row: int = 0) -> Iterator[pa.Table]:
         for table in self._read(groups):
             require_same_as_indexes(table, self._hidden, first_row)
+            self.is_timed |= any(table[x].null_count < len(table) for x in self._stored("time"))
             try:
                 named = self._named(table, first_row)
             except InvalidRow as bad:
@@ -84,6 +84,15 @@ class TableFile(ABC):
     @abstractmethod
     def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
         """The columns that are used or watched, under the file's names."""
+
+    def _names_to_read(self, may_lack_time: bool) -> list[str]:
+        indexes = (each for each in self._hidden.values() if isinstance(each, str))
+        needed = *self._used, *indexes, *watched_names(self._unused, may_lack_time)
+        return list(dict.fromkeys(needed))
+
+    def _stored(self, *fields: str) -> list[str]:
+        sources = self.use.sources
+        return [x for field in fields for x in sources.get(field, ()) if x in self._used]
 
     def _named(self, table: pa.Table, first_row: int) -> pa.Table:
         numbers = np.arange(first_row, first_row + len(table))
@@ -113,7 +122,12 @@ class ParquetTable(TableFile):
         super().__init__(parquet.schema_arrow, choices, parquet.metadata.num_rows)
 
     def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        return map(pa.table, read_rows(self._parquet, self._needed, groups))
+        needed = self._needed
+        for name in self._stored("time"):
+            first = islice(read_rows(self._parquet, [name], groups), 1)
+            if any(each[name].null_count < len(each) for each in first):
+                needed = self._names_to_read(may_lack_time=False)
+        return map(pa.table, read_rows(self._parquet, needed, groups))
 
 
 class TextTable(TableFile):
@@ -153,12 +167,9 @@ class TextTable(TableFile):
         first = self._layout.names[0]
         label = None if first in self._used else first
         columns = self._needed + [first] * (first not in self._needed)
-        tables = without_totals(self._tables(columns), self._stored("src", "dst"), label)
+        ids = self._stored("src", "dst") or self._stored("id")
+        tables = without_totals(self._tables(columns), ids, label)
         return (each.select(self._needed) for each in tables)
-
-    def _stored(self, *fields: str) -> list[str]:
-        sources = self.use.sources
-        return [x for field in fields for x in sources.get(field, ()) if x in self._used]
 
     def _tables(self, columns: list[str]) -> Iterator[pa.Table]:
         numbers = self._stored("features", "attributes") if self._layout.separator == ";" else []

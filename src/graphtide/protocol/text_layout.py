@@ -10,7 +10,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 from functools import partial
-from itertools import accumulate, islice, takewhile
+from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
 from graphtide.protocol.column_choices import ColumnChoices
@@ -27,6 +27,8 @@ _COMMENT = r"^\s*[#%]"
 _NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
 _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
+_YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
+_SOURCE = re.compile(r"\W*(from|src|source)", re.I)
 _HOW_TO_SAY = (
     "Say which with --header or --no-header, or for --graph with header = true or false in "
     "columns.toml"
@@ -95,6 +97,9 @@ def layout_of(head: bytes, choices: ColumnChoices) -> TextLayout:
     named = _commented_header(texts[: first.first], first, choices)
     names = named or [str(each + 1) for each in range(len(first.cells))]
     empty = sum(1 for _ in takewhile(is_empty, reversed(texts[: first.first])))
+    is_spacing = len(names) > 1 and not "".join(texts[first.first - empty : first.first]).strip()
+    if is_spacing and empty < first.first:  # below a title. An empty row would have separators
+        empty = 0
     return TextLayout(names, first.separator, starts[first.first - empty], bool(named))
 
 
@@ -217,7 +222,12 @@ def _is_header(first: _Line, rows: list[_Line], texts: list[str], choices: Colum
     cells = [each.strip() for each in first.cells]
     cells = cells if _NUMBER.fullmatch(cells[0]) else cells[1:]
     counts_up = bool(cells) and cells == [str(each) for each in range(len(cells))]
-    is_named_above = any(each.shape == first.shape for each in _comments(texts[: first.first]))
+    is_named_above = any(
+        choices.names_a_key(each.cells) or _has_source_first(each.cells)
+        for each in _comments(texts[: first.first])
+        if each.shape == first.shape
+    )
+    is_unlike_rows = choices.counts_rows and _are_labels(first, rows)
     columns = zip(
         *(each.cells for each in (first, *rows) if each.shape == first.shape), strict=True
     )
@@ -225,10 +235,43 @@ def _is_header(first: _Line, rows: list[_Line], texts: list[str], choices: Colum
         not _is_value(top) and any(map(str.strip, below)) and all(map(_is_value, below))
         for top, *below in columns
     )
-    if (counts_up and not is_named_above) or is_above_values:
+    if (counts_up and not is_named_above) or is_above_values or is_unlike_rows:
         shown = texts[first.first].strip()[:60]
         raise InvalidInput(f"its first row {shown!r} could be a header or data. {_HOW_TO_SAY}")
     return False
+
+
+def _are_labels(first: _Line, rows: list[_Line]) -> bool:
+    """A pivot names its columns by whole numbers, such as years, in a way that no row has."""
+
+    def forms(line: _Line) -> list[bool]:
+        cells = [each.strip() for each in line.cells]
+        numbers = [int(each) for each in cells if re.fullmatch(r"\d{1,18}", each)]
+        are_whole, steps = len(numbers) == len(cells), {b - a for a, b in pairwise(numbers)}
+        are_dates = all(re.fullmatch(_YEAR_FIRST, each) for each in cells)
+        return [are_whole, are_dates, are_whole and len(cells) > 2 and steps == {1}]
+
+    own, *others = map(forms, (first, *rows))
+    is_alone = any(has and not any(each[at] for each in others) for at, has in enumerate(own))
+    return bool(rows) and is_alone and len(set(first.cells)) == len(first.cells)
+
+
+def _has_source_first(names: list[str]) -> bool:
+    """As in SNAP's FromNodeId and ToNodeId. Names such as node1 and node2 have no other order."""
+    are_alike = len({re.sub(r"[\d\s]", "", each) for each in names}) == 1
+    return len(names) > 1 and (are_alike or bool(_SOURCE.match(names[0])))
+
+
+def _may_have_source_last(comment: _Line, row: _Line) -> bool:
+    """Any two words split at spaces, so there only the second's meaning shows a header."""
+    names = comment.cells
+    if len(names) != 2 or len(row.cells) != 2 or _has_source_first(names):
+        return False
+    are_names = not comment.values and all(len(each.split()) == 1 for each in names)
+    is_header = are_names and comment.separator == row.separator != SPACES
+    return is_header or bool(
+        _SOURCE.match(names[1]) and len(names[1].split()) == len(names[0].split())
+    )
 
 
 def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
@@ -254,8 +297,11 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
     if len(best) == 1 and (most > 1 or choices.sources or "src" in map(str.lower, min(best))):
         return list(min(best))
     is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
+    if choices.has_header is not False:
+        is_reversed |= any(_may_have_source_last(each, first) for each in _comments(texts))
     if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"
+            ", or by number, as in --column src=1 --column dst=2"
         )
     return []

@@ -9,7 +9,7 @@ import csv
 import io
 import re
 from collections.abc import Callable, Collection, Iterator
-from itertools import chain, takewhile
+from itertools import chain, pairwise, takewhile
 from pathlib import Path
 from typing import TextIO
 
@@ -134,7 +134,12 @@ def refuse_stray_quotes(opener: Opener, layout: TextLayout, used: Collection[str
 
 def refuse_gaps(opener: Opener, layout: TextLayout) -> None:
     """Raise `InvalidInput` if a row follows an empty line, which may or may not count as one."""
-    with _lines(opener, layout) as lines:
+    with opener() as head:
+        before = head.read(layout.start_bytes).decode("latin-1")
+    with _lines(opener, layout) as file:
+        # Python's `csv` on Windows often ends lines in \r\r\n.
+        pairs = pairwise(chain([before], file))
+        lines = (line for last, line in pairs if (last[-1:], line) != ("\r", "\r\n"))
         rows = sum(not is_comment(each) for each in takewhile(lambda x: not is_empty(x), lines))
         if not all(map(_is_blank, lines)):
             reason = "it is empty, which leaves the later rows' numbers in doubt: fill or remove it"

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from graphtide.protocol.errors import InvalidInput
 
 _LABEL = re.compile(rb"\W*((grand|sub)\W?)?(totals?|sum)\W*", re.I)
+_WORDS = re.compile(rb"\D{3,}")
 _LEAST_SUM = 40  # smaller ids are the sums of those above them by chance too often
 
 
@@ -18,7 +19,7 @@ def without_totals(
 ) -> Iterator[pa.Table]:
     """The same tables of text. Raises `InvalidInput` in place of one that ends in such a row.
 
-    It says so in the unused column `label`, or both of an edge's `ids` are their columns' sums.
+    Its `ids` are their columns' sums. If chance could give that, the unused column `label` decides.
     """
     held, rows, sums = None, 0, np.zeros(len(ids))
     for table in filter(len, tables):
@@ -28,9 +29,19 @@ def without_totals(
     if held is None:
         return
     last = _sums(held[-1:], ids)
-    is_sum = len(ids) > 1 and rows > 2 and (sums == 2 * last).all() and last.min() >= _LEAST_SUM
-    is_labelled = label is not None and _LABEL.fullmatch(held[label][-1].as_py() or b"")
-    if is_sum or (is_labelled and rows > 1):
+    *others, own = (
+        [b""] if label is None else [x or b"" for x in held[label][-_LEAST_SUM:].to_pylist()]
+    )
+    if _LABEL.fullmatch(own):  # which may be a firm's name. Totals may be counts, or have subtotals
+        are_totals = (sums == 2 * last) | (sums == 3 * last) | (last == rows - 1)
+        is_total = rows > 1 and (
+            not ids or are_totals.all() or any(map(_LABEL.fullmatch, set(others) - {own}))
+        )
+    else:
+        is_sum = len(ids) > 1 and rows > 2 and (sums == 2 * last).all()
+        is_labelled = bool(_WORDS.fullmatch(own)) and own not in others
+        is_total = is_sum and (is_labelled or last.min() >= _LEAST_SUM)
+    if is_total:
         raise InvalidInput(
             "its last row looks like the totals of the others: remove it. If it is a row like "
             "them, let another come last"

@@ -1,6 +1,7 @@
 """The columns of a table that we do not use, but must watch for marks of change and times."""
 
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -11,9 +12,9 @@ from graphtide.protocol.change_markers import Rule, complaint, rule_for
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.unused_times import (
     are_times,
+    are_years_and_months,
     complaint_about_time,
     is_moment,
-    number_pattern,
 )
 
 _TEXT = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
@@ -50,17 +51,21 @@ def refuse_marked_rows(unused: pa.Table, adds_edge: Bools, sets_features: Bools)
 
 def refuse_unused_times(unused: pa.Table, lacks_time: Bools) -> None:
     """Raise `InvalidInput` if one of these columns may have the times of those rows."""
-    table = watched(unused, with_times=True)
+    table, texts = watched(unused, with_times=True), list[tuple[str, pa.ChunkedArray]]()
     for field, column in zip(table.schema, table.columns, strict=True):
-        if _may_hold_times(field.name, field.type) and lacks_time.any():
+        if _may_hold_times(field.type) and lacks_time.any():
             text = pa.chunked_array(map(_as_text, column.chunks)).filter(lacks_time)
             is_typed = is_moment(_value_type(field.type)) and text.null_count < len(text)
             if is_typed or are_times(field.name, text):
                 raise InvalidInput(complaint_about_time(field.name))
+            texts.append((field.name, text))
+    for (name, first), (_, second) in pairwise(texts):
+        if are_years_and_months(first, second):
+            raise InvalidInput(complaint_about_time(name))
 
 
 def _is_watched(name: str, found: pa.DataType, with_times: bool = False) -> bool:
-    if with_times and _may_hold_times(name, found):
+    if with_times and _may_hold_times(found):
         return True
     if pa.types.is_dictionary(found):
         found = found.value_type
@@ -77,11 +82,11 @@ def _is_watched(name: str, found: pa.DataType, with_times: bool = False) -> bool
     return found in _TEXT or (is_scalar and not rule.is_for_text)
 
 
-def _may_hold_times(name: str, found: pa.DataType) -> bool:
+def _may_hold_times(found: pa.DataType) -> bool:
     if is_moment(found := _value_type(found)) or found in _TEXT:
         return True
     types = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
-    return any(each(found) for each in types) and number_pattern(name) is not None
+    return any(each(found) for each in types)
 
 
 def _value_type(found: pa.DataType) -> pa.DataType:
