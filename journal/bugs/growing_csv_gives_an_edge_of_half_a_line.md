@@ -16,3 +16,5 @@ A later run that finds a difference reads the file cut to that size. If that fit
 **Options.** Leaving or refusing every unended line would stop finished files, and waiting to see whether a file grows is a timer.
 What stays open needs a writer that cannot be seen, such as one on another machine. Half a removal, or features for half an id, has then destroyed what was there, and can only be reported.
 With `keep` and no times, taking back a false edge removes the oldest copy of that edge. `test_half_a_removal_takes_no_other_edge` is expected to fail.
+
+**In 0.7.0,** half an edge without a time, and half a `remove_edge`, [are undone exactly](half_a_line_is_undone_by_removing_an_older_edge.md), and that test passes.

@@ -13,3 +13,18 @@
 **Cost.** The run fails even if the edge had no other copy.
 
 **Options.** An exact removal needs the clock at the batch's position, which an acknowledgement does not give.
+
+## In 0.7.0
+
+**Fix.** The undoing is now exact. An unended line whose edge has no time is sent by itself, with the clock's time, which its bookmark notes first.
+Before an unended `remove_edge`, `ingest` looks the edge up and notes whether it is there, and its oldest time. If the line grows, that copy is put back.
+
+**Test.** `test_half_an_edge_without_a_time_costs_no_older_copy`, `test_half_a_removal_takes_no_other_edge` and `test_it_is_put_back_once_with_its_time`. Two of them kill a run before and after its write.
+
+**Cost.** One more batch for such a file, and one question. That edge's time is the clock's just before its batch. Bookmarks have four more fields.
+
+**Options.** We looked for a design that never undoes, and none exists. A closed file that ends within a line has the same bytes as a finished one, which must load whole. So one of the two is misjudged.
+A size that is a multiple of 4,096, or a recent change, is only a hint. Learning the time after the write would lose it in a crash, and a write token cannot read the log's cuts.
+
+**Still open.** Half a `clear_edges` or `remove_vertex`, or features for half an id, destroys more than a bookmark can hold. A write token may not look up a `remove_edge`.
+The next run names each and fails once, as it does for half an edge that 0.6.0 applied. `test_half_a_clearing_takes_no_other_edges` is expected to fail.

@@ -16,3 +16,18 @@ The fingerprint by which a second `up --graph` notices a change now covers whole
 **Options.** Connectors must name all other sources in `beside`. That rule would have stopped every `ingest` into a loaded cluster, which is the ordinary use.
 Rows that came from a client or a connector, or were loaded before a backup or by an earlier release, stay open. The graph does not keep where an edge came from, and an equal row may be a second copy.
 `test_rows_that_the_graph_got_in_another_way_are_not_doubled` is expected to fail.
+
+## In 0.7.0
+
+**Fix.** A backup's list carries the record of the loaded files, and a restore keeps it. Where a connector would need `beside` for a loaded graph or another connector, `ingest` asks the graph itself.
+It looks up 32 of a new input's first edges, and refuses it if nine in ten are there. That holds for any order or part of the rows, and for a graph that an earlier release loaded.
+A write token may not look, so beside a connector it needs a `--writer`.
+
+**Test.** `tests/connectors/test_ingest_once.py`, from `test_nor_is_it_after_a_restore` on, and `test_ingest_and_dump` for types and attributes.
+
+**Cost.** For each new input in such a cluster, 4 questions to the workers if its edges are new, and at most 64. They wait for a fresh copy. A file of true repeats needs a `--writer`. None of this was timed.
+
+**Options.** A filter of all loaded edges would grow with the graph, and earlier releases made none. Refusing a single known edge would stop the ordinary second view of an item.
+
+**Still open.** With only a write token, the loaded graph's rows are known just by how their files begin. `test_nor_are_they_with_a_write_token` is expected to fail.
+A file whose first 1,000 rows are mostly new is not searched further.

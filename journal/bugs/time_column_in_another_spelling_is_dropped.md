@@ -14,3 +14,14 @@
 **Cost.** With `keep` and no `time`, all columns of text are read. That was not timed.
 
 **Options.** Any number in the range of Unix times could have counted. But so would an order's number of ten digits, and an extra column must not stop a file. So a bare number still needs a word for time in its name.
+
+## In 0.7.0
+
+**Fix.** A number now counts by its value: nine in ten must be Unix times of 1992 to 2039 in some unit, or digits such as 20260131. Only a name that ends in `id` excuses it.
+Text counts by the shape of a day, a word and a year, so no language's months are listed. Years followed by months count too, as in the folders `y=/m=/d=`. A column `time` that is all empty is the same as none.
+
+**Test.** The first test above has these cases. See also `test_a_date_in_several_folders_is_not_dropped` and `test_an_empty_time_among_others_is_the_default_in_any_batch`.
+
+**Cost.** With `keep` and no times, all columns of numbers are read too, and an order's number of ten digits may need `--ignore`. A Parquet file's first times are read twice. Neither was timed.
+
+**Options.** We first judged each row whose time was empty. That refused tables in which only some rows take the default, as the contract allows. A spreadsheet's count of days, such as 46053, still cannot be told from an amount.

@@ -1,7 +1,6 @@
 """`graphtide ingest` on a real cluster. Each test ends with the oracle, and with a count."""
 
 import asyncio
-import dataclasses
 import itertools
 import random
 import re
@@ -393,20 +392,19 @@ def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path
         assert refusal in ingest(rig, first.rename(tmp_path / "moved.jsonl"))
         assert "with the 10 rows" in ingest(rig, parquet.rename(tmp_path / "moved.parquet"))
     alike.write_bytes(b"".join(lines[:-1]))
-    shorter = Updates(*(column[:-1] for column in dataclasses.astuple(updates)[:5]))
-    with applying_once(rig, updates, tail, shorter):
+    with applying_once(rig, updates, tail):
         assert "Ingested 310 rows" in ingest(rig, grown, "--writer", "again")
-        assert "Ingested 299 rows" in ingest(rig, alike)
+        assert "may be an earlier copy" in ingest(rig, alike)
 
 
 def test_each_of_several_files_that_begin_alike_is_recognised(rig: Rig, tmp_path: Path) -> None:
-    same, tails = rig.batch(300), [rig.batch(rows) for rows in (2, 1, 2)]
+    same, tails = rig.batch(300), [rig.batch(rows) for rows in (1, 2, 2)]
     days = [tmp_path / f"{day}.jsonl" for day in range(len(tails))]
     for path, tail in zip(days, tails, strict=True):
         path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
     with applying_once(rig, *(part for tail in tails for part in (same, tail))):
         assert "Ingested 905 rows" in ingest(rig, *days, "--batch-rows", 100)
-        for path, rows in zip(days, (302, 301, 302), strict=True):
+        for path, rows in zip(days, (301, 302, 302), strict=True):
             assert f"begins with the {rows} rows" in ingest(rig, path.rename(f"{path}.moved"))
 
 

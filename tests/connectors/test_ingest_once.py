@@ -79,17 +79,17 @@ def grow(rig: Rig, path: Path, parts: list[str], fatal: int, is_sent: bool) -> N
         if sequence < fatal or is_sent:
             position = await write(self, record, writer, sequence, *rest)
         if sequence >= fatal:
-            raise EOFError
+            raise RuntimeError("killed")
         return position
 
     for run, more in enumerate(parts):
         append(path, more)
         if run != fatal:
-            ingest_here(rig, path, 10)
+            assert "Ingested" in as_admin(rig, path)
             continue
-        with pytest.MonkeyPatch.context() as patch, pytest.raises(EOFError):
+        with pytest.MonkeyPatch.context() as patch:
             patch.setattr(LogWriter, "write", die)
-            ingest_here(rig, path, 10)
+            assert as_admin(rig, path) == "killed"
 
 
 @pytest.mark.parametrize("is_sent", [False, True])
@@ -148,12 +148,30 @@ def test_half_a_removal_is_reported(rig: Rig, tmp_path: Path) -> None:
     assert (process.returncode, targets(rig, src)) == (1, [])
 
 
-@pytest.mark.xfail(strict=True, reason="a closed file that ends within a line looks finished")
-def test_half_a_removal_takes_no_other_edge(rig: Rig, tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, reason="a bookmark has no room for all that it removes")
+def test_half_a_clearing_takes_no_other_edges(rig: Rig, tmp_path: Path) -> None:
     src, path = next(VERTICES), tmp_path / "0.csv"
-    for more in f"op,src,dst\n0,{src},1\n1,{src},1", "2\n":
-        ingest_here(rig, append(path, more), 10)
+    for more in f"op,src,dst\n0,{src},1\n4,{src},1", "2\n":
+        as_admin(rig, append(path, more))
     assert targets(rig, src) == [1]
+
+
+def test_half_a_removal_takes_no_other_edge(rig: Rig, tmp_path: Path) -> None:
+    src = next(VERTICES)
+    parts = [f"op,src,dst\n0,{src},1\n0,{src},123\n1,{src},1", "2", "3"]
+    grow(rig, tmp_path / "0.csv", parts, -1, True)
+    assert targets(rig, src) == [1]
+
+
+@pytest.mark.parametrize("is_sent", [False, True])
+@pytest.mark.parametrize("fatal", [0, 1])
+def test_it_is_put_back_once_with_its_time(
+    timed: Rig, tmp_path: Path, fatal: int, is_sent: bool
+) -> None:
+    src, older, newer = next(VERTICES), now() - 2 * HOUR, now() - HOUR
+    timed.client.add_edges([src] * 4, [1, 1, 12, 123], time=[older, newer, newer, newer])
+    grow(timed, tmp_path / "0.csv", [f"op,src,dst\n1,{src},1", "2", "3\n"], fatal, is_sent)
+    assert (targets(timed, src), times_at(timed, src)) == ([1, 1, 12], [newer, newer, older])
 
 
 @pytest.mark.parametrize("options", [(), ("--writer", "w")])

@@ -190,8 +190,8 @@ def _ingest_files(
         async with shared.connected(cluster, Role.WRITE) as connection, AsyncExitStack() as stack:
             schema = (await read_description(Registry(connection))).schema
             schema = await with_served_tables(connection, schema)
-            ingester = Ingester(connection, schema, batch_rows, rate)
             stored = StoredEdges(cluster, connection, schema, stack)
+            ingester = Ingester(connection, schema, batch_rows, rate, stored)
             await _ingest_all(ingester, stored, files, choices, writer, report)
             return ingester.tally
 

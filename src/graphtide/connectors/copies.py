@@ -55,12 +55,16 @@ async def refuse_copy(
     if not samples:  # files without updates are all alike
         return
     log, writer = ingester.log, writer_name(name)
-    known = await _owners_of_any(log, samples)
+    alike = await _owners_of_any(log, samples[1:])  # in more than one update
+    known = alike | await _owners(log, samples[0])
     if not is_meant and not await ingester.has_begun(writer):
         earlier = await _owners_of_any(log, _samples_of_bytes(path))
         if others := (known | earlier) - {writer}:
             with opened() as source:
                 await _require_other_rows(ingester, source, others)
+        if others := alike - {writer}:
+            with opened() as source:
+                await _refuse_earlier_copy(ingester, source, others)
     if writer not in known:  # or each growth takes a name
         await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
         await _take_alias(log, samples[-1], writer)
@@ -158,6 +162,16 @@ async def _take_alias(log: Log, sample: bytes, writer: str) -> None:
 
 def _alias(sample: bytes) -> str:
     return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
+
+
+async def _refuse_earlier_copy(ingester: Ingester, source: InputBuffer, alike: set[str]) -> None:
+    """A bookmark has a checksum only of all its rows, so fewer cannot be shown to differ."""
+    first = await asyncio.to_thread(_first_updates, source, MOST_ROWS, ingester.schema)
+    if first and Op.ADD_EDGE in first.op and await ingester.is_shorter(source, alike):
+        raise InvalidInput(
+            f"{source.name} begins as a longer file does that was ingested, and may be an earlier "
+            "copy of it. To apply it all the same, ingest it by itself with a new --writer"
+        )
 
 
 async def _require_other_rows(ingester: Ingester, source: InputBuffer, originals: set[str]) -> None:

@@ -2,7 +2,8 @@
 
 While a program has it open for writing, that line is left for later. Otherwise it is applied, and
 if it does grow, `ingest` puts the whole line in its place. A removal finds one certain copy only by
-its time, so such a line's edge is never left to get its time from the cluster.
+its time, so such a line's edge is never left to get its time from the cluster. If the line removes an
+edge, that is first looked up, so that it can be put back.
 """
 
 import os
@@ -39,9 +40,10 @@ def finished_bytes(
     raise InvalidInput(f"{path} was applied but for its last line, which has no end: {_UNFINISHED}")
 
 
-def lacks_last_time(batch: Batch) -> bool:
-    """Whether its last update adds an edge that would get the clock's time."""
-    return bool(batch.time[-1:].tolist() == [NO_TIME] and batch.op[-1] == Op.ADD_EDGE)
+def needs_a_note(batch: Batch) -> bool:
+    """Whether its last update can be undone, but only with more than its own line says."""
+    op, time = batch.op[-1:].tolist(), batch.time[-1:].tolist()
+    return bool(op == [Op.REMOVE_EDGE] or (op, time) == ([Op.ADD_EDGE], [NO_TIME]))
 
 
 def with_last_time(batch: Batch, time: int) -> Batch:
@@ -49,8 +51,10 @@ def with_last_time(batch: Batch, time: int) -> Batch:
     return batch if time == NO_TIME else batch._replace(time=np.append(batch.time[:-1], time))
 
 
-def undoing(half: Batch) -> list[Batch]:
+def undoing(half: Batch, has_removed: bool = False) -> list[Batch]:
     """What takes back the one update that half a line gave, if anything can."""
+    if has_removed:
+        return [half._replace(op=np.full_like(half.op, Op.ADD_EDGE))]
     is_addition = half.op.tolist() == [Op.ADD_EDGE]
     return [half._replace(op=np.full_like(half.op, Op.REMOVE_EDGE))] * is_addition
 

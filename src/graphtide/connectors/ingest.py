@@ -30,12 +30,13 @@ from graphtide.connectors.exactly_once import (
 )
 from graphtide.connectors.files import InputBuffer, refuse_balanced
 from graphtide.connectors.growing import (
-    lacks_last_time,
     leaves_a_trace,
+    needs_a_note,
     trace_of,
     undoing,
     with_last_time,
 )
+from graphtide.connectors.stored_edges import StoredEdges
 from graphtide.log.connection import Log
 from graphtide.log.messages import Enquiry, checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
@@ -66,6 +67,8 @@ class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     mends_bytes: int = 0  # if the batch first undoes half of its row, the file's size then
     unended_time: int = NO_TIME  # that the edge of a line without an end was given, if it had none
     mends_time: int = NO_TIME  # likewise, of the half that is undone
+    finds: bool | None = None  # whether a removal without a line end finds its edge, if known
+    puts_back: bool = False  # whether the half that is undone did
 
     @property
     def sequence(self) -> int:
@@ -149,8 +152,9 @@ class _Part(NamedTuple):
         return _Part(Bookmark(2 if abandoned else 1, *named, *others), batch)
 
     def mending(self, size_bytes: int, time: int, undone: Sequence[Batch]) -> "_Part":
+        puts_back = any(Op.ADD_EDGE in each.op for each in undone)
         bookmark = msgspec.structs.replace(
-            self.bookmark, format=3, mends_bytes=size_bytes, mends_time=time
+            self.bookmark, format=3, mends_bytes=size_bytes, mends_time=time, puts_back=puts_back
         )
         return _Part(bookmark, self.batch, undone) if size_bytes else self
 
@@ -172,8 +176,16 @@ class Tally:
 class Ingester:
     """Waits for a busy or unreachable cluster for as long as it takes."""
 
-    def __init__(self, log: Log, schema: Schema, batch_rows: int, rows_per_s: float | None) -> None:
+    def __init__(
+        self,
+        log: Log,
+        schema: Schema,
+        batch_rows: int,
+        rows_per_s: float | None,
+        stored: StoredEdges | None = None,
+    ) -> None:
         self.log = log
+        self._stored = stored
         self.schema = schema
         self.tally = Tally()
         self._sender = Sender(
@@ -225,6 +237,12 @@ class Ingester:
                     return rows
         return 0
 
+    async def is_shorter(self, source: InputBuffer, writers: set[str]) -> bool:
+        """Whether one of those has sent more rows than this input has."""
+        bookmarks = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
+        most = max(each.first_row + each.rows for each in bookmarks)
+        return await self._skip(_Reading(source, self.schema), most, lambda _: None) < most
+
     async def _first_match(self, reading: _Reading, ends: list[tuple[int, int]]) -> int:
         """The first of these numbers of rows at which it has the checksum beside it. Or else 0."""
         taken = 0
@@ -249,12 +267,18 @@ class Ingester:
         return part
 
     async def _undoable(self, reading: _Reading, part: _Part) -> _Part:
-        """An edge with neither a time nor a line end is sent by itself, with the clock's time."""
+        """A line without an end goes by itself, if its bookmark must note how to undo it."""
         old, rows = part.bookmark, part.bookmark.rows
-        if not (old.unended_bytes and lacks_last_time(part.batch) and await reading.has_just(rows)):
+        if not (old.unended_bytes and needs_a_note(part.batch) and await reading.has_just(rows)):
             return part
         if rows > 1:
             return await _Part.of(reading, old.first_row, rows - 1, old.abandoned)
+        if part.batch.op[0] == Op.REMOVE_EDGE:
+            if not self._stored or (times := await self._stored.copies_of(part.batch)) is None:
+                return part
+            oldest = min(times.tolist(), default=NO_TIME)
+            noted = msgspec.structs.replace(old, unended_time=oldest, finds=len(times) > 0)
+            return part._replace(bookmark=noted)
         while (time := (await ask_until_answered(self.log, Enquiry())).time_ms) == NO_TIME:
             logger.debug("waiting for the cluster's clock")
             await asyncio.sleep(RETRY_PAUSE_S)
@@ -354,8 +378,9 @@ class Ingester:
         row = last.first_row + last.rows - 1
         part = await _Part.of(reading, row, 1, last.abandoned + 1)
         part = await self._undoable(reading, part)
-        part = part.mending(last.unended_bytes, last.unended_time, undoing(half))
-        if leaves_a_trace(half, part.batch):  # said first, since a crash must not hide it
+        part = part.mending(last.unended_bytes, last.unended_time, undoing(half, bool(last.finds)))
+        if last.finds is None and leaves_a_trace(half, part.batch):
+            # Said first, since a crash must not hide it.
             logger.error("%s: row %d: %s", reading.source.name, row, trace_of(half, self.schema))
             self.tally.false_rows += 1
         await writer.move(msgspec.json.encode(part.bookmark))
@@ -370,7 +395,9 @@ class Ingester:
         await self._skip(before, bookmark.first_row, lambda _: None)
         if not await before.has_just(1):
             raise _differs(source)
-        return undoing(with_last_time(await before.peek(1), bookmark.mends_time))
+        return undoing(
+            with_last_time(await before.peek(1), bookmark.mends_time), bookmark.puts_back
+        )
 
     def _as_it_was(self, source: InputBuffer, size_bytes: int) -> _Reading:
         with contextlib.suppress(InvalidInput):

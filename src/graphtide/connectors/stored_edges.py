@@ -1,4 +1,4 @@
-"""Noticing that a new input has edges which the loaded graph or a connector gave already.
+"""Looking up an input's edges in the graph, which may have them from its load or a connector.
 
 Those came in another order and form, so only the graph itself can tell. A sample of the input's
 first edges is looked up in it. That needs the admin token. Without it, a connector's rows cannot
@@ -7,7 +7,7 @@ be told from others, so the user must say that the input is meant, as a connecto
 
 import asyncio
 import logging
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import numpy as np
 
@@ -21,8 +21,9 @@ from graphtide.log.sequencer.sources import FILES
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.metadata.description import read_description
 from graphtide.protocol.access import Access
-from graphtide.protocol.arrays import Bools
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.questions import most_edges
 from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.type_names import triple
@@ -65,43 +66,51 @@ class StoredEdges:
                     "a second copy of each, ingest it by itself with a --writer"
                 )
 
+    async def copies_of(self, edge: Batch) -> Int64s | None:
+        """The time of each, which is `NO_TIME` without `keep`. None if that cannot be told now."""
+        with suppress(Unavailable):
+            if role_claimed(self._cluster.token) is Role.ADMIN:
+                return await self._times_of(edge, await self._newest_position())
+        return None
+
     async def _look_up(self, edges: list[Batch]) -> list[bool | None]:
         """After all that has been acknowledged. Waits for the workers without limit."""
-        [newest] = (await ask_until_answered(self._log, Enquiry())).outcomes
+        position = await self._newest_position()
         while True:
             try:
-                if self._client is None:
-                    connecting = connect_async(self._cluster.urls, token=self._cluster.token)
-                    self._client = await self._stack.enter_async_context(connecting)
-                return await self._until_enough_lack(self._client, edges, newest.position)
+                return await self._until_enough_lack(edges, position)
             except Unavailable as error:
                 logger.warning(
                     "waiting to compare rows with the graph, which --writer leaves out: %s", error
                 )
                 await asyncio.sleep(RETRY_PAUSE_S)
 
-    async def _until_enough_lack(
-        self, client: AsyncClient, edges: list[Batch], position: int
-    ) -> list[bool | None]:
+    async def _until_enough_lack(self, edges: list[Batch], position: int) -> list[bool | None]:
         found = list[bool | None]()
         for edge in edges:
-            found.append(await self._has(client, edge, position))
+            times = await self._times_of(edge, position)
+            found.append(None if times is None else len(times) > 0)
             if len(edges) - found.count(False) < _STORED_FRACTION * len(edges):
                 break
         return found
 
-    async def _has(self, client: AsyncClient, edge: Batch, position: int) -> bool | None:
-        """None if both of its ends have too many edges to tell."""
+    async def _newest_position(self) -> int:
+        return (await ask_until_answered(self._log, Enquiry())).outcomes[0].position
+
+    async def _times_of(self, edge: Batch, position: int) -> Int64s | None:
+        """One for each copy. None if both of its ends have too many edges to tell."""
+        if self._client is None:
+            connecting = connect_async(self._cluster.urls, token=self._cluster.token)
+            self._client = await self._stack.enter_async_context(connecting)
         schema = self._schema
+        limit = min(_MOST_COPIES, most_edges(schema.attribute_width))
         for end in int(edge.src[0]), int(edge.dst[0]):
             type_name = schema.type_names[end >> TYPE_SHIFT if schema.is_typed else 0]
-            stored = await client.edges(
-                _own_id(end, schema), type_name, _MOST_COPIES, at_least=position, timeout=ATTEMPT_S
+            stored = await self._client.edges(
+                _own_id(end, schema), type_name, limit, at_least=position, timeout=ATTEMPT_S
             )
-            if (
-                is_found := _are_copies(stored, edge, schema).any()
-            ) or stored.count <= _MOST_COPIES:
-                return bool(is_found)
+            if stored.count <= limit:
+                return stored.time.view(np.int64)[_are_copies(stored, edge, schema)]
         return None
 
 

@@ -133,7 +133,8 @@ class ColumnChoices(NamedTuple):
 
     def _picked(self, pattern: str, names: Sequence[str]) -> list[str]:
         """A pattern yields to one in `ignored` that is narrower, and not to `*`."""
-        matches = _matches(pattern, names)
+        # A column without a name is pandas' index, or comes of a separator that ends each line.
+        matches = [name for name in _matches(pattern, names) if name or pattern != "*"]
         ignored = (set(_matches(each, names)) for each in self.ignored)
         unwanted = set[str]().union(*(each for each in ignored if not each.issuperset(matches)))
         return [name for name in matches if name not in unwanted]

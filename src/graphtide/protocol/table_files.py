@@ -161,13 +161,13 @@ class TextTable(TableFile):
         return choices._replace(sources={**choices.sources, "src": names[:1], "dst": names[1:]})
 
     def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        text_tables.refuse_stray_quotes(self._open, self._layout, self._used)
+        ids = self._stored("src", "dst") or self._stored("id")
+        text_tables.refuse_stray_quotes(self._open, self._layout, ids or self._used)
         if self.choices.counts_rows:
             text_tables.refuse_gaps(self._open, self._layout)
         first = self._layout.names[0]
         label = None if first in self._used else first
         columns = self._needed + [first] * (first not in self._needed)
-        ids = self._stored("src", "dst") or self._stored("id")
         tables = without_totals(self._tables(columns), ids, label)
         return (each.select(self._needed) for each in tables)
 

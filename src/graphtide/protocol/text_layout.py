@@ -25,6 +25,7 @@ _LINES_JUDGED = 40
 _SEPARATORS = "\t,;|"
 _COMMENT = r"^\s*[#%]"
 _NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
+_DECIMAL_COMMA = re.compile(r"\s*[-+]?\d+(,\d+)?\s*")
 _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
 _YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
@@ -63,7 +64,7 @@ class _Line(NamedTuple):
 
     @property
     def values(self) -> int:
-        return sum(map(_is_value, self.filled))
+        return sum(map(is_value, self.filled))
 
     @property
     def numbers(self) -> int:
@@ -124,6 +125,8 @@ def _split(texts: list[str], number: int) -> _Line:
     """By the separator that gives the most cells, or else by spaces."""
     by = partial(_split_by, texts, number)
     text = texts[number]
+    if ";" in text and all(map(_DECIMAL_COMMA.fullmatch, text.split(";"))):
+        return by(";")
     try:
         line = max(map(by, _SEPARATORS), key=lambda each: len(each.cells))
         if len(line.cells) < 2 and re.search(r'(^| )"[^"]*"(\s|$)', text):
@@ -146,7 +149,7 @@ def _split_by(texts: list[str], number: int, separator: str) -> _Line:
         return _Line(next(loosely, []), separator, number, number + 1)
 
 
-def _is_value(cell: str) -> bool:
+def is_value(cell: str) -> bool:
     patterns = _SPELLED_VALUE, FAILED_FORMULA, LIKE_A_DATE
     return not _WORD.search(cell) or any(re.match(each, cell) for each in patterns)
 
@@ -161,8 +164,10 @@ def _named_header(lines: list[_Line], texts: list[str], choices: ColumnChoices) 
         return all(each.shape == lines[at].shape for each in lines[at + 1 : at + 2])
 
     def is_prose(at: int) -> bool:
-        has_other_words = choices.count_known(lines[at].cells) < len(lines[at].cells)
-        return lines[at].separator == SPACES and has_other_words and not fits(at)
+        known, words = choices.count_known(lines[at].cells), len(lines[at].cells)
+        below = [len(texts[each.first].split()) for each in lines[at + 1 :]]
+        has_lists = known > 1 and set(below) == {words}  # whose commas look like separators
+        return lines[at].separator == SPACES and known < words and not (fits(at) or has_lists)
 
     def likeness(at: int) -> tuple[int, bool, int, int]:
         return choices.count_known(lines[at].cells), fits(at), -lines[at].values, at
@@ -170,7 +175,7 @@ def _named_header(lines: list[_Line], texts: list[str], choices: ColumnChoices) 
     def is_row_of(header: _Line, line: _Line) -> bool:
         cells = _split_by(texts, line.first, header.separator).cells
         pairs = zip(header.cells, cells, strict=False)
-        return choices.count_known([name for name, x in pairs if x.strip() and _is_value(x)]) > 0
+        return choices.count_known([name for name, x in pairs if x.strip() and is_value(x)]) > 0
 
     named = list[int]()
     for at, line in enumerate(lines):
@@ -232,7 +237,7 @@ def _is_header(first: _Line, rows: list[_Line], texts: list[str], choices: Colum
         *(each.cells for each in (first, *rows) if each.shape == first.shape), strict=True
     )
     is_above_values = any(
-        not _is_value(top) and any(map(str.strip, below)) and all(map(_is_value, below))
+        not is_value(top) and any(map(str.strip, below)) and all(map(is_value, below))
         for top, *below in columns
     )
     if (counts_up and not is_named_above) or is_above_values or is_unlike_rows:

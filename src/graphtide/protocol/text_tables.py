@@ -26,6 +26,7 @@ from graphtide.protocol.text_layout import (
     TextLayout,
     is_comment,
     is_empty,
+    is_value,
     layout_of,
 )
 
@@ -185,7 +186,7 @@ def _are_rows(lines: list[str], layout: TextLayout, used: Collection[str]) -> bo
             cell.strip() for name, cell in zip(layout.names, cells, strict=False) if name in used
         ]
         is_whole = len(cells) >= len(layout.names) and not any(x.count('"') % 2 for x in own)
-        return is_whole and any(each.strip('"').isdecimal() for each in own)
+        return is_whole and all(map(is_value, own)) and any(x.strip('"').isdecimal() for x in own)
 
     return is_row(lines[0]) and any(map(is_row, lines[1:]))
 
