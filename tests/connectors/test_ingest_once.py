@@ -174,6 +174,15 @@ def test_it_is_put_back_once_with_its_time(
     assert (targets(timed, src), times_at(timed, src)) == ([1, 1, 12], [newer, newer, older])
 
 
+def test_a_removal_that_grows_in_an_unused_cell_takes_the_oldest(
+    timed: Rig, tmp_path: Path
+) -> None:
+    src, newer = next(VERTICES), now()
+    timed.client.add_edges([src] * 2, [1, 1], time=[newer - HOUR, newer])
+    grow(timed, tmp_path / "0.csv", [f"op,src,dst,note\n1,{src},1,a", "b"], -1, True)
+    assert times_at(timed, src) == [newer]
+
+
 @pytest.mark.parametrize("options", [(), ("--writer", "w")])
 def test_a_copy_is_known_in_any_form(rig: Rig, tmp_path: Path, options: tuple[str, ...]) -> None:
     src = next(VERTICES)

@@ -2,8 +2,8 @@
 
 While a program has it open for writing, that line is left for later. Otherwise it is applied, and
 if it does grow, `ingest` puts the whole line in its place. A removal finds one certain copy only by
-its time, so such a line's edge is never left to get its time from the cluster. If the line removes an
-edge, that is first looked up, so that it can be put back.
+its time, so such a line's edge is never left to get its time from the cluster. If the line removes
+an edge, that is first looked up, so that it can be put back.
 """
 
 import os

@@ -377,7 +377,9 @@ class Ingester:
         """Apply the next row in place of `half`, which was the end of the `last` batch."""
         row = last.first_row + last.rows - 1
         part = await _Part.of(reading, row, 1, last.abandoned + 1)
-        part = await self._undoable(reading, part)
+        # A lookup would miss the copy that this batch puts back.
+        if not last.finds or {*half.src, *half.dst} != {*part.batch.src, *part.batch.dst}:
+            part = await self._undoable(reading, part)
         part = part.mending(last.unended_bytes, last.unended_time, undoing(half, bool(last.finds)))
         if last.finds is None and leaves_a_trace(half, part.batch):
             # Said first, since a crash must not hide it.
