@@ -32,7 +32,7 @@ _NO_MOMENT = r"^\s*(0|-1)(\.0*)?\s*$"
 _NUMBERED_FRACTION = 0.9  # since most of the values of a hash may be in that range too
 
 
-def _number_pattern(name: str) -> str | None:
+def number_pattern(name: str) -> str | None:
     """Which numbers are times in a column of this name, if its name tells."""
     words = words_of(name)
     if _MOMENTS.intersection(words[-1:]):
@@ -58,7 +58,7 @@ def are_times(name: str, text: pa.ChunkedArray) -> bool:
         return int(pc.sum(matches, min_count=0).as_py())
 
     filled = len(text) - text.null_count - count(_NOTHING)
-    if count(LIKE_A_DATE, _SPELLED_MOMENT, _number_pattern(name)) >= max(1, filled / 2):
+    if count(LIKE_A_DATE, _SPELLED_MOMENT, number_pattern(name)) >= max(1, filled / 2):
         return True
     least = max(1, _NUMBERED_FRACTION * (filled - count(_NO_MOMENT)))
     return not _is_an_id(name) and count(_NUMBERED_MOMENT) >= least
