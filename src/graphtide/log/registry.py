@@ -2,7 +2,8 @@
 
 Keys are words joined by dots, and values are at most 8 MB. Revisions rise across all keys. `get`,
 `put` and `compare_and_set` are linearizable. They and `entries` wait for as long as the log has no
-majority: bound them with `asyncio.timeout`. `peek` and `watch` need one server only, and may lag.
+majority: bound them with `asyncio.timeout`. Only a verified leader can show that a key is absent.
+`peek` and `watch` need one server only, and may lag.
 
 A thousand watchers of a thousand keys must cost the log next to nothing. So a watcher reads only
 what has changed, and the more keys or watchers there are, the less often it looks. A deletion
@@ -21,6 +22,7 @@ import msgspec
 
 from graphtide.log.binding import Binding
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
+from graphtide.log.nats.key_listing import listed_keys
 from graphtide.log.nats.streams import (
     BARRIER_KEY,
     PATIENCE_S,
@@ -42,7 +44,6 @@ _FIRST_PAGE_KEYS = 32
 _PAGE_KEYS = 500
 _PATIENCE_S_PER_KEY = 0.01
 _MOST_PATIENCE_S = 5.0  # a value may be 8 MB
-_READS_TO_PROVE_ABSENCE = 12  # a damaged copy answers a third of reads until it is found out
 
 T = TypeVar("T")
 
@@ -70,7 +71,7 @@ class Registry:
 
     async def entries(self, prefix: str) -> dict[str, Entry]:
         """All keys that begin with `prefix`, which ends with a dot, as the leader has them now."""
-        await self._barrier()
+        listed = await self._listed(_pattern(prefix), await self._barrier())
         newest = await self.last_revision(prefix)
         found: dict[str, Entry] = {}
         while (revision := _revision(found.values())) < newest:
@@ -78,6 +79,9 @@ class Registry:
                 await asyncio.sleep(RETRY_PAUSE_S / 10)
                 newest = min(newest, await self.last_revision(prefix))  # it may have been deleted
             found |= changes
+        for key in listed:  # a damaged copy may have been scanned
+            if key not in found and (entry := await self.get(key)):
+                found[key] = entry
         return found
 
     async def last_revision(self, key: str) -> int:
@@ -87,7 +91,7 @@ class Registry:
     async def keys(self) -> tuple[list[str], int]:
         """The names of the keys, and a revision from just before they were listed."""
         revision = await self._barrier()
-        return await _insist(lambda _: REGISTRY.keys(self.log)), revision
+        return await self._listed(">", revision), revision
 
     async def delete(self, keys: list[str], revision: int) -> None:
         """Delete those of the keys that have not been set since `revision`.
@@ -136,6 +140,8 @@ class Registry:
             "Nats-Expected-Last-Subject-Sequence": str(revision),
         }
         while True:
+            if not revision:  # the leader judges by its own copy, so wait until that is verified
+                await self._listed(key)
             try:
                 return await self._write(key, value, headers)
             except Conflict:  # perhaps only with a write in flight, or with an attempt of our own
@@ -182,11 +188,15 @@ class Registry:
         return found
 
     async def _current(self, key: str) -> Record | None:
+        """The copy that is read may have lost the key."""
         barrier = await self._barrier()
-        for _ in range(_READS_TO_PROVE_ABSENCE):
-            if record := (await self._read([key], barrier)).get(key):
-                return record
-        return None
+        while not (record := (await self._read([key], barrier)).get(key)):
+            if not await self._listed(key, barrier):
+                return None
+        return record
+
+    async def _listed(self, pattern: str, barrier: int = 0) -> list[str]:
+        return await _insist(functools.partial(listed_keys, self.log, pattern, barrier))
 
     async def _barrier(self) -> int:
         """A revision above those of all writes that have ended."""

@@ -16,6 +16,7 @@ from graphtide.log.nats.server.raft import holdings
 from graphtide.log.nats.server.verification import verified_nodes
 from graphtide.log.nats.streams import REGISTRY, SHARDS
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import if_answered
 from tests.log.failures import rebuild_the_others_from, run
 from tests.log.rig import NODES
 
@@ -110,6 +111,35 @@ def test_a_disk_with_silent_holes_and_then_with_garbage_is_made_whole(tmp_path):
         cluster.start(node)
         await until_whole(cluster, node)
         await rebuild_the_others_from(cluster, history, node)
+
+    run(tmp_path, scenario)
+
+
+def test_a_leader_that_has_lost_keys_is_not_believed_that_they_were_never_set(tmp_path):
+    keys = {f"keys.{number}": bytes([number]) * 100 for number in range(20)}
+
+    async def scenario(cluster, history):
+        registry = Registry(history.log)
+        for key, value in keys.items():
+            await registry.put(key, value)
+        for _ in range(5):  # so that those are in an older block, and in no Raft log
+            await registry.put("large", bytes(4 << 20))
+        leader = (await REGISTRY.health(history.log)).leader
+        through_leader = await connect([cluster.urls[NODES.index(leader)]], cluster.token)
+        cluster.kill(*set(NODES) - {leader})
+        await if_answered(REGISTRY.append(through_leader, "last", b""))  # so only it can be elected
+        await through_leader.close()
+        await stop_cleanly(cluster, leader)
+        [block] = (tmp_path / leader).rglob("streams/registry/msgs/1.blk")
+        block.write_bytes(block.read_bytes().replace(keys["keys.5"], keys["keys.6"]))
+        cluster.start(*NODES)
+        entry, revision, entries = await asyncio.gather(
+            registry.get("keys.5"),
+            registry.compare_and_set("keys.5", b"anew", 0),
+            registry.entries("keys."),
+        )
+        assert (entry.value, revision) == (keys["keys.5"], None)
+        assert {key: each.value for key, each in entries.items()} == keys
 
     run(tmp_path, scenario)
 

@@ -51,6 +51,15 @@ LOSSES = [
 LAGS = [{"shard0": records(99, 89)}, {"checkpoints": None}]
 
 
+def test_a_copy_has_all_keys_only_by_a_peer_that_is_as_far_whatever_else_it_lacks():
+    assert not inspected([node("a")]).has_all_keys
+    assert inspected([node("a", **LOSSES[0]), node("b")]).has_all_keys
+    short = [node("a", registry=keys(50, 7)), node("b", registry=keys(40, 6))]
+    assert not inspected(short, [node("a", registry=keys(51, 8)), *PEERS]).has_all_keys
+    busy = ([node("a", registry=keys(n, 8)), node("b", registry=keys(n - 5, 8))] for n in (50, 60))
+    assert inspected(*busy).has_all_keys
+
+
 def test_a_copy_is_in_doubt_until_it_has_been_compared():
     assert not inspected().is_whole
     assert not inspected([node("a")]).is_whole

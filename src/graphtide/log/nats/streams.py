@@ -185,10 +185,12 @@ class NatsStream:
         if sequence > 0:
             await self.call(log, "PURGE", {"filter": f"{self.name}.{pattern}", "seq": sequence + 1})
 
-    async def keys(self, log: Log) -> list[str]:
-        """Up to 100,000 of the keys that the leader has. Raises `NoAnswer`."""
-        state = (await self.call(log, "INFO", {"subjects_filter": ">"}))["state"]
-        return [subject.removeprefix(f"{self.name}.") for subject in state.get("subjects", {})]
+    async def keys(self, log: Log, pattern: str, timeout_s: float) -> tuple[str, int, list[str]]:
+        """The leader, its last sequence, and up to 100,000 of its keys. Raises `NoAnswer`."""
+        query = {"subjects_filter": f"{self.name}.{pattern}"}
+        info = await self.call(log, "INFO", query, timeout_s=timeout_s)
+        keys = [each.removeprefix(f"{self.name}.") for each in info["state"].get("subjects", {})]
+        return info["cluster"].get("leader", ""), info["state"]["last_seq"], keys
 
     async def health(self, log: Log) -> StreamHealth:
         """Ask the leader. Raises `NoAnswer` if there is none."""
@@ -203,11 +205,16 @@ class NatsStream:
         return StreamHealth(self.name, cluster["leader"], copies, *extent, is_current, keys)
 
     async def call(
-        self, log: Log, verb: str, arguments: dict[str, Any], harmless: int | None = None
+        self,
+        log: Log,
+        verb: str,
+        arguments: dict[str, Any],
+        harmless: int | None = None,
+        timeout_s: float = _API_PATIENCE_S,
     ) -> dict[str, Any]:
         """One call of JetStream's stream API. Raises `NoAnswer`, also for a harmful error."""
         subject = f"$JS.API.STREAM.{verb}.{self.name}"
-        answer = await log.request(subject, msgspec.json.encode(arguments), _API_PATIENCE_S)
+        answer = await log.request(subject, msgspec.json.encode(arguments), timeout_s)
         result = msgspec.json.decode(answer.body, type=dict[str, Any])
         if "error" in result and result["error"].get("err_code", 0) != harmless:
             await asyncio.sleep(RETRY_PAUSE_S)

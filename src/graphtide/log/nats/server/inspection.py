@@ -25,6 +25,8 @@ class Inspector:
     def __init__(self, question: Question) -> None:
         """The question must have been put after the last run ended."""
         self.is_whole = False
+        self.has_all_keys = False  # of the registry, whatever else it lacks; once found, it stays
+        self._registry: Holding | None = None  # its own, until a peer's is seen to be as far
         self.damage: str | None = None  # once found, it stays
         self._question = question
         self._holes = HoleFinder()
@@ -36,13 +38,14 @@ class Inspector:
         self._moved_s = 0.0
 
     def look(self, own: Presence, peers: Sequence[Presence], now_s: float) -> None:
-        """Bring `is_whole` and `damage` up to date."""
+        """Bring `is_whole`, `has_all_keys` and `damage` up to date."""
         peers = [peer for peer in peers if self._question.is_answered(peer.holdings_after, own)]
         for peer in peers:
             for name, holding in peer.holdings.items():
                 target = self._targets.setdefault((peer.node, name), holding)
                 if name == REGISTRY.name and holding.last_seq >= target.last_seq:
                     self._note_keys(peer.node, holding.num_subjects)
+        self._compare_keys(own, peers)
         behind = {
             stream.name: own.holdings.get(stream.name)
             for stream in STREAMS
@@ -58,6 +61,19 @@ class Inspector:
         )
         if self.is_whole and not was_whole:
             self._holes = HoleFinder()  # a hole that it saw before has since been trimmed away
+
+    def _compare_keys(self, own: Presence, peers: Sequence[Presence]) -> None:
+        """Only with peers that are as far, or new keys would make up for lost ones."""
+        if self._registry is None:
+            self._registry = own.holdings.get(REGISTRY.name)
+        if (held := self._registry) is None:
+            return
+        theirs = (peer.holdings.get(REGISTRY.name) for peer in peers)
+        if counts := [
+            each.num_subjects for each in theirs if each and each.last_seq >= held.last_seq
+        ]:
+            self.has_all_keys |= held.num_subjects >= max(counts)
+            self._registry = None
 
     def _trailing(self, own: Presence, peers: Sequence[Presence]) -> dict[str, Holding | None]:
         """The streams that are short of where both peers were. With none left, it aims anew."""

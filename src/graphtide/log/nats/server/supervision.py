@@ -19,6 +19,7 @@ from pathlib import Path
 from graphtide.log.config import ServerConfig
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.health import HealthReport, publish_report, watching_reports
+from graphtide.log.nats.key_listing import vouching_for_keys
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk, is_out_of_room
 from graphtide.log.nats.server.elections import Steering
@@ -211,6 +212,7 @@ class LogServer:
         with (
             watching_reports(log, lambda report: self._routes.note_report(report.node)),
             answering_place(log, self._place),
+            vouching_for_keys(log, self._config.node, lambda: self._inspector.has_all_keys),
         ):
             while True:
                 self._heartbeat += 1
