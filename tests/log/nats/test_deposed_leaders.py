@@ -1,10 +1,13 @@
 """What log nodes decide about a leader that is half gone, or back. Chaos runs found each case."""
 
+import asyncio
+import signal
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from graphtide.log.connection import SYSTEM_USER, connect
 from graphtide.log.nats.server.elections import Steering
 from graphtide.log.nats.server.quorum import (
     ELECTION_S,
@@ -13,8 +16,13 @@ from graphtide.log.nats.server.quorum import (
     Presence,
     RaftGroup,
 )
-from graphtide.log.nats.server.raft import _VOTE_REQUEST
+from graphtide.log.nats.server.raft import _VOTE_REQUEST, raft_groups
 from graphtide.log.nats.server.votes import to_node
+from graphtide.log.nats.streams import ORDER
+from graphtide.log.rpc import if_answered
+from tests.log.failures import run
+from tests.log.nats.test_holes import until_all_verified
+from tests.log.rig import NODES
 
 
 def presence(node: str, hears: str, leader: str, state: str = "FOLLOWER") -> Presence:
@@ -69,6 +77,43 @@ def test_an_election_is_called_so_that_only_who_can_win_stands(logs, standing) -
     assert {call[0] for call in calls} == {4, 5}
     for node, end, call in zip("ab", logs, calls, strict=True):
         assert (end > call[1:3]) == (node in standing)
+
+
+@pytest.mark.parametrize("beacons", [0, 1, 100])
+def test_only_a_server_that_has_lost_both_its_routes_and_its_peers_is_kept_still(beacons) -> None:
+    sent, steering = set(), Steering()
+    log = SimpleNamespace(publish=lambda subject, *_: sent.add(subject))
+    with steering.running(SimpleNamespace(), log):
+        for tick in range(100):
+            if tick < beacons:
+                steering.note_beacon()
+            steering.steer(log, presence("a", "a", "a", "LEADER"), [], tick / 10)
+    assert sent == ({to_node("a") + "order"} if beacons == 1 else set())
+
+
+def test_a_real_server_that_is_left_alone_stops_leading_and_gains_no_more_terms(tmp_path) -> None:
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        node = (await ORDER.health(history.log)).leader
+        system = await connect([cluster.urls[NODES.index(node)]], cluster.token, SYSTEM_USER)
+
+        async def terms():
+            while True:
+                groups = await if_answered(raft_groups(system, node))
+                if groups and all(each.state != "LEADER" for each in groups.values()):
+                    return {name: each.term for name, each in groups.items()}
+                await asyncio.sleep(0.1)
+
+        cluster.signal(signal.SIGSTOP, *set(NODES) - {node})
+        before = await asyncio.wait_for(terms(), 9)  # by itself it would lead for at least 10 s
+        await asyncio.sleep(10)  # and stand within 9 s
+        after = await terms()
+        # Not in a group where it had voted for a candidate that lost.
+        assert sum(after[name] == before[name] for name in before) > len(before) / 2
+        await system.close()
+        cluster.signal(signal.SIGCONT, *NODES)
+
+    run(tmp_path, scenario)
 
 
 def slow_samples(*samples: tuple[int, int]) -> list[bool]:

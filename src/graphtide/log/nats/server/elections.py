@@ -27,11 +27,13 @@ from graphtide.log.nats.server.raft import (
     end_term,
     hand_over_metadata,
     hand_over_streams,
+    put_off_standing,
 )
 from graphtide.log.nats.server.votes import to_node
 
 _HANDOVER_INTERVAL_S = 0.5
 _HANDOVER_S = 0.15  # for a server to send its handovers, before it is paused
+_CUT_OFF_HEARTBEATS = 6  # of its own, so that a node which was only starved does not count them
 _ADVICE_INTERVAL_S = ADVICE_LIFE_S / 3
 
 logger = logging.getLogger(__name__)
@@ -49,6 +51,7 @@ class Steering:
         self._abdication = Abdication()
         self._elections = Elections()
         self._asked_s = self._advised_s = -math.inf
+        self._lonely = -math.inf  # heartbeats without a sign of a peer, once its server has had one
 
     @property
     def fault(self) -> LogFault | None:
@@ -61,7 +64,11 @@ class Steering:
         try:
             yield
         finally:
-            self._running, self.is_paused = None, False
+            self._running, self.is_paused, self._lonely = None, False, -math.inf
+
+    def note_beacon(self) -> None:
+        """One of a peer's has come through the servers' route."""
+        self._lonely = 0
 
     def steer(self, log: Log, own: Presence, peers: Sequence[Presence], now_s: float) -> None:
         """Call it with each heartbeat. `log` is a connection to the node's own server."""
@@ -72,6 +79,9 @@ class Steering:
         if self._running is None:
             return
         server, system = self._running
+        self._lonely = self._lonely + 1 if own.hears == {own.node} else min(self._lonely, 0)
+        if self._lonely >= _CUT_OFF_HEARTBEATS:
+            self._keep_still(system, own, now_s)
         fit = fit_nodes(fault, own, peers)
         if fit and own.node == fit[0]:
             self._advise([system, log], fit, now_s)
@@ -83,6 +93,20 @@ class Steering:
         if self.is_paused or now_s - self._asked_s >= _HANDOVER_S:
             self._pause(server, self._abdication.is_due(fault, own.node, peers, now_s))
         self._call_elections(system, own, peers, now_s, is_hub=fit == [own.node])
+
+    def _keep_still(self, system: Log, own: Presence, now_s: float) -> None:
+        """A server that is cut off neither leads nor stands.
+
+        As a leader it would pile up entries that it must undo, or be refilled for. As a candidate
+        it would pile up terms, with which it deposes every leader on its return.
+        """
+        if now_s - self._asked_s >= _HANDOVER_INTERVAL_S:
+            self._asked_s = now_s
+            for name, group in own.groups.items():
+                if group.state == "LEADER":
+                    end_term(system, name, group.term, to_node(own.node))
+                elif group.pindex:  # nobody calls the first election of a new group
+                    put_off_standing(system, name, group, to_node(own.node))
 
     def _may_hand_over(self, fault: LogFault, node: str) -> bool:
         """If not, the unfit node pauses its server instead.

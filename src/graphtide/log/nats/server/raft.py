@@ -12,13 +12,14 @@ import msgspec
 
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.nats.server.accounts import ACCOUNT
-from graphtide.log.nats.server.quorum import Call, EntryId, Holding, RaftGroup
+from graphtide.log.nats.server.quorum import NOBODY, Call, EntryId, Holding, RaftGroup
 from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT, VOTE_REQUESTS
 from graphtide.log.nats.streams import STREAMS
 
 NO_REPLY = "_INBOX.nobody"
 
 _VOTE_REQUEST = struct.Struct("<QQQ8s")  # term, last term, last index, candidate
+_TO_ALL = f"{VOTE_REQUESTS}."
 _PATIENCE_S = 1.0
 _SYNCS_PER_REPORT = 25  # it takes the lock of each group and stream, and each may be held for two
 
@@ -87,7 +88,7 @@ async def _groups_if_any(system: Log, node: str) -> dict[str, RaftGroup]:
         return {}
 
 
-def call_election(system: Log, group: str, call: Call, prefix: str = f"{VOTE_REQUESTS}.") -> None:
+def call_election(system: Log, group: str, call: Call, prefix: str = _TO_ALL) -> None:
     """The subject's `prefix` decides which servers are asked: by default, all."""
     request = _VOTE_REQUEST.pack(call.term, *call.last_entry, call.candidate)
     system.publish(prefix + group, request, NO_REPLY)
@@ -99,9 +100,15 @@ def last_entry_of_candidate(request: bytes) -> EntryId:
     return term, index
 
 
-def end_term(system: Log, group: str, term: int) -> None:
+def end_term(system: Log, group: str, term: int, prefix: str = _TO_ALL) -> None:
     """Have the leader step down, and nobody stand: all vote for a log that is longer than any."""
-    call_election(system, group, Call(term + 1, (term + 1, 0)))
+    call_election(system, group, Call(term + 1, (term + 1, 0)), prefix)
+
+
+def put_off_standing(system: Log, group: str, view: RaftGroup, prefix: str) -> None:
+    """A follower waits anew whenever it grants a vote, also one that it has cast before."""
+    for candidate in filter(None, (view.leader.encode(), NOBODY)):
+        call_election(system, group, Call(view.term, (view.term + 1, 0), candidate), prefix)
 
 
 def hand_over_streams(log: Log, heirs: Sequence[str]) -> None:

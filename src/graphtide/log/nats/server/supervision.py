@@ -233,7 +233,9 @@ class LogServer:
             system.publish(_BEACON_SUBJECT, self._config.node.encode().ljust(BEACON_BYTES))
 
     def _note_beacon(self, beacon: Message) -> None:
-        self._routes.note_beacon(beacon.body.rstrip().decode())
+        self._routes.note_beacon(node := beacon.body.rstrip().decode())
+        if node != self._config.node:
+            self._steering.note_beacon()
 
     def _report(self, nodes: list[Presence]) -> HealthReport:
         disks = {each.node: each.disk for each in nodes}
