@@ -1,4 +1,4 @@
-# Writes once stopped for 22 s after a log node's network had recovered (open, not explained)
+# Writes once stopped for 22 s after a log node's network had recovered
 
 **How it showed.** In `gray-relays`, on five cores that were 86% busy, the order stream's leader, log-1, lost its packets of over 1,500 bytes for 15 s. The others took over in about 1 s.
 Then the fault ended, and one write waited 22.4 s, where P55 allows 4. Nothing was lost, no row was wrong, and old rows were marked. Three more such faults did not repeat it.
@@ -14,7 +14,7 @@ Then the fault ended, and one write waited 22.4 s, where P55 allows 4. Nothing w
 
 **Found by.** The check of the promises.
 
-**Cause.** Not known. The logs hold no votes, and none of the Raft groups' states. A call is for the term after the latest that the caller has seen, so it saw nobody stand after the first two.
+**Cause.** That run alone does not prove one. The logs hold no votes, and none of the Raft groups' states. A call is for the term after the latest that the caller has seen, so it saw nobody stand after the first two.
 After each of the next three, somebody stood and did not lead. It was not log-1 alone, with a short log: by NATS's source, the others would have refused it and stood in a further term.
 
 Ruled out:
@@ -28,7 +28,7 @@ Two explanations fit, and neither is proven:
 
 - **The calls cut slow elections short.** A server syncs twice whenever it stores a term or a vote, and an election stores several, one after another. The next call ends an election that is not over by then.
   That would explain the first calls, but hardly one that had 6 s.
-- **The two sound nodes tied, again and again.** Slow syncs make a tie likely, and log-1 may have been too busy to break it. [The remedy for ties](failed_election_on_starved_cores.md) applies only while the third node is absent.
+- **The two sound nodes tied, again and again.** Slow syncs make a tie likely, and log-1 may have been too busy to break it. [The remedy for ties](failed_election_on_starved_cores.md) applied only while the third node was absent.
 
 **What we tried.** We cut the order stream's leader off for 13 s. For 28 s from its return, `strace` delayed every `fsync` of all three log nodes. These are the longest gaps between one client's writes, one for each fault:
 
@@ -42,6 +42,9 @@ Two explanations fit, and neither is proven:
 So slow syncs at every node, on shared cores, can stop writes for as long. But the two such faults whose logs we read looked different: two nodes called elections in turn, and deposed working leaders,
 as if each took the other for gone. In the first case one node called, at the planned times. And `strace` slows a server by more than its delay.
 
-**Fix.** None. Longer waits between calls would slow the repeat of every failed election, and we could not show that they would have helped.
+The same pattern came again in a test, on a machine whose disk was overloaded. A node returned with later terms, and was too busy to answer. One caller then called at its planned times, for terms 1001, 1003, 1005, 1007 and 1009.
 
-**Test.** The case of slow disks has [a cause and tests of its own](known_k24_slow_disks_stop_elections.md). The first has none, since we cannot repeat it. If it happens again, record each server's `RAFTZ` report and its sync times while the stream has no leader.
+**Fix.** Both explanations are [mended](known_k24_slow_disks_stop_elections.md). A called election cannot be tied, whether the third node is absent, present or busy, and a slow one is given its time.
+A server that is wholly cut off also gains no terms, and so deposes nobody when it returns.
+
+**Test.** `test_two_elect_a_leader_beside_a_third_that_has_returned_and_is_too_busy_to_vote`, in `tests/log/nats/test_slow_elections.py`. Its voters are a model. We still cannot repeat the first run.
