@@ -191,7 +191,7 @@ class Registry:
         """The copy that is read may have lost the key."""
         barrier = await self._barrier()
         while not (record := (await self._read([key], barrier)).get(key)):
-            if not await self._listed(key, barrier):
+            if key == BARRIER_KEY or key not in await self._listed(key, barrier):
                 return None
         return record
 
