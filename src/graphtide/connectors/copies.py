@@ -112,7 +112,7 @@ def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
     ends = range(1, min(len(batch.op), _SAMPLE_ROWS) + 1)
     samples = [pack(*slices_at(batch, schema, [end])) for end in ends]
     # Other files may begin with the same update, so a file of only one is known by its text.
-    return samples if samples[1:] else [*samples, text.removesuffix(b"\n") + b"\n"]
+    return samples if len(samples) != 1 else [*samples, text.removesuffix(b"\n") + b"\n"]
 
 
 def _samples_of_bytes(path: Path) -> list[bytes]:
