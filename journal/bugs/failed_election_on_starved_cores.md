@@ -20,10 +20,13 @@ At first we left it, since a returning node would then also inherit the waits of
 is capped at the first wait of 1.2 s. It is dropped as before if any node says that it leads, or if the caller hears nobody. We did not repeat the runs on starved cores.
 The old leader's longer log must still win its election, and on such cores that is slow, so a gap of over 4 s remains possible there.
 
-**Still open.** A call that has given no leader after 1.2 s is repeated with a newer term, which ends an election that is only slow. Voters that need 2 s are called at 0, 1.2 and 3 s, and have a leader at 5.
-Waiting longer would slow every failover whose first call is lost.
+**A third fix.** [Called elections can no longer tie](known_k24_slow_disks_stop_elections.md). The wait before a repeat doubles, and allows for the age of the servers' reports, which grows on starved cores.
+Voters that need 2 s used to be called at 0, 1.2 and 3 s, and had a leader at 5. They now have one at 3.2.
 
-**Test.** `test_voters_that_need_2_s_for_an_election_have_a_leader_within_4_s` in `tests/log/nats/test_quorum.py` is expected to fail. Its voters are a model. The fixes have `test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once` in `tests/log/nats/test_leadership.py`.
+**Still open.** A call that has given no leader after 1.2 s is still repeated with a newer term, since a voter that is slow looks like one whose timer a late entry has reset. Voters that need 3 s have a leader at 6.6.
+Waiting longer would slow every failover whose first call is lost. We have no new times for starved cores: our one attempt met an overloaded disk, and 0.6.0 and the new code both took almost no writes.
+
+**Test.** `test_slow_voters_have_a_leader_within_4_s` in `tests/log/nats/test_quorum.py` passes for 2 s, and is expected to fail for 3. Its voters are a model. The earlier fixes have `test_after_a_tie_the_voters_are_called_at_once_and_only_once_to_different_terms` in `tests/log/nats/test_leadership.py`,
 `test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election` and the test after it, in `tests/log/nats/test_quorum.py`.
 
 **Cost.** None that we measured. Votes are counted as before.

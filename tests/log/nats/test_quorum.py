@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.server.quorum import (
@@ -48,12 +49,18 @@ def test_nor_does_it_inherit_the_long_wait_after_many_failed_calls():
     assert elections.due(own, peers, 100 + ELECTION_S * 1.1)
 
 
-def test_voters_that_need_2_s_for_an_election_have_a_leader_within_4_s():
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/failed_election_on_starved_cores.md"
+)
+
+
+@pytest.mark.parametrize("needed_s", [2, pytest.param(3, marks=STILL_OPEN)])
+def test_slow_voters_have_a_leader_within_4_s(needed_s):
     """Each call has a newer term, and so ends the election that is under way."""
     elections, called_s, now_s = Elections(), 0.0, 0.0
     calls = elections.due(running("a", "c", "ab"), [running("b", "c", "ab")], now_s)
     term = calls[META_GROUP]
-    while (now_s := now_s + 0.1) < called_s + 2:
+    while (now_s := now_s + 0.1) < called_s + needed_s:
         own, peer = (running(node, "", "ab", term) for node in "ab")
         if calls := elections.due(own, [peer], now_s):
             called_s, term = now_s, calls[META_GROUP]
