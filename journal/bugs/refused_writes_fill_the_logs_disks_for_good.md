@@ -16,12 +16,18 @@ Beyond that it ate into the 64 MiB that snapshots leave for the log, and then no
 |---|---|
 | Headroom as a share of the disk | A large disk that is nearly full of other things would refuse all writes to a tiny log. |
 | Deleting the record batches that were never committed | They lie between committed ones, and the log's checks take a hole in a stream for damage. |
-| A file that holds the next snapshot's room | It would be a whole fix. But it must follow the graph's growth, pass to the upload without a gap, and be counted by other nodes on the same disk. We did not build it. |
 
 **Test.** `test_a_log_that_fills_its_disks_leaves_room_for_a_burst_until_it_is_trimmed` in `tests/node/sequencer/test_disk_reports.py`, and
 `test_a_successor_fits_after_a_burst_has_eaten_into_the_logs_reserve` in `tests/snapshots/stores/test_intake.py`.
 
 **Cost.** The log can use four fifths of its room, or all but 4 GiB.
 
-**Still open.** Nothing bounds what all admin clients together have on its way. A burst that takes the headroom and the snapshot's room too still stops writes until a disk is made larger.
-`test_a_successor_fits_after_a_burst_has_taken_all_the_free_room`, in the second file, is expected to fail.
+**Second fix, in 0.7.0.** Nothing bounds what all admin clients together have on its way, so room that was only counted could still be taken. A store now holds the room of its next snapshot in a file,
+and shortens that just before it lengthens an upload. A successor that fits there needs no free room at all. Its log node counts the file as free.
+The room is held only within about 8 GiB of a full disk, so that others do not pay for it, and is taken only if a log node on that disk would still have what it needs.
+`test_a_successor_fits_after_a_burst_has_taken_all_the_free_room` and the next test show that. The first replaces the expected failure, which had the log node hold the room.
+
+**Its cost.** Where nodes share a disk, one's held room is not free for another, so writes stop that much sooner. Each store looks at its folder twice a second.
+
+**Still open.** A burst that takes all the free room still stops a snapshot that has no room held: a store's first, one that has grown by over an eighth and 1 MiB, or one whose disk never had three times its size to spare.
+`test_a_first_snapshot_fits_after_a_burst_has_taken_all_the_free_room` is expected to fail.

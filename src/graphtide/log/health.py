@@ -15,6 +15,7 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -25,6 +26,7 @@ from graphtide.protocol.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
 OVERFLOW_SUFFIX = ".overflow"  # of an empty file beside a snapshot, if the next can go elsewhere
+HELD_ROOM = "successor.room"  # a store's file that holds the room of its next snapshot
 LEAST_WORTH_TRIMMING_BYTES = 256 << 20
 REPORT_LIFE_S = 2.0
 GROWTH_LIFE_S = 30.0  # while other workers report: in an outage, the last reports stand
@@ -48,6 +50,14 @@ class DiskSpace(msgspec.Struct, frozen=True, array_like=True):
     @property
     def is_low(self) -> bool:
         return self.free_bytes < self.needed_bytes
+
+
+def held_bytes(snapshots: Path) -> int:
+    """The room that the store with this folder holds for its next snapshot."""
+    try:
+        return (snapshots / HELD_ROOM).stat().st_size
+    except FileNotFoundError:
+        return 0
 
 
 class LogFault(msgspec.Struct, frozen=True):

@@ -163,18 +163,44 @@ def test_a_successor_fits_after_a_burst_has_eaten_into_the_logs_reserve(
     assert folder.verified() == {BLOB}
 
 
-@pytest.mark.xfail(strict=True, raises=StorageError, reason="its room is counted, but not held")
-def test_a_successor_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, parts, monkeypatch):
-    def used_bytes():
-        return sum(path.stat().st_size for path in tmp_path.iterdir())
-
-    folder, disk = Folder(tmp_path, LEFT_FOR_LOG_BYTES), LogDisk(tmp_path, tmp_path)
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    """It has a copy of `BLOB`'s predecessor. `size_bytes` is what the log has left of it."""
     (tmp_path / replace(BLOB, upload_id=0).name).write_bytes(bytes(BLOB.size_bytes))
-    disk.keep_reserve()
-    size_bytes = used_bytes()  # record batches have the rest of the disk
-    monkeypatch.setattr(
-        shutil, "disk_usage", lambda _: SimpleNamespace(free=size_bytes - used_bytes())
+    disk = SimpleNamespace(
+        size_bytes=1 << 30, used=lambda: sum(path.stat().st_size for path in tmp_path.iterdir())
     )
-    disk.release_reserve()
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda _: SimpleNamespace(free=disk.size_bytes - disk.used())
+    )
+    return disk
+
+
+def test_a_successor_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, parts, disk):
+    Folder(tmp_path, LEFT_FOR_LOG_BYTES).hold_room()
+    disk.size_bytes = disk.used()
+    restarted = Folder(tmp_path, LEFT_FOR_LOG_BYTES)
+    restarted.hold_room()
+    restarted.expect_room(BLOB.size_bytes, restarted.borrowed_bytes(BLOB, BLOB.size_bytes))
+    receive(restarted, parts)
+    assert BLOB in restarted.verified()
+    assert disk.used() <= disk.size_bytes
+
+
+def test_room_is_held_only_on_a_nearly_full_disk_and_never_stops_writes(tmp_path, disk):
+    folder, log = Folder(tmp_path, LEFT_FOR_LOG_BYTES), LogDisk(tmp_path, tmp_path)
+    just_enough = log.space().needed_bytes + disk.used()
+    for disk.size_bytes, is_held in (just_enough, False), (1 << 30, True), (1 << 40, False):
+        before = log.space()
+        folder.hold_room()
+        assert (disk.used() > BLOB.size_bytes, log.space()) == (is_held, before)
+
+
+@pytest.mark.xfail(strict=True, raises=StorageError, reason="room is held only for a successor")
+def test_a_first_snapshot_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, parts, disk):
+    folder = Folder(tmp_path, LEFT_FOR_LOG_BYTES)
+    folder.delete(replace(BLOB, upload_id=0))
+    folder.hold_room()
+    disk.size_bytes = disk.used()
     receive(folder, parts)
     assert BLOB in folder.verified()

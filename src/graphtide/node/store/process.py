@@ -10,6 +10,7 @@ import logging
 import os
 import sys
 import threading
+import time
 from pathlib import Path
 
 import msgspec
@@ -29,6 +30,8 @@ from graphtide.node.store.status import STATUS_SUBJECT, StoreStatus
 from graphtide.node.store.upkeep import Superseded, Upkeep, scrub
 from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
+
+_HOLD_INTERVAL_S = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +53,18 @@ def run(config: StoreConfig) -> None:
     server = StoreServer(folder, config.token)
     threading.Thread(target=server.serve, args=(listener,), daemon=True).start()
     threading.Thread(target=scrub, args=(folder, config.scrub_bytes_per_s), daemon=True).start()
+    threading.Thread(target=_keep_holding_room, args=(folder,), daemon=True).start()
     logger.info("serving %s on %s:%d", config.folder, *store.address)
     asyncio.run(_take_part(config, store, folder))
+
+
+def _keep_holding_room(folder: Folder) -> None:
+    while True:
+        try:
+            folder.hold_room()
+        except OSError as error:  # a disk that cannot be written may still give its copies
+            logger.debug("cannot hold the next snapshot's room: %s", error)
+        time.sleep(_HOLD_INTERVAL_S)
 
 
 async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:

@@ -10,7 +10,8 @@ for an *overflow* copy, which a log node holds only for want of workers. So losi
 no writes.
 
 Writes that were on their way may take more room than was allowed for. Only a snapshot lets the log
-give that back, so a small successor may borrow from the reserve that is left for the log.
+give that back. So on a disk that is nearly full, a file *holds* the room of the next successor, and
+gives it up to an upload. A small successor may also borrow from the log's reserve.
 """
 
 import errno
@@ -25,7 +26,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Self
 
-from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX
+from graphtide.log.health import HELD_ROOM, LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, held_bytes
 from graphtide.protocol.files import sync
 from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
 from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
@@ -35,6 +36,8 @@ from graphtide.snapshots.stores.wire import CHUNK_BYTES, Busy
 _PARTIAL = ".partial"
 _DELETED = ".deleted"  # while its room is freed, so that the log can count on getting that back
 _FREE_BYTES = 16 << 20  # at a time, of a deleted copy
+_NEARLY_FULL_BYTES = 8 << 30  # free beside the successors: more than is written between two looks
+_GROWTH_SHARE, _LEAST_GROWTH_BYTES = 0.125, 1 << 20  # by which a successor may be larger
 _REST_PER_FREEING = 3.0  # times as long as it took
 _RESUME_WITHIN_S = 30.0  # for a download
 _LONGEST_IDLE_S = 900.0  # of an upload: long enough for its save to end, and a repair to resume it
@@ -78,8 +81,8 @@ class Folder:
 
     @property
     def free_bytes(self) -> int:
-        """On the folder's disk."""
-        return shutil.disk_usage(self._path).free
+        """On the folder's disk, with the room that it holds."""
+        return shutil.disk_usage(self._path).free + held_bytes(self._path)
 
     @property
     def upload_bytes(self) -> int:
@@ -185,7 +188,24 @@ class Folder:
         if (more_bytes := size_bytes - os.fstat(intake.file.fileno()).st_size) > 0:
             with self._allocating:
                 self.make_room(more_bytes, self.borrowed_bytes(intake.blob, size_bytes))
+                self._give_up_room(more_bytes)
                 os.posix_fallocate(intake.file.fileno(), size_bytes - more_bytes, more_bytes)
+
+    def hold_room(self) -> None:
+        """Call this often. It takes no room that a log node on the same disk needs for writes."""
+        copies = (each for each in self.blobs() if not self._overflow_mark(each).exists())
+        size_bytes = max((each.size_bytes for each in copies), default=0)
+        wanted_bytes = size_bytes + max(int(_GROWTH_SHARE * size_bytes), _LEAST_GROWTH_BYTES)
+        with self._allocating:
+            spare_bytes = self.free_bytes - 2 * wanted_bytes - 2 * LEFT_FOR_LOG_BYTES
+            if not size_bytes or spare_bytes > wanted_bytes + _NEARLY_FULL_BYTES:
+                wanted_bytes = 0
+            if (lacking_bytes := wanted_bytes - held_bytes(self._path)) <= 0:
+                self._give_up_room(-lacking_bytes)
+            elif spare_bytes >= wanted_bytes and not self.upload_bytes:
+                # If the disk refuses, so it will the upload, which reports that.
+                with suppress(OSError), (self._path / HELD_ROOM).open("ab") as file:
+                    os.posix_fallocate(file.fileno(), 0, wanted_bytes)
 
     def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
         """Read the copy slowly, and say what is wrong with it, if it is there and is not sound."""
@@ -218,12 +238,17 @@ class Folder:
                 mark.touch()
 
     def borrowed_bytes(self, blob: Blob, size_bytes: int) -> int:
-        """Of the reserve. A copy that replaces one here need leave only as much as it takes."""
+        """Of the reserve. A copy that replaces one here need leave only as much as it takes.
+
+        If its room is held, it takes nothing, and so need leave nothing.
+        """
         is_successor = any(
             (each.cluster, each.layout, each.partition)
             == (blob.cluster, blob.layout, blob.partition)
             for each in self.blobs()
         )
+        if is_successor and size_bytes <= held_bytes(self._path) + self._taken_bytes(blob):
+            return self._reserve_bytes
         return is_successor * min(self._reserve_bytes, max(0, LEFT_FOR_LOG_BYTES - size_bytes))
 
     def make_room(self, size_bytes: int, borrowed_bytes: int = 0) -> None:
@@ -243,6 +268,19 @@ class Folder:
                 if path.suffix == _DELETED or _lock(file, fcntl.LOCK_SH):
                     free_bytes += os.fstat(file.fileno()).st_size
         _require_room(size_bytes, free_bytes, left_bytes)
+
+    def _give_up_room(self, size_bytes: int) -> None:
+        if (left_bytes := held_bytes(self._path) - size_bytes) <= 0:
+            (self._path / HELD_ROOM).unlink(missing_ok=True)
+        elif size_bytes:
+            os.truncate(self._path / HELD_ROOM, left_bytes)
+
+    def _taken_bytes(self, blob: Blob) -> int:
+        """By its upload so far."""
+        try:
+            return self._partial(blob).stat().st_size
+        except FileNotFoundError:
+            return 0
 
     def _stamp(self, blob: Blob) -> _Stamp | None:
         try:

@@ -18,7 +18,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
-from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, DiskSpace
+from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, DiskSpace, held_bytes
 from graphtide.log.messages import checksum
 from graphtide.log.nats.server import files
 from graphtide.log.nats.server.accounts import ACCOUNT
@@ -87,7 +87,8 @@ class LogDisk:
         # Twice, since both of the copies that make a snapshot count may be on this disk.
         next_bytes = 2 * _room_for_next_snapshot(self._snapshots) if self._snapshots else 0
         needed_bytes = LEFT_FOR_LOG_BYTES + IN_FLIGHT_BYTES + next_bytes
-        return DiskSpace(shutil.disk_usage(self.folder).free, needed_bytes)
+        own_bytes = held_bytes(self._snapshots) if self._snapshots else 0
+        return DiskSpace(shutil.disk_usage(self.folder).free + own_bytes, needed_bytes)
 
     def log_bytes(self) -> int:
         """The room that `discard` would make."""
