@@ -113,6 +113,7 @@ class Connector:
         stem.with_suffix(".toml").write_text(mapping)
         self._log = stem.with_suffix(".log")
         cluster = access(rig.folder, None, None)
+        self._credentials = {"Authorization": f"Bearer {narrow(cluster.token, Role.READ)}"}
         command = [sys.executable, *program, "ingest", *map(str, words)]
         command += ["--follow", str(stem.with_suffix(".toml")), "--metrics", "127.0.0.1:0"]
         command += ["--log", ",".join(cluster.urls), "--token", narrow(cluster.token, Role.WRITE)]
@@ -135,7 +136,8 @@ class Connector:
         """By the label `source`, which is empty if there is none."""
         url = eventually(lambda: self.check_running() or re.search(r"http://\S+", self.output()))
         self.check_running()
-        with urllib.request.urlopen(url[0]) as response:
+        request = urllib.request.Request(url[0], headers=self._credentials)
+        with urllib.request.urlopen(request) as response:
             families = text_string_to_metric_families(response.read().decode())
         samples = [each for family in families for each in family.samples]
         return {each.labels.get("source", ""): each.value for each in samples if each.name == name}

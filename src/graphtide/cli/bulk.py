@@ -168,7 +168,7 @@ def _follow(
         batch_rows, rate, dead_letter, address, state or mapping.parent / STATE, tables
     )
     with interrupted_by(signal.SIGINT):  # other commands leave that to asyncio
-        follow(shared.connected(cluster, Role.WRITE), read_mapping(mapping), options)
+        follow(shared.connected(cluster, Role.WRITE), cluster.token, read_mapping(mapping), options)
 
 
 def _ingest_files(

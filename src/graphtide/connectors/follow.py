@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
-from prometheus_client import CollectorRegistry, Metric, start_http_server
+from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -24,11 +24,11 @@ from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.ingest import with_served_tables
 from graphtide.connectors.mapping import Mapping, check_mapping
+from graphtide.connectors.metrics_port import serving_metrics
 from graphtide.connectors.streams import Destination, SourceError
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
-from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.table_names import KnownTables, tables_name
 
 RETRY_PAUSE_S = 0.5
@@ -58,7 +58,10 @@ class FollowOptions:
 
 
 def follow(
-    connection: AbstractAsyncContextManager[Log], mapping: Mapping, options: FollowOptions
+    connection: AbstractAsyncContextManager[Log],
+    token: str,
+    mapping: Mapping,
+    options: FollowOptions,
 ) -> None:
     """Ends only by raising. Whatever ends it, the next call goes on from the right place."""
     with ExitStack() as stack:
@@ -66,7 +69,8 @@ def follow(
         check_mapping(mapping, destination.schema)
         connector = _connector(mapping, destination, options.state)
         if options.metrics:
-            stack.enter_context(_serving(_Metrics(connector, destination), *options.metrics))
+            metrics = _Metrics(connector, destination)
+            stack.enter_context(serving_metrics(metrics, token, *options.metrics))
         logger.info("following %s", ", ".join(mapping.sources))
         while True:
             try:
@@ -147,19 +151,3 @@ class _Metrics(Collector):
         except SourceError as error:
             logger.warning("the lag is unknown: %s", error)
         yield lag
-
-
-@contextmanager
-def _serving(metrics: _Metrics, host: str, port: int) -> Iterator[None]:
-    registry = CollectorRegistry(auto_describe=False)
-    registry.register(metrics)
-    try:
-        server, _ = start_http_server(port, host, registry)
-    except OSError as error:
-        raise InvalidInput(f"cannot serve metrics at {host}:{port}: {error}") from error
-    logger.info("serving metrics at http://%s:%d/metrics", host, server.server_port)
-    with server:
-        try:
-            yield
-        finally:
-            server.shutdown()
