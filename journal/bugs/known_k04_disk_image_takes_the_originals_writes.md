@@ -19,7 +19,17 @@
 
 The folder's path would not do for the first, since a rename and then a reboot would be refused.
 
-**Why the rest stays.** A clone of the whole machine differs only in its boot id, as a machine that rebooted does, and that must start by itself.
+**Why the rest cannot be fixed.** Take a stopped cluster on a virtual machine, and two histories.
+
+1. The machine boots, and `up` runs.
+2. The machine is cloned with its definition: its disks, their serial numbers, its UUID and its network addresses. The clone boots on a network of its own, and `up` runs there.
+
+`up` can read the disks, the hardware's description, the clocks, random numbers and the network. The first three can be equal in both histories. The boot id is a fresh random number in both.
+No message comes from the original in either, since it is off. So every run of the second history is a possible run of the first, in which the contract has `up` start the cluster with no option, and its clients' tokens go on working.
+It must then acknowledge the same write in the second. Only a witness outside the machine could tell them apart, and a cluster on one machine has none.
+
+**What that does not cover.** A clone that keeps `/etc/machine-id` but gets another hardware UUID or network address could be told apart. We do not compare those: only root can read the first,
+and the second changes on ordinary reboots of containers and laptops, which would then need an operator. That is a choice, and no proof.
 
 **Test.** The four tests from `test_an_image_of_the_disk_is_refused_where_it_is_mounted_elsewhere` on. The last is the expected failure.
 
