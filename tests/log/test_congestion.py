@@ -87,10 +87,10 @@ def test_the_count_of_writers_rises_at_once_and_outlasts_their_rests():
     assert [census.count(periods * CENSUS_S) for periods in range(3)] == [100, 100, 0]
 
 
-def test_only_a_large_crowd_holds_its_batches_for_as_long_as_the_sequencer_takes():
+def test_only_a_large_crowd_holds_its_batches_longer_when_the_sequencer_is_slow():
     assert stretched_hold_s(0.05, 0.3) == 0.05
     assert stretched_hold_s(MOST_HOLD_S, 0.05) == MOST_HOLD_S
-    assert stretched_hold_s(MOST_HOLD_S, 0.3) == 0.3
+    assert stretched_hold_s(MOST_HOLD_S, 0.3) == 0.5
     assert stretched_hold_s(MOST_HOLD_S, 3.0) < 1
 
 

@@ -34,7 +34,8 @@ _BUSY_S = 0.5
 _MANY_BATCHES_PER_S = 250
 _SLOW_APPEND_S = 0.01
 
-_MOST_STRETCHED_HOLD_S = 0.5
+_STRETCHED_HOLD_S = 0.5
+_SLOW_ANSWER_S = 0.125  # with a hold and an append, an acknowledgement then takes over 250 ms
 
 CENSUS_S = 5.0  # longer than a writer rests
 _MOST_COUNTED = 10_000
@@ -103,10 +104,12 @@ class Census:
 
 
 def stretched_hold_s(hold_s: float, answered_in_s: float) -> float:
-    """In a large crowd, a writer sends no more often than the sequencer answers it."""
-    if hold_s < MOST_HOLD_S:
-        return hold_s
-    return min(max(hold_s, answered_in_s), _MOST_STRETCHED_HOLD_S)
+    """In a large crowd, every writer sends fewer and fuller records while the log is slow.
+
+    Otherwise those that get through would use up its time with small ones, while the others rest.
+    """
+    is_crowded = hold_s >= MOST_HOLD_S and answered_in_s > _SLOW_ANSWER_S
+    return _STRETCHED_HOLD_S if is_crowded else hold_s
 
 
 class Cadence:
@@ -156,12 +159,13 @@ class CongestionWindow:
         self.limit_bytes = FIRST_BYTES
         self._least_latency_s = math.inf  # what distance and an idle disk cost
         self._writers = 1
-        self._sequencer_s = 0.0
+        self._append_s = self._sequencer_s = 0.0  # the last latency of each
         self._rest_s = self._rest_began_s = 0.0
 
     def note_sequencer(self, latency_s: float, writers: int | None = None) -> None:
         """It has taken so long to answer, or to be given up on, and has counted so many writers."""
-        self._sequencer_s = latency_s
+        # It waits out the cut that is on its way, and then its own: the servers' queue, twice.
+        self._sequencer_s = latency_s - min(self._append_s, latency_s / 2)
         self._writers = self._writers if writers is None else writers
 
     def note_silence(self, in_flight_bytes: int) -> None:
@@ -170,6 +174,7 @@ class CongestionWindow:
 
     def note_answer(self, latency_s: float, in_flight_bytes: int) -> None:
         """An append was confirmed, which was sent with so much in flight."""
+        self._append_s = latency_s
         self._least_latency_s = min(self._least_latency_s, latency_s)
         room = self._target_s() / max(self._with_sequencer(latency_s), 1e-3)
         fitting_bytes = min(self.limit_bytes, in_flight_bytes) * min(max(0.5, room), 2)

@@ -147,3 +147,19 @@ def test_a_new_sequencer_does_not_take_inherited_removals_for_additions():
     first.receive(ReplyTo("", b""), Commit(location, [Claim(0, Identity("w", 0))], 0), 0)
     first.confirm(first.propose(0).cut, 0)
     assert leader_of(state)[1].room(0) == 700
+
+
+def test_a_burst_leaves_room_for_small_writes_though_the_next_report_is_lower():
+    admission, position = Admission(None), 0
+    admission.workers = {0: 1}
+
+    def room(reported: int, now_s: float) -> int:
+        admission.note_progress(Progress(0, 0, 0, room=Room(0, reported, "")), now_s)
+        assert admission.is_open(0, now_s)
+        return admission.room(now_s)
+
+    while room(1_520_000, position / 400) >= 2000:
+        position += 1
+        admission.note_cut(position, 72_000, position / 400, 2000)
+    assert admission.backlog_additions == 1_216_000
+    assert room(1_500_000, 2.0) == 256

@@ -34,8 +34,11 @@ OUTAGE_BYTES_PER_ARC = 2  # instead, if that is more: an update for every seven 
 REMOVAL_BYTES_PER_CORE = 32 << 20  # beyond that, for writes that only remove
 CRASH_LOOP_RESTARTS = 3  # of one worker, without its replica catching up in between
 RELAPSES, RELAPSE_SPAN_S = 5, 600.0  # deaths of one worker, each after it had caught up
+FEW_ADDITIONS = 256  # that a cut may take of the room that is kept for small writes
 BEHIND = "the workers are behind"
 
+_KEPT_SHARE = 0.25  # of the backlog's additions: so much room is kept for small writes
+_KEEPING_LAG_S = 0.5  # with less lag than this, none is
 _PACE_SPAN_S = 3.0
 _HISTORY_CUTS = 20_000
 _MOST_NAMED = 8
@@ -236,7 +239,12 @@ class Admission:
         self.reason = self._limit
         if since := self._additions - self._measured_additions:
             self.reason += f"; {since:,} additions have been accepted since that was measured"
-        return self.last_room
+        position = self._best_position(now_s)
+        if position is None or not self._lags(position, now_s, _KEEPING_LAG_S):
+            return self.last_room
+        # The workers will give room back only after their window. A burst must not take it all.
+        kept = int(_KEPT_SHARE * self.backlog_additions)
+        return max(self.last_room - kept, min(self.last_room, FEW_ADDITIONS))
 
     @property
     def last_room(self) -> int:
@@ -270,9 +278,9 @@ class Admission:
             self._most_additions = self._measured_additions + least.additions
         return bool(rooms)
 
-    def _lags(self, position: int, now_s: float) -> bool:
+    def _lags(self, position: int, now_s: float, by_s: float = MAX_LAG_S) -> bool:
         waiting = self._first_after(position)
-        return waiting < len(self._cuts) and now_s - self._cuts[waiting].at_s > MAX_LAG_S
+        return waiting < len(self._cuts) and now_s - self._cuts[waiting].at_s > by_s
 
     def _additions_by(self, position: int) -> int:
         return self._totals_before(self._first_after(position))[1]

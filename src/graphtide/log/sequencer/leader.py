@@ -346,7 +346,7 @@ class Leader:
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s(draft.writers, len(draft.positions), now_s)
-        is_behind = is_trickling or (is_open and self._is_queue_full())
+        is_behind = (is_trickling and room > 0) or (is_open and self._is_queue_full())
         reason = BEHIND if is_behind else self._admission.reason
         answer = functools.partial(
             Answer,
