@@ -225,7 +225,7 @@ class Leader:
         self._crowd = Crowd()
         self._census = Census()
         self._paced = Census()  # the writers that have had to wait for the pacer
-        self._trickled_s = -math.inf
+        self._uncounted_s = now_s  # writers may have been waiting then, unseen
         self._giants = GiantTurns(state.position)
         self._audited_s = now_s
         self._proposed_s = now_s - HEARTBEAT_S
@@ -301,7 +301,7 @@ class Leader:
         is_timeless = self._timekeeper.is_lost(now_s)
         is_open &= not is_timeless
         is_trickling = self._admission.is_trickling and not is_timeless
-        self._trickled_s = now_s if is_trickling else self._trickled_s
+        self._uncounted_s = now_s if is_trickling else self._uncounted_s
         room = self._admission.room(now_s) if is_open or is_trickling else 0
         tick_replies, time_ms = self._next_time(now_s)
         has_tick = bool(tick_replies)
@@ -397,8 +397,8 @@ class Leader:
         if self._admission.is_trickling:
             return self._admission.trickle.part_bytes(self._census.count(now_s))
         if rate := self._admission.pacer.bytes_per_s:
-            # Writers that waited out a stop are not counted yet, so shares begin small.
-            queue_s = min(QUEUE_S, (now_s - self._trickled_s) / 2)
+            # Writers that waited out a stop or a failover are not counted yet: shares begin small.
+            queue_s = min(QUEUE_S, (now_s - self._uncounted_s) / 2)
             return int(rate * queue_s / max(1, self._paced.count(now_s)))
         return ANY_ROOM
 
