@@ -87,6 +87,10 @@ class Census:
         self._count = 0  # of the period before
         self._began_s = -math.inf
 
+    def assume(self, count: int, now_s: float) -> None:
+        """There are so many for one period, until they have been counted."""
+        self._count, self._began_s = count, now_s
+
     def note(self, writer: str, now_s: float) -> None:
         """It has tried to commit."""
         self._begin_period(now_s)

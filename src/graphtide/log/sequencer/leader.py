@@ -78,6 +78,7 @@ _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
 _STREAM_PAUSE_S = 0.04
 _LONGEST_PACED_PAUSE_S = 0.5  # a writer then asks again, since the rate may have risen
+_MOST_ASSUMED_WRITERS = 64  # after a failover. Many of the active ones may be long gone
 _NO_ADDITIONS = (0,) * MAX_BATCHES_PER_RECORD
 
 
@@ -224,6 +225,8 @@ class Leader:
         self._has_commits = False
         self._crowd = Crowd()
         self._census = Census()
+        if state.pace_bytes_per_s:  # or each waiting writer would be offered the whole trickle
+            self._census.assume(min(len(state.active_writers), _MOST_ASSUMED_WRITERS), now_s)
         self._paced = Census()  # the writers that have had to wait for the pacer
         self._uncounted_s = now_s  # writers may have been waiting then, unseen
         self._giants = GiantTurns(state.position)
