@@ -7,6 +7,7 @@ writes were taken for about 3 s and held for 3 to 4. Each hold outlasted a write
 
 After the first stop, the sequencer runs a leaky bucket at the workers' rate. A stored record batch draws a ticket, and its writer is told when to ask again.
 Each client may have only its share of half a second of work stored and waiting. The rest waits in the client, and is refused there, at no cost to the log.
+The stop itself later became [a trickle](bugs/an_overload_first_stops_all_writes.md).
 
 The load below is that of `tests/e2e/test_many_writes.py`: 16 writes of 20,000 rows in flight, and then 1,200, with clients and cluster on the same two cores of a busy machine. Each row includes those above it.
 

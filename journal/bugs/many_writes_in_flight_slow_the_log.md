@@ -55,5 +55,8 @@ The slowest refusals that we traced had waited 4.4 s at the gate, in the queue a
 **Still open.** Refusals now have a margin, but no gain in throughput is shown, and 73% is too near the limit. So the test is expected to fail again, though not always. Its limits, load and cores are the same.
 Refusing a write before it is copied was not tried: callers that retry would call five times as often. `tests/log/test_waiting_writes.py` has the tests of the third fix.
 
+With [the trickle](an_overload_first_stops_all_writes.md), four runs on a busy machine saved 83, 88, 111 and 116%, and the slowest refusal took 3.5 to 4.1 s.
+The flood's clients took 5.0 to 5.3 of the 30 core-seconds, and the others 1.7 to 1.9, which accounts for a loss of 12%. The rest is the swing between runs. Four runs do not show a sound margin.
+
 **Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
 is refused after 5 s of rests, like those that are queued behind it.

@@ -28,3 +28,12 @@ def test_an_outage_keeps_the_pace_for_10_s():
         pacer.note_outage(now_s)
         paces.append(pacer.bytes_per_s)
     assert paces == [2e6] * 9 + [0, 0]
+
+
+def test_a_first_stop_hands_on_twice_the_workers_rate_so_far():
+    pacer = Pacer()
+    for second in range(3):
+        pacer.note_workers(4_000_000 * second, 50_000_000, second)
+    assert pacer.lasting_bytes_per_s == 0
+    pacer.flow(True, 2.5)
+    assert pacer.lasting_bytes_per_s == 8_000_000
