@@ -33,7 +33,7 @@ Nothing was accepted until they had applied it, and [pacing](../pacing-writes.md
 The model's workers now take time in proportion to a batch's size, which changes nothing for its earlier tests.
 
 `graphtide-lab chaos scenario paced` runs the whole case. In one run of its 13 faults on a busy machine, the six promises held, and the steady writer was never refused. In 11 it kept the limits on time.
-In two it waited 4.7 and 6.2 s, while the control's own syncs were late by up to 0.8 s. So the whole scenario has not been seen to pass.
+In two it waited 4.7 and 6.2 s, while the control's own syncs were late by up to 0.8 s. A repeat of those two, beside other clusters, failed too: a write took 6.4 s, and three were refused for room, by a worker whose share of memory was 1.2 GiB and falling. So the whole scenario has not been seen to pass.
 
 **Cost.** The backlog of a first overload can be a quarter larger, so rows are marked for longer. The bound is in bytes, so a trickle of dear updates adds more than a quarter to the time.
 Cuts have two more numbers, and answers one. Writers that were paced stay so for up to 10 s of an outage.
