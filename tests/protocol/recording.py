@@ -202,7 +202,7 @@ def _log() -> Format:
 def _registry_keys() -> list[str]:
     return [
         *(description.DESCRIPTION_KEY, membership._MEMBERS_PREFIX, registry._DELETED_KEY),
-        *(registry.BARRIER_KEY, cuts.CUT_KEY, cuts.LOG_START_KEY, checkpoints._KEY),
+        *(registry.BARRIER_KEY, cuts.CUT_KEY, cuts.LOG_START_KEY, checkpoints.CHECKPOINT_KEY),
         *(
             topology.TOPOLOGY_KEY,
             topology.MODELS_PREFIX,

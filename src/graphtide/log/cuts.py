@@ -45,6 +45,7 @@ class LogStart(msgspec.Struct, frozen=True):
     index: int = 1  # the cuts from here on are kept
     position: int = 0  # the batches after this are kept, and so are their cuts
     stored_bytes: int = 0  # as of that position
+    trim_offsets: tuple[int, ...] = ()  # from which each shard is kept; 0.6.0 and earlier left none
 
 
 def as_log_start(entry: Entry | None) -> LogStart:

@@ -15,7 +15,6 @@ from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.nats.server.inspection import would_fit_afresh
 from graphtide.log.nats.server.output import lines, one_line_pipe
 from graphtide.log.nats.server.quorum import Holding, Presence
-from graphtide.log.nats.streams import SHARDS
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Overloaded
 from graphtide_lab.faults import disks, sandbox
@@ -23,6 +22,7 @@ from tests.log.failures import History, run
 from tests.log.helpers import probe_patiently, read_labels, record
 from tests.log.nats.test_holes import until_all_verified
 from tests.log.rig import NODES, LogCluster
+from tests.log.sequencer.test_trimming import trim_behind
 
 MIB = 1 << 20
 ROOMY, LOW = DiskSpace(200, 100), DiskSpace(99, 100)
@@ -101,8 +101,7 @@ def test_a_disk_full_of_records_that_the_others_have_trimmed_is_refilled(tmp_pat
                 (tmp_path / f"{node}-logserver.log").read_text().split("its disk is full")[2:]
             ):
                 await History(log).writer.write(record(0, 200_000), None, None, 60)
-            for shard in SHARDS:
-                await shard.trim(log, (await shard.health(log)).last_sequence)
+            await trim_behind(log, await probe_patiently(log))
             await until_all_verified(cluster)
 
     (tmp_path / "disk").mkdir()

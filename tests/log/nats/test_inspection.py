@@ -6,6 +6,7 @@ from graphtide.log.nats.server.inspection import (
     STUCK_S,
     HoleFinder,
     Inspector,
+    heirs_of,
     may_discard,
     may_step_out,
 )
@@ -34,10 +35,20 @@ def at(now_s, own, peers, late_s=0):
     return replace(own, heartbeat=int(10 * now_s)), peers, now_s
 
 
-def inspected(*moments, step_s=HOLE_CHECK_S):
+def started(heartbeat=1, needless=80):
+    """An inspector that knows of trims up to `needless`."""
+    inspector = Inspector(Question(heartbeat))
+    for stream in STREAMS:
+        inspector.trims.note(stream.name, 0, needless)
+    return inspector
+
+
+def inspected(*moments, step_s=HOLE_CHECK_S, needless=80):
     """Each moment is this node, followed by its peers."""
-    inspector = Inspector(Question(1))
+    inspector = started(needless=0)
     for index, (own, *peers) in enumerate(moments):
+        for name, gone in inspector.trims.unexplained(own.holdings).items():
+            inspector.trims.note(name, gone, needless)
         inspector.look(*at((1 + index) * step_s, own, peers))
     return inspector
 
@@ -80,6 +91,45 @@ def test_two_copies_with_the_same_loss_do_not_answer_for_each_other(loss):
     assert not inspector.is_whole
 
 
+@pytest.mark.parametrize("stream", ["shard2", "order", "checkpoints"])
+@pytest.mark.parametrize("left", [records(100, 89), records(100, 0), records(100, 89, first=11)])
+@pytest.mark.parametrize("lacking", ["a", "ab", "abc"])
+def test_a_copy_without_a_needed_record_is_not_whole_however_many_agree(stream, left, lacking):
+    nodes = [node(n, whole=False, **{stream: left}) if n in lacking else node(n) for n in "abc"]
+    inspector = inspected(nodes, nodes, needless=10)
+    assert not inspector.is_whole
+    assert bool(inspector.damage) == (lacking != "abc")
+    assert not inspected(nodes[:2], needless=10).is_whole
+
+
+def test_a_loss_that_all_share_ends_when_the_log_no_longer_needs_it():
+    inspector, peers = started(needless=0), [node(name, whole=False) for name in "bc"]
+    for now_s, needless in enumerate([9, 10], 1):
+        for stream in STREAMS:
+            inspector.trims.note(stream.name, 10, needless)
+        inspector.look(*at(now_s, node("a"), peers))
+        assert inspector.is_whole == (needless == 10)
+
+
+@pytest.mark.parametrize(("needless", "is_whole"), [(49, False), (50, True), (70, True)])
+def test_what_goes_from_a_whole_copy_is_judged_only_by_a_later_answer(needless, is_whole):
+    inspector, shorter = started(needless=10), node("a", order=records(100, 50))
+    for now_s, own in enumerate([node("a"), shorter], 1):
+        inspector.look(*at(now_s, own, PEERS))
+        assert inspector.is_whole
+    inspector.trims.note("order", 50, needless)
+    inspector.look(*at(3, shorter, PEERS))
+    assert inspector.is_whole == is_whole
+
+
+def test_a_damaged_leader_makes_way_for_whole_peers_only():
+    leader = replace(node("a"), groups={"shard": RaftGroup("a", "LEADER", 9, 5, 5)})
+    damaged = replace(leader, is_whole=False, is_suspect=True)
+    assert heirs_of(damaged, [node("b", whole=False), node("c")]) == ["c"]
+    assert not heirs_of(replace(damaged, groups={}), PEERS)
+    assert not heirs_of(leader, PEERS)
+
+
 def test_a_peer_that_starts_later_can_still_show_a_loss():
     pair = [node(name, registry=keys(50, 7)) for name in "ab"]
     assert not inspected(pair, [*pair, node("c")]).is_whole
@@ -109,7 +159,7 @@ def test_a_slow_catch_up_is_not_damage():
 
 
 def test_holdings_from_before_the_start_verify_nothing():
-    inspector = Inspector(Question(100))
+    inspector = started(100)
     inspector.look(*at(20, node("a"), PEERS, late_s=12))
     assert not inspector.is_whole
     inspector.look(*at(23, node("a"), PEERS, late_s=12))
@@ -120,7 +170,7 @@ def test_a_trim_is_no_hole_while_the_peers_are_heard_late():
     def trimmed_at_30_s(name, now_s):
         return node(name, shard0=records(100, 90 if now_s < 30 else 20))
 
-    inspector = Inspector(Question(1))
+    inspector = started()
     for now_s in range(13, 80):
         peers = [trimmed_at_30_s(name, now_s - 12) for name in "bc"]
         inspector.look(*at(now_s, trimmed_at_30_s("a", now_s), peers, late_s=12))
@@ -129,7 +179,7 @@ def test_a_trim_is_no_hole_while_the_peers_are_heard_late():
 
 def test_a_hole_that_was_trimmed_away_does_not_condemn_a_copy_that_has_been_called_whole():
     holed, trimmed = node("a", shard0=records(100, 80, first=11)), records(100, 20)
-    inspector = Inspector(Question(1))
+    inspector = started()
     inspector.look(*at(3, holed, PEERS))
     for now_s in 5.4, 6:  # c has missed the trim
         inspector.look(

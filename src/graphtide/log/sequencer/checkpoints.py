@@ -16,7 +16,7 @@ from graphtide.log.nats.streams import CHECKPOINTS, PART_KEY, SHARDS
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
 
-_KEY = "checkpoint"
+CHECKPOINT_KEY = "checkpoint"
 _PART_BYTES = 1 << 20
 _PART_PATIENCE_S = 2.0
 
@@ -39,7 +39,7 @@ async def load_state(log: Log) -> SequencerState:
     If cuts after it are trimmed, load again.
     """
     while True:
-        checkpoint = _parse(await Registry(log).peek(_KEY))
+        checkpoint = as_checkpoint(await Registry(log).peek(CHECKPOINT_KEY))
         if not checkpoint.parts:
             return SequencerState(trim_offsets=[0] * len(SHARDS))
         try:
@@ -72,8 +72,8 @@ async def save_state(log: Log, state: SequencerState) -> Checkpoint:
     however many writers are remembered, checkpoints cost no more than cuts.
     """
     registry = Registry(log)
-    entry = await registry.get(_KEY)
-    last = _parse(entry)
+    entry = await registry.get(CHECKPOINT_KEY)
+    last = as_checkpoint(entry)
     if state.cut_bytes - last.cut_bytes <= last.size_bytes:
         return last
     index, cut_bytes, data = state.index, state.cut_bytes, encode_state(state)
@@ -83,7 +83,9 @@ async def save_state(log: Log, state: SequencerState) -> Checkpoint:
     ]
     checkpoint = Checkpoint(index, tuple(parts), len(data), checksum(data), cut_bytes)
     revision = entry.revision if entry else 0
-    if not await registry.compare_and_set(_KEY, msgspec.json.encode(checkpoint), revision):
+    if not await registry.compare_and_set(
+        CHECKPOINT_KEY, msgspec.json.encode(checkpoint), revision
+    ):
         return last
     # Whoever replaces this one read it first, so all of their parts come later.
     await CHECKPOINTS.trim(log, parts[0])
@@ -95,5 +97,6 @@ async def _read_part(log: Log, sequence: int) -> bytes:
     return (found or await CHECKPOINTS.get_from_leader(log, sequence)).body
 
 
-def _parse(entry: Entry | None) -> Checkpoint:
+def as_checkpoint(entry: Entry | None) -> Checkpoint:
+    """The checkpoint that an entry at `CHECKPOINT_KEY` holds."""
     return msgspec.json.decode(entry.value, type=Checkpoint) if entry else Checkpoint()

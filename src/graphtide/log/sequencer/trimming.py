@@ -55,12 +55,13 @@ async def trim(log: Log, state: SequencerState, safe_position: int) -> LogStart:
     if cut is None or cut.start < old.position:
         return old
     index = max(old.index, min(cut.index, checkpoint.index))
-    new = LogStart(index, cut.start, max(old.stored_bytes, cut.stored_bytes))
+    offsets = max(old.trim_offsets, tuple(cut.trim_offsets))  # none falls from one cut to the next
+    new = LogStart(index, cut.start, max(old.stored_bytes, cut.stored_bytes), offsets)
     if new != old:
         value, revision = msgspec.json.encode(new), entry.revision if entry else 0
         if not await registry.compare_and_set(LOG_START_KEY, value, revision):
             return old
-    for stream, sequence in [*zip(SHARDS, cut.trim_offsets, strict=True), (ORDER, index)]:
+    for stream, sequence in [*zip(SHARDS, offsets, strict=True), (ORDER, index)]:
         await trim_in_steps(log, stream, sequence)
     return new
 

@@ -1,4 +1,4 @@
-"""Acting on what `quorum` and `leadership` decide about who leads. None of it bears on safety."""
+"""Acting on what `quorum`, `leadership` and `inspection` decide about who leads."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 
 from graphtide.log.connection import ADVICE_LIFE_S, ADVICE_SUBJECT, Log
 from graphtide.log.health import LogFault
+from graphtide.log.nats.server.inspection import heirs_of
 from graphtide.log.nats.server.leadership import (
     Abdication,
     FaultDetector,
@@ -90,6 +91,8 @@ class Steering:
             self._step_down(system, own, now_s)
         elif fit and fault and not distant and self._may_hand_over(fault, own.node):
             self._hand_over(system, log, fit, [own, *peers], now_s)
+        elif not fault and (heirs := heirs_of(own, peers)):
+            self._hand_over(system, log, heirs, [own], now_s)
         if self.is_paused or now_s - self._asked_s >= _HANDOVER_S:
             self._pause(server, self._abdication.is_due(fault, own.node, peers, now_s))
         self._call_elections(system, own, peers, now_s, is_hub=fit == [own.node])

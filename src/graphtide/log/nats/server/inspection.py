@@ -4,10 +4,14 @@ Raft calls a copy current once it has applied every entry, even if its files hav
 the records. The server checks each record as it starts, and drops the bad ones without a word. So a
 copy is in doubt from each start until what it holds has been compared with the others.
 
+Peers that agree prove too little, since a server that catches up copies its leader's losses. So all
+that is gone from a stream's beginning must also be what the log has recorded that it does not need.
+
 A peer's holdings count only if it looked at them after the moment that they are compared with.
 """
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question
@@ -28,6 +32,7 @@ class Inspector:
         self.has_all_keys = False  # of the registry, whatever else it lacks; once found, it stays
         self._registry: Holding | None = None  # its own, until a peer's is seen to be as far
         self.damage: str | None = None  # once found, it stays
+        self.trims = Trims()
         self._question = question
         self._holes = HoleFinder()
         self._targets: dict[tuple[str, str], Holding] = {}  # by peer and stream, as first seen
@@ -51,12 +56,15 @@ class Inspector:
             for stream in STREAMS
             if not self._has_caught_up(stream.name, own)
         }
-        if streams := self._holes.damaged(own, peers, now_s):
+        short = self.trims.exceeded(own.holdings)
+        # With no whole copy to be had, the next trim may still make this one whole.
+        refillable = short if may_discard(peers) else []
+        if streams := self._holes.damaged(own, peers, now_s) or refillable:
             self.damage = f"it lacks records of {', '.join(streams)}"
         elif self._is_stuck(lagging := behind or self._trailing(own, peers), own, peers, now_s):
             self.damage = f"it is not catching up with {', '.join(lagging)}"
         was_whole = self.is_whole
-        self.is_whole = not (behind or self.damage) and all(
+        self.is_whole = not (behind or short or self.damage) and all(
             self._is_complete(stream.name, own.holdings[stream.name], peers) for stream in STREAMS
         )
         if self.is_whole and not was_whole:
@@ -102,7 +110,8 @@ class Inspector:
             if own.num_subjects >= max(self._fewest_keys.values()):
                 self._trimmed_alike.add(name)
             return name in self._trimmed_alike
-        if any(name in peer.holdings and peer.holdings[name].gone >= own.gone for peer in peers):
+        theirs = (peer.holdings[name] for peer in peers if name in peer.holdings)
+        if self.trims.explain(name, own) and any(each.gone >= own.gone for each in theirs):
             self._trimmed_alike.add(name)
         return name in self._trimmed_alike and not own.has_gaps
 
@@ -119,6 +128,32 @@ class Inspector:
         if not (behind and could_move) or behind != self._behind:
             self._behind, self._moved_s = behind, now_s
         return now_s - self._moved_s >= STUCK_S
+
+
+class Trims:
+    """Tells records that were trimmed from those that were lost, in all streams but the registry."""
+
+    def __init__(self) -> None:
+        self._needless: Counter[str] = Counter()  # by stream, how many of its first records
+        self._asked: Counter[str] = Counter()  # how many were gone before that was last read
+
+    def explain(self, name: str, held: Holding) -> bool:
+        """Whether those that are known account for as many records as are gone."""
+        return name == REGISTRY.name or held.gone <= self._needless[name]
+
+    def unexplained(self, holdings: Mapping[str, Holding]) -> dict[str, int]:
+        """The streams to ask the log about, each with how many of its records are gone."""
+        return {name: held.gone for name, held in holdings.items() if not self.explain(name, held)}
+
+    def note(self, name: str, gone: int, needless: int) -> None:
+        """The log must have been asked after so many were seen to be `gone`."""
+        self._asked[name], self._needless[name] = gone, max(needless, self._needless[name])
+
+    def exceeded(self, holdings: Mapping[str, Holding]) -> list[str]:
+        """The streams that lack records which the log needs."""
+        return [
+            name for name in self.unexplained(holdings) if self._asked[name] > self._needless[name]
+        ]
 
 
 class HoleFinder:
@@ -194,6 +229,18 @@ def _lacks_records(own: Holding, peers: list[Holding]) -> bool:
 def may_discard(peers: Sequence[Presence]) -> bool:
     """Whether a copy that Raft can do without is also sure to hold no record alone."""
     return any(peer.is_whole for peer in peers)
+
+
+def heirs_of(own: Presence, peers: Sequence[Presence]) -> list[str]:
+    """Who should lead the streams in place of a damaged server, if that leads any.
+
+    A follower that falls behind a leader's snapshot deletes whatever the leader lacks.
+    """
+    leads = any(name != META_GROUP and each.state == "LEADER" for name, each in own.groups.items())
+    if own.is_whole or not (own.is_suspect and leads):
+        return []
+    fit = (peer for peer in peers if peer.is_whole and not (peer.is_suspect or peer.question))
+    return sorted(peer.node for peer in fit)
 
 
 def would_fit_afresh(own: Presence, log_bytes: int, peers: Sequence[Presence]) -> bool:

@@ -1,11 +1,40 @@
-"""Whether the records of a block that has vanished were trimmed or replaced, or are lost."""
+"""Whether records that are gone from a copy were trimmed or replaced, or are lost."""
 
 from collections.abc import Mapping
 
 from graphtide.log.connection import Log
+from graphtide.log.cuts import LOG_START_KEY, as_log_start, locate
 from graphtide.log.nats.server.raft import holdings
-from graphtide.log.nats.streams import REGISTRY
-from graphtide.log.registry import Registry
+from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, NatsStream
+from graphtide.log.registry import Entry, Registry
+from graphtide.log.sequencer.checkpoints import CHECKPOINT_KEY, as_checkpoint
+
+
+async def count_needless(log: Log, stream: str, gone: int) -> int:
+    """How many of a stream's first records the log is known not to need. Not for the registry.
+
+    Each trim is recorded in the registry before it is made. So if this is less than the number that
+    were `gone` from a copy before the call, no trim took them. To say so, it waits for a majority.
+    """
+    registry = Registry(log)
+    key = CHECKPOINT_KEY if stream == CHECKPOINTS.name else LOG_START_KEY
+    for read in registry.peek, registry.get:
+        needless = max(0, await _first_needed(log, stream, await read(key)) - 1)
+        if needless >= gone:
+            break
+    return needless
+
+
+async def _first_needed(log: Log, stream: str, entry: Entry | None) -> int:
+    if entry is None:
+        return 0
+    if stream == CHECKPOINTS.name:
+        return as_checkpoint(entry).parts[0]
+    start = as_log_start(entry)
+    if stream == ORDER.name:
+        return start.index
+    source = start if start.trim_offsets else await locate(log, start.position, start)
+    return source.trim_offsets[SHARDS.index(NatsStream(stream))] if source else 0
 
 
 async def are_needed(

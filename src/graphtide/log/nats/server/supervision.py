@@ -14,6 +14,7 @@ import secrets
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import starmap
 from pathlib import Path
 
 from graphtide.log.config import ServerConfig
@@ -31,7 +32,7 @@ from graphtide.log.nats.server.inspection import (
     would_fit_afresh,
 )
 from graphtide.log.nats.server.leadership import SyncTimer
-from graphtide.log.nats.server.losses import are_needed
+from graphtide.log.nats.server.losses import are_needed, count_needless
 from graphtide.log.nats.server.output import (
     Complaints,
     Trouble,
@@ -64,6 +65,7 @@ from graphtide.log.nats.server.verification import answering_verification
 from graphtide.log.nats.server.votes import VoteRelay
 from graphtide.log.nats.streams import STREAMS
 from graphtide.log.places import answering_place
+from graphtide.log.rpc import if_answered
 from graphtide.protocol import tls
 from graphtide.protocol.certificates import host_identity, timeless_authority
 
@@ -80,6 +82,7 @@ _STUCK_AFTER_QUESTIONS = 4
 _ROOM_INTERVAL_S = 0.5
 _TRUST_INTERVAL_S = 0.5
 _COVER_PATIENCE_S = 10.0
+_TRIMS_PATIENCE_S = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -359,6 +362,7 @@ class LogServer:
                 tasks.create_task(self._relay_output(server, output))
                 tasks.create_task(self._sample(system))
                 tasks.create_task(self._inspect(system))
+                tasks.create_task(self._ask_about_trims())
                 tasks.create_task(self._scrub(system))
                 tasks.create_task(self._keep_saving_progress())
                 tasks.create_task(self._watch_login())
@@ -447,6 +451,19 @@ class LogServer:
                 self._judge_copy()
             if unanswered >= _STUCK_AFTER_QUESTIONS:
                 raise _ServerFailed("it answers pings, but a stream is stuck")
+
+    async def _ask_about_trims(self) -> None:
+        """Apart from `_inspect`, which the registry may be waiting for."""
+        trims = self._inspector.trims
+
+        async def ask(stream: str, gone: int) -> None:
+            needless = await if_answered(count_needless(self._log, stream, gone), _TRIMS_PATIENCE_S)
+            if needless is not None:
+                trims.note(stream, gone, needless)
+
+        while True:
+            await asyncio.gather(*starmap(ask, trims.unexplained(self._holdings).items()))
+            await asyncio.sleep(_HOLDINGS_INTERVAL_S if trims.exceeded(self._holdings) else TICK_S)
 
     async def _scrub(self, system: Log) -> None:
         """Not at once: before the server applies anything, it cuts each stream back in place."""
