@@ -3,16 +3,38 @@
 import asyncio
 
 import msgspec
+import pytest
 
 from graphtide.log.cuts import LOG_START_KEY
+from graphtide.log.nats.server.disk import TRUST_FILE
 from graphtide.log.registry import Registry
-from tests.log.failures import History, run
-from tests.log.nats.test_holes import records_missing, stop_cleanly, until_all_verified
+from tests.log.failures import History
+from tests.log.nats.test_holes import records_missing, stop_cleanly, until_all_verified, until_whole
 from tests.log.rig import NODES, LogCluster
 from tests.log.sequencer.test_trimming import trim_behind
 
 
-async def lose_first_blocks(cluster, *nodes):
+def run_patiently(tmp_path, scenario):
+    """Two refills in turn take long on a crowded disk."""
+
+    async def main(cluster):
+        async with asyncio.timeout(280), cluster.connected() as log:
+            await scenario(cluster, History(log))
+
+    with LogCluster(tmp_path) as cluster:
+        asyncio.run(main(cluster))
+
+
+async def until_said(cluster, words, *nodes):
+    for node in nodes:
+        while words not in (cluster.folder / f"{node}-logserver.log").read_text():  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+
+
+async def lose_first_blocks(cluster, history, *nodes):
+    await history.fill(60)
+    for node in NODES:
+        await until_whole(cluster, node)
     for node in nodes:
         await stop_cleanly(cluster, node)
         seconds = list((cluster.folder / node).rglob("streams/shard?/msgs/2.blk"))
@@ -23,15 +45,60 @@ async def lose_first_blocks(cluster, *nodes):
 
 def test_two_copies_that_lack_the_same_beginning_are_refilled_from_the_third(tmp_path):
     async def scenario(cluster, history):
-        await history.fill(60)
-        await until_all_verified(cluster)
-        await lose_first_blocks(cluster, *NODES[:2])
+        await lose_first_blocks(cluster, history, *NODES[:2])
         cluster.start(*NODES)
         await until_all_verified(cluster)
         assert [await records_missing(cluster, node) for node in NODES] == [0, 0, 0]
+        await history.check()
 
-    run(tmp_path, scenario)
+    run_patiently(tmp_path, scenario)
     assert "damaged" not in (tmp_path / f"{NODES[2]}-logserver.log").read_text()
+
+
+@pytest.mark.parametrize("does_return", [True, False])
+def test_two_such_copies_wait_for_the_third_or_an_operator(tmp_path, does_return):
+    *damaged, sound = NODES
+
+    def trust():
+        for node in damaged:
+            (tmp_path / node / TRUST_FILE).touch()
+
+    async def scenario(cluster, history):
+        await lose_first_blocks(cluster, history, *damaged)
+        cluster.kill(sound)
+        trust()
+        cluster.start(*damaged)
+        await until_said(cluster, "waiting for the server of a missing log node", *damaged)
+        if does_return:
+            cluster.start(sound)
+            await until_said(cluster, "this copy of the log is damaged", *damaged)
+            assert all(
+                (each / "1.blk").exists() for each in (tmp_path / sound).rglob("shard?/msgs")
+            )
+        else:
+            trust()
+        await history.write(1)
+
+    run_patiently(tmp_path, scenario)
+
+
+@pytest.mark.xfail(reason="the registry's copies are compared only with each other", strict=False)
+def test_copies_that_all_lack_a_key_of_the_registry_are_not_verified(tmp_path):
+    async def scenario(cluster, history):
+        registry = Registry(history.log)
+        await registry.put("kept", b"a value to lose")
+        for _ in range(5):  # so that it is in an older block, and in no Raft log
+            await registry.put("large", bytes(4 << 20))
+        await until_all_verified(cluster)
+        for node in NODES:
+            await stop_cleanly(cluster, node)
+        for block in tmp_path.rglob("streams/registry/msgs/1.blk"):
+            block.write_bytes(block.read_bytes().replace(b"to lose", b"is lost"))
+        cluster.start(*NODES)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(until_all_verified(cluster), 30)
+
+    run_patiently(tmp_path, scenario)
 
 
 def test_trims_are_no_loss_even_if_an_earlier_release_recorded_no_offsets(tmp_path):
@@ -45,10 +112,5 @@ def test_trims_are_no_loss_even_if_an_earlier_release_recorded_no_offsets(tmp_pa
         cluster.start(*NODES)
         await until_all_verified(cluster)
 
-    async def main(cluster):
-        async with asyncio.timeout(80), cluster.connected() as log:
-            await scenario(cluster, History(log))
-
-    with LogCluster(tmp_path) as cluster:
-        asyncio.run(main(cluster))
+    run_patiently(tmp_path, scenario)
     assert not any("lacks records" in path.read_text() for path in tmp_path.glob("*.log"))

@@ -122,6 +122,17 @@ def test_what_goes_from_a_whole_copy_is_judged_only_by_a_later_answer(needless, 
     assert inspector.is_whole == is_whole
 
 
+def test_a_server_stops_only_while_an_absent_node_may_alone_hold_what_it_lacks():
+    def must_stop(*moments):
+        return inspected(*moments, needless=10).must_stop(len(moments) * HOLE_CHECK_S)
+
+    a, b, c = (node(name, whole=False, shard0=records(100, 80)) for name in "abc")
+    assert must_stop([a, b], [a, b])
+    assert not must_stop(*[[a, node("b", whole=False)]] * 2)
+    assert not must_stop(*[[node("a"), b]] * 2)
+    assert not must_stop([a, b, c], [a, b], [a, b])
+
+
 def test_a_damaged_leader_makes_way_for_whole_peers_only():
     leader = replace(node("a"), groups={"shard": RaftGroup("a", "LEADER", 9, 5, 5)})
     damaged = replace(leader, is_whole=False, is_suspect=True)

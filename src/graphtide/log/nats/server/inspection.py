@@ -20,6 +20,7 @@ from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
 HOLE_CHECK_S = 3.0
 STUCK_S = 15.0  # JetStream repeats a catch-up that has stalled after 5 or 10 s
 
+_STRANDED_S = 1.0  # a peer with the same loss needs this server's vote to learn of it
 _TRIM_HEARTBEATS = 15  # by when a peer has made a trim that this server was seen to have made
 
 
@@ -33,6 +34,9 @@ class Inspector:
         self._registry: Holding | None = None  # its own, until a peer's is seen to be as far
         self.damage: str | None = None  # once found, it stays
         self.trims = Trims()
+        self._sought: list[str] = []  # the streams whose lost records a peer may hold
+        self._unstranded_s = 0.0
+        self._lost: set[str] = set()  # the streams that all three were seen to lack records of
         self._question = question
         self._holes = HoleFinder()
         self._targets: dict[tuple[str, str], Holding] = {}  # by peer and stream, as first seen
@@ -57,6 +61,7 @@ class Inspector:
             if not self._has_caught_up(stream.name, own)
         }
         short = self.trims.exceeded(own.holdings)
+        self._seek(short, peers, now_s)
         # With no whole copy to be had, the next trim may still make this one whole.
         refillable = short if may_discard(peers) else []
         if streams := self._holes.damaged(own, peers, now_s) or refillable:
@@ -69,6 +74,33 @@ class Inspector:
         )
         if self.is_whole and not was_whole:
             self._holes = HoleFinder()  # a hole that it saw before has since been trimmed away
+
+    def is_stranded(self, peers: Sequence[Presence]) -> bool:
+        """Whether only a node whose server is absent may hold records that this one lacks."""
+        heard = sum(bool(peer.groups) or peer.is_stranded for peer in peers)
+        return heard < COPIES - 1 and any(self._all_lack(name, peers) for name in self._sought)
+
+    def must_stop(self, now_s: float) -> bool:
+        """Whether it has been stranded for a moment. Ask right after `look`.
+
+        If it went on, the absent copy would fall behind Raft's next snapshot, and on its return
+        delete all that the snapshot lacks.
+        """
+        return bool(self._sought) and now_s - self._unstranded_s >= _STRANDED_S
+
+    def _seek(self, short: list[str], peers: Sequence[Presence], now_s: float) -> None:
+        self._lost.intersection_update(short)
+        for name in short:
+            if sum(name in p.holdings for p in peers) == COPIES - 1 and self._all_lack(name, peers):
+                self._lost.add(name)
+        self._sought = [name for name in short if name not in self._lost]
+        if not self.is_stranded(peers):
+            self._unstranded_s = now_s
+
+    def _all_lack(self, name: str, peers: Sequence[Presence]) -> bool:
+        theirs = (peer.holdings[name] for peer in peers if name in peer.holdings)
+        lacks = (each.has_gaps or not self.trims.explain(name, each) for each in theirs)
+        return all(lacks) and not may_discard(peers)
 
     def _compare_keys(self, own: Presence, peers: Sequence[Presence]) -> None:
         """Only with peers that are as far, or new keys would make up for lost ones."""
@@ -131,7 +163,7 @@ class Inspector:
 
 
 class Trims:
-    """Tells records that were trimmed from those that were lost, in all streams but the registry."""
+    """Tells trimmed records from lost ones, in all streams but the registry."""
 
     def __init__(self) -> None:
         self._needless: Counter[str] = Counter()  # by stream, how many of its first records

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from graphtide.log.connection import Log
-from graphtide.log.cuts import LOG_START_KEY, as_log_start, locate
+from graphtide.log.connection import Log, NoAnswer
+from graphtide.log.cuts import LOG_START_KEY, LogStart, as_log_start, locate
 from graphtide.log.nats.server.raft import holdings
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, NatsStream
 from graphtide.log.registry import Entry, Registry
@@ -15,17 +15,18 @@ async def count_needless(log: Log, stream: str, gone: int) -> int:
 
     Each trim is recorded in the registry before it is made. So if this is less than the number that
     were `gone` from a copy before the call, no trim took them. To say so, it waits for a majority.
+    Raises `NoAnswer`.
     """
     registry = Registry(log)
     key = CHECKPOINT_KEY if stream == CHECKPOINTS.name else LOG_START_KEY
     for read in registry.peek, registry.get:
-        needless = max(0, await _first_needed(log, stream, await read(key)) - 1)
+        needless = max(0, await _first_needed(log, stream, await read(key), gone) - 1)
         if needless >= gone:
             break
     return needless
 
 
-async def _first_needed(log: Log, stream: str, entry: Entry | None) -> int:
+async def _first_needed(log: Log, stream: str, entry: Entry | None, gone: int) -> int:
     if entry is None:
         return 0
     if stream == CHECKPOINTS.name:
@@ -33,8 +34,20 @@ async def _first_needed(log: Log, stream: str, entry: Entry | None) -> int:
     start = as_log_start(entry)
     if stream == ORDER.name:
         return start.index
-    source = start if start.trim_offsets else await locate(log, start.position, start)
-    return source.trim_offsets[SHARDS.index(NatsStream(stream))] if source else 0
+    shard = SHARDS.index(NatsStream(stream))
+    return (
+        start.trim_offsets[shard] if start.trim_offsets else await _look_up(log, start, shard, gone)
+    )
+
+
+async def _look_up(log: Log, start: LogStart, shard: int, gone: int) -> int:
+    """A trim offset that an earlier release left only in a cut. Raises `NoAnswer`."""
+    last_index = (await ORDER.health(log)).last_sequence
+    if cut := await locate(log, start.position, start):
+        is_latest = cut.end > start.position or cut.index >= last_index
+        if is_latest or cut.trim_offsets[shard] > gone:
+            return cut.trim_offsets[shard]
+    raise NoAnswer("a copy that lags may have misled the search for the log's start")
 
 
 async def are_needed(

@@ -118,6 +118,7 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     holdings: dict[str, Holding]  # by stream, likewise
     hears: frozenset[str]  # the nodes, itself included, whose servers are answering
     is_whole: bool = False  # its server is answering, and has been found to hold every record
+    is_stranded: bool = False  # its server is stopped, until a copy with what it lacks is heard
     refills: int = 0  # how often this process has discarded its copy
     disk: DiskSpace = DiskSpace()
     syncs: SyncTimes = SyncTimes()

@@ -116,6 +116,8 @@ class LogServer:
         self._progress = self._disk.read_progress()
         self._is_suspect = False
         self._has_rot = False  # that the running server knows nothing of
+        self._stranded: Inspector | None = None  # that of the last run, if it ended so
+        self._may_lose_records = False  # by an operator's word, for one run of the server
         self._refills = 0
         self._system: Log | None = None  # the connection to the server, while that is started
         self._groups: dict[str, RaftGroup] = {}
@@ -179,6 +181,7 @@ class LogServer:
             holdings=self._holdings if groups else {},
             hears=frozenset(hears | {node} if groups else hears),
             is_whole=bool(groups) and self._inspector.is_whole and not self._has_rot,
+            is_stranded=self._stranded is not None,
             refills=self._refills,
             disk=self._space,
             syncs=self._syncs.times(time.monotonic()),
@@ -189,7 +192,7 @@ class LogServer:
             stored_after=stored_after,
             groups_after=self._groups_after,
             holdings_after=self._holdings_after,
-            awaited=self._keeper.awaited,
+            awaited=self._awaited_copy() if self._stranded else self._keeper.awaited,
             login=self._keeper.login,
             groups_age_s=self._now() - self._sampled_s if groups else 0.0,
             shutdown=self._keeper.shutdown,
@@ -266,6 +269,7 @@ class LogServer:
 
     async def _prepare(self) -> None:
         """Wait until the server may start, and get its disk ready."""
+        await self._wait_for_copy()
         await self._wait_for_room()
         await self._keeper.wait_at_gate()
         if self._login.is_used and self._login != self._keeper.login:
@@ -296,6 +300,27 @@ class LogServer:
         self._progress, self._is_suspect = 0, False
         self._refills += 1
         self._keeper.note_discarded()
+
+    async def _wait_for_copy(self) -> None:
+        """If the last run was stranded: see `Inspector.must_stop`."""
+        self._may_lose_records = False
+        if self._stranded is None:
+            return
+        logger.warning("waiting for %s", self._awaited_copy())
+        while self._stranded.is_stranded(self._neighbours.present()):
+            if await asyncio.to_thread(self._disk.take_trust):
+                logger.warning("going on without the lost records, as an operator has asked")
+                self._may_lose_records = True
+                return
+            await asyncio.sleep(TICK_S)
+
+    def _awaited_copy(self) -> str:
+        node = self._config.node
+        return (
+            f"the server of a missing log node, which may alone hold acknowledged writes that "
+            f"{node} has lost. Start it, with an empty disk if its own is lost. To go on without "
+            f"those writes, create {self._disk.folder / TRUST_FILE} on {node}"
+        )
 
     async def _wait_for_room(self) -> None:
         """However long that takes: a server that starts without room stores nothing."""
@@ -483,7 +508,11 @@ class LogServer:
 
     def _judge_copy(self) -> None:
         peers = self._neighbours.present()
-        self._inspector.look(self._presence(), peers, self._now())
+        self._inspector.look(self._presence(), peers, now_s := self._now())
+        self._stranded = None  # only now, so that a stranded peer never takes it for absent
+        if self._inspector.must_stop(now_s) and not self._may_lose_records:
+            self._stranded = self._inspector
+            raise _ServerFailed("it lacks records that only a missing node may hold")
         if self._inspector.damage:
             self._suspect(self._inspector.damage)
         if self._is_suspect and may_step_out(self._presence(), peers):
