@@ -102,4 +102,4 @@ no node suspected its copy meanwhile, so we put both down to starved workers, wi
 same two seeds kept every promise, and recovered from each fault in 2.6 to 6.2 s.
 
 **Not covered:** copies are compared by counts, not by content, so that older value remains possible. And
-a loss from the very front of a stream looks like a trim if two copies suffer it at the same time.
+a loss from the very front of a stream looked like a trim if two copies suffered it, [until trims were recorded](bugs/damaged_leader_spreads_its_loss_and_status_is_healthy.md).
