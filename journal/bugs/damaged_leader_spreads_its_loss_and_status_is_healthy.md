@@ -33,3 +33,6 @@ Two copies that lack needed records no longer serve without the third.
 **Still open.** Nothing records which keys the registry should have, so its copies are compared only with each other. One fuller peer shows a loss, but copies that all lack a key are verified.
 `test_copies_that_all_lack_a_key_of_the_registry_are_not_verified` is expected to fail.
 By the server's source, a short leader may also take a snapshot in the seconds before it knows of its loss. An absent copy then loses the records on its return, and the cluster is not called healthy.
+
+**Afterwards.** Seven runs of the script's faults never called a lone copy healthy, and six healed. In the other, on overloaded cores, both short copies were found,
+but the first restarted its server for over two minutes without discarding its copy. The cause is not known. Two other runs in which the loss was copied healed in about 10 s.
