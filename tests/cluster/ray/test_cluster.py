@@ -267,6 +267,7 @@ def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) 
         processes.stop([ClusterFolder.at(other).run(name) for name in (PLACER, GATEWAY)])
 
 
+@pytest.mark.alone
 def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
     """Last, so that no other test depends on the machines that it kills and starts."""
     if (other := folder.with_name("other")).exists():
