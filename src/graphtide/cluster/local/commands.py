@@ -230,14 +230,12 @@ def _up(
         raise ClusterError(f"--{arrival} needs a cluster's folder, and {folder.path} is none")
     if arrival is Arrival.COPY:
         require_separable(folder)
-    elif arrival and not options.unchecked and not load_config(folder.config_file).ray:
-        require_stopped_first(folder)
     expected_model = None
     if origin is not None and origin.loaded:
         options.check_agrees_with(_existing_options(folder, origin))
         expected_model = read_model_file(options.model) if options.model else None
         _require_tls(folder, options)
-        origin = _settle_in(folder, origin, arrival, patience)
+        origin = _settle_in(folder, origin, arrival, options, patience)
         if options.certificate:
             _change_certificate(folder, options.certificate)
         if options.gateway_cores:
@@ -287,7 +285,11 @@ def _require_tls(folder: ClusterFolder, options: Options) -> None:
 
 
 def _settle_in(
-    folder: ClusterFolder, origin: Origin, arrival: Arrival | None, patience: bootstrap.Patience
+    folder: ClusterFolder,
+    origin: Origin,
+    arrival: Arrival | None,
+    options: Options,
+    patience: bootstrap.Patience,
 ) -> Origin:
     """Make the cluster this folder's own. The stamp comes last, so a failure leaves it refused."""
     if arrival is Arrival.COPY:
@@ -296,6 +298,8 @@ def _settle_in(
         config = load_config(folder.config_file)
         if not config.ray and not _is_running(folder):
             check_free(config.ports)  # or the original is still running
+            if not options.unchecked:
+                require_stopped_first(folder)
     elif origin.times_ns:
         origin = origin.at(folder.path)
         with suppress(OSError):  # a full disk must not keep it from starting
