@@ -64,3 +64,8 @@ def test_a_failover_or_a_slowness_that_is_over_does_not_slow_the_next(monkeypatc
 
 def test_a_slow_sequencer_whose_node_is_gone_is_replaced_at_once(monkeypatch):
     assert takeovers_s(monkeypatch, [1] * 10, unfit=("log-1",))[-2] == 10
+
+
+def test_a_sequencer_whose_own_stalls_grow_by_degrees_is_replaced_within_2_s(monkeypatch):
+    gaps_s = [gap_s for gap_s in (0.4, 0.8, 1.6, 3.2, 6.4) for _ in range(4)]
+    assert takeovers_s(monkeypatch, gaps_s)[0] < sum(gaps_s[:12]) + 2

@@ -3,6 +3,8 @@
 Each takeover has the writers store again all that they had in flight. So where the log is only
 slow, a takeover makes the next silence longer. Silence is therefore measured against the gaps
 between recent cuts, whoever made them: each needless takeover makes every standby more patient.
+Only a takeover shows that it is the log that is slow, and not the sequencer. So without one,
+patience grows only a little.
 """
 
 import heapq
@@ -13,6 +15,7 @@ TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldo
 
 _USUAL_GAP_S = 0.2  # between cuts. Beyond it, patience grows in proportion
 _LONGEST_GAP_S = 5.0  # beyond it, patience grows no more
+_UNCONTESTED_GAP_S = 0.5  # nor beyond this without a takeover, which keeps it under 2 s
 _REMEMBERED_CUTS = 100  # at most 10 s of a healthy log, and as much longer as it is slower
 _FAILOVER_GAPS = 2  # a node may cause one as it goes and one as it returns, in a log that is quick
 _WARY_S, _WARY_FOR_S = 2.0, 10.0  # more patience, for so long after being replaced while running
@@ -26,10 +29,11 @@ class Patience:
         self._replaced_s = -math.inf
         self._gaps_s = deque([0.0], maxlen=_REMEMBERED_CUTS)
 
-    def note_cut(self, now_s: float) -> None:
-        """It has appended a cut, or has read some."""
+    def note_cut(self, now_s: float, is_uncontested: bool = False) -> None:
+        """It has appended a cut, or has read some. Uncontested: no takeover since the last."""
         if math.isfinite(self.cut_s):
-            self._gaps_s.append(min(now_s - self.cut_s, _LONGEST_GAP_S))
+            limit_s = max(_UNCONTESTED_GAP_S, *self._gaps_s) if is_uncontested else _LONGEST_GAP_S
+            self._gaps_s.append(min(now_s - self.cut_s, limit_s))
         self.cut_s = now_s
 
     def note_replaced(self, now_s: float) -> None:

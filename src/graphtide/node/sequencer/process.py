@@ -164,12 +164,13 @@ class Sequencer:
         reader = CutReader(self._log, self._state.index + 1, previous_ms=self._state.clock_ms)
         with reader.listening():
             while self._now() - heard_s < patience_s():
+                earlier_leader = leader  # none after its own attempt to take over
                 for cut in (cuts := await reader.read()):
                     self._state.apply(cut)
                     if cut:
                         heard_s, leader = self._now(), cut.sequencer
                 if any(cuts):
-                    self._patience.note_cut(heard_s)
+                    self._patience.note_cut(heard_s, is_uncontested=leader == earlier_leader)
 
     async def _lead(self) -> None:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
