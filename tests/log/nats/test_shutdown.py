@@ -1,10 +1,13 @@
 """A log node is stopped on purpose while another is away: in the model, and with real servers."""
 
+import asyncio
 import shutil
+import signal
 
 import pytest
 from msgspec.structs import replace
 
+from graphtide.log.nats.server.disk import TRUST_FILE
 from graphtide.log.nats.server.quorum import Question, ShutdownRecord
 from graphtide.log.nats.server.shutdown import ShutdownRecords
 from tests.log.failures import run
@@ -113,6 +116,29 @@ def test_a_record_lets_no_old_or_empty_disk_vote(tmp_path, ending, disk):
         cluster.start(RESTARTED)
         await until_status_says(cluster, f"both other log nodes to answer {RESTARTED}")
         await nothing_is_acknowledged(history)
+        cluster.start(AWAY)
+
+    run(tmp_path, scenario)
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/record_outlives_a_trusted_start.md")
+def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(tmp_path):
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        cluster.kill(AWAY)
+        cluster.stop(RESTARTED)
+        shutil.copytree(tmp_path / RESTARTED, tmp_path / "old")
+        cluster.signal(signal.SIGSTOP, KEEPER)
+        for node in RESTARTED, AWAY:
+            (tmp_path / node / TRUST_FILE).touch()
+        cluster.start(RESTARTED, AWAY)
+        await history.write(50)
+        cluster.kill(RESTARTED, AWAY)
+        put_back_disk(cluster, RESTARTED)
+        cluster.signal(signal.SIGCONT, KEEPER)
+        cluster.start(RESTARTED)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(new_server_of(cluster, RESTARTED), 10)
         cluster.start(AWAY)
 
     run(tmp_path, scenario)

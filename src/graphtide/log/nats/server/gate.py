@@ -193,7 +193,7 @@ class Gatekeeper:
                 f"both other log nodes to answer {own.node}, before it starts its server "
                 f"(answers: {' and '.join(self.gate.answered) or 'none'}; entries applied: "
                 f"{applied}). Start a missing node, with an empty disk if its own is lost. If it "
-                f"is gone for good, and the disk of {own.node} is not an old copy, {trust}"
+                f"is switched off for good, and the disk of {own.node} is not an old copy, {trust}"
             )
         if self._rivals:
             return _dispute([own.node, *self._rivals])
