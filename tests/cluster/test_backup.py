@@ -95,6 +95,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(
         manifest = await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
         assert manifest.position >= position
         assert manifest.tokens == (token_fingerprint(cluster.token),)
+        assert manifest.log_urls == cluster.urls
 
     async def main(storage):
         async with cluster.connected() as log:

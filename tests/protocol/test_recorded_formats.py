@@ -41,7 +41,7 @@ OTHER_STRUCTS = {
     ),
     *("ServerConfig", "RelayConfig", "SequencerConfig", "StoreConfig", "WorkerConfig"),
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
-    *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
+    *("ProxyConfig", "Login", "Greeter", "_Get", "_Scan", "_Latest"),
     *("_Settings", "_JetStream", "_SettingsReport"),
     *("_Segment", "Rates", "LogLocation", "_Envelope", "_Source", "_KeySchema", "_Field"),
     *("Change", "Transaction", "TransactionCommit"),

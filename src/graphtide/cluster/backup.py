@@ -7,7 +7,7 @@ import asyncio
 import logging
 import shutil
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -36,6 +36,7 @@ from graphtide.graph.times import times_in
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
+from graphtide.log.greetings import others_with_token
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
 from graphtide.metadata.loaded_files import Beginning, read_loaded
@@ -53,7 +54,7 @@ from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.in_order import map_in_order
 from graphtide.protocol.schema import MAX_TIME, NO_TIME, ClockMode, Schema
-from graphtide.protocol.tokens import token_fingerprint
+from graphtide.protocol.tokens import belongs_to_folder, token_fingerprint
 from graphtide.protocol.updates import Batch, Op, concatenated
 
 MANIFEST, MODEL = BACKUP_LIST, BACKUP_MODEL
@@ -75,6 +76,7 @@ class BackupManifest(FileList, frozen=True, kw_only=True):
     model: str
     feature_limit: float
     tokens: tuple[str, ...] = ()  # fingerprints: of its cluster's, and those it was restored from
+    log_urls: tuple[str, ...] = ()  # of its cluster
     clock: ClockMode | None = None  # if edges have times
     clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
     loaded: tuple[Beginning, ...] = ()  # of its cluster, and of those it was restored from
@@ -137,18 +139,27 @@ def trained_model_in(folder: Path) -> bytes | None:
     return None if model == stand_in() else model
 
 
-def used_tokens(folder: Path, token: str) -> tuple[str, ...]:
-    """If it is a backup, as `BackupManifest.tokens`. Raises `InvalidInput` if `token` is one.
+def used_tokens(folder: Path, token: str, log_urls: Sequence[str]) -> tuple[str, ...]:
+    """If it is a backup, as `BackupManifest.tokens`, given the new cluster's token and log.
 
-    Old log nodes that still ran would acknowledge writes that were meant for the new cluster.
+    Raises `InvalidInput` if the token is one of those, or if a log node of the backup's cluster
+    has been given it since. That would acknowledge writes that were meant for the new cluster.
     """
-    manifest = _manifest_in(folder)
-    if manifest and token_fingerprint(token) in manifest.tokens:
-        raise InvalidInput(
-            "a restored cluster needs new tokens, and this one has those of a cluster that the "
-            "backup comes from. Restart every node with one that `graphtide token` has printed"
-        )
-    return manifest.tokens if manifest else ()
+    if (manifest := _manifest_in(folder)) is None:
+        return ()
+    if token_fingerprint(token) in manifest.tokens:
+        raise _shared_token("a cluster that the backup comes from")
+    old_urls = () if belongs_to_folder(token) else manifest.log_urls  # `up` has just made it
+    if others := asyncio.run(others_with_token(token, log_urls, old_urls)):
+        raise _shared_token(f"the old log at {', '.join(others)}")
+    return manifest.tokens
+
+
+def _shared_token(holder: str) -> InvalidInput:
+    return InvalidInput(
+        f"a restored cluster needs new tokens, and this one has those of {holder}. Restart every "
+        "node of the new cluster, and no other, with one that `graphtide token` has printed"
+    )
 
 
 def loaded_before(folder: Path) -> tuple[Beginning, ...]:
@@ -223,6 +234,7 @@ async def _attempt_patiently(
             model=replica.model,
             feature_limit=description.schema.feature_limit,
             tokens=(*earlier, token_fingerprint(token)),
+            log_urls=log.urls,
             clock=description.clock if schema.has_times else None,
             clock_ms=clock,
             loaded=tuple(sorted(loaded)),

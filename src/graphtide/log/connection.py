@@ -140,6 +140,7 @@ class Log:
         if not servers:
             raise InvalidInput("the log needs at least one URL")
         self._loop = asyncio.get_running_loop()
+        self.urls = tuple(urls)
         self.role = role_claimed(token)
         self.unanswered = 0  # requests that were sent in vain
         self.is_replaced = asyncio.Event()  # by another cluster; requests raise `AnotherCluster`

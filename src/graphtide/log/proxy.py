@@ -7,6 +7,7 @@ client has a link to each node's, and leaves a dead one as it would a dead serve
 
 import asyncio
 import logging
+import secrets
 from collections.abc import Awaitable
 
 from graphtide.log.connection import SYSTEM_USER, USERS, Log, endpoint_of
@@ -20,7 +21,7 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.errors import AnotherCluster, Unauthorized
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tls import server_context
-from graphtide.protocol.tokens import Role, password, role_granted
+from graphtide.protocol.tokens import Role, password, role_granted, token_fingerprint
 
 _SHEDDING_INTERVAL_S = 0.05
 
@@ -41,7 +42,8 @@ class Proxy:
         self._appends = Appends(self.log)
         self._tls = server_context(token)
         self._parties = Parties(max_guests)
-        self._info = wire.info(node, port, server_port)
+        greeter = wire.Greeter(secrets.token_hex(8), token_fingerprint(token))
+        self._info = wire.info(node, port, server_port, greeter)
         self.greeting = b"" if self._tls else self._info
 
     async def run(self, schema: Awaitable[Schema | None]) -> None:

@@ -395,13 +395,13 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
 
 
 def write_backup(
-    folder: Path, model: bytes | None = None, tokens: tuple[str, ...] = ()
+    folder: Path, model: bytes | None = None, **origin: tuple[str, ...]
 ) -> tuple[dict[int, list[float]], Counter]:
     """Its files have no marks, like those of `7adf3aaf`."""
     expected, model = write_graph(folder, seed=4), model or stand_in()
     files = list_files(folder, "", may_change=False).files
     manifest = backup.BackupManifest(
-        position=1, model=model_name(model), feature_limit=9, files=files, tokens=tokens
+        position=1, model=model_name(model), feature_limit=9, files=files, **origin
     )
     (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
     (folder / backup.MODEL).write_bytes(model)

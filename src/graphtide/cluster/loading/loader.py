@@ -326,7 +326,7 @@ class _Loader:
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
             self._loaded_before = backup.loaded_before(folder)
-        self._bulletin.used_tokens = backup.used_tokens(folder, self._token)
+        self._bulletin.used_tokens = backup.used_tokens(folder, self._token, self._log.urls)
 
     def _require_own_rows(self, pieces: list[FilePiece], orders: Orders) -> None:
         """Another loader may have a backup's model for its files, so the coordinator judges."""

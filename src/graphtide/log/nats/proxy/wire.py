@@ -82,11 +82,23 @@ def matches(pattern: str, subject: str) -> bool:
     return pattern in (subject, f"{subject.rpartition('.')[0]}.*")
 
 
-def info(name: str, proxy_port: int, server_port: int) -> bytes:
+class Greeter(msgspec.Struct, frozen=True):
+    """What a proxy says of itself to callers who have not logged in."""
+
+    server_id: str  # random, and new with each start
+    token_fingerprint: str
+
+
+def info(name: str, proxy_port: int, server_port: int, greeter: Greeter) -> bytes:
     """The first line that a caller gets."""
     fields = {"server_name": name, "proxy_port": proxy_port, "server_port": server_port}
     fields |= {"max_payload": MAX_PAYLOAD_BYTES, "headers": True, "auth_required": True}
-    return b"INFO " + msgspec.json.encode(fields) + END
+    return b"INFO " + msgspec.json.encode(fields | msgspec.structs.asdict(greeter)) + END
+
+
+def parse_info(line: bytes) -> Greeter:
+    """Raises `msgspec.DecodeError` unless `info` has made the line."""
+    return msgspec.json.decode(line.removeprefix(b"INFO "), type=Greeter)
 
 
 def error(reason: str) -> bytes:
