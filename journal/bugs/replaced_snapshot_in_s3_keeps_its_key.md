@@ -15,9 +15,38 @@ We did not leave the key out from the start. Earlier releases compare blobs with
 
 **Cost.** One more write to the registry for each snapshot, and one more read by each of its workers.
 
-**Still open.** We tried to fix neither of these.
+## A removed vertex's id stayed on the split list
 
-- The key's bytes stay in the log nodes' files until NATS compacts them. Erasing one record would not erase its entry in Raft's log. `test_no_file_of_the_log_has_the_key_of_a_replaced_snapshot`, in the same file, is expected to fail.
-- A removed vertex that was split keeps its id on the registry's split list for 1,024 quiet windows, and then until newer snapshots are saved. `test_a_removed_vertex_may_leave_at_once` in `tests/dataflow/test_vertex_cuts.py` is expected to fail.
+**Cause.** It left like any other vertex: after 1,024 quiet windows, and then newer snapshots. A cluster that nobody writes to has neither, so there it stayed for ever.
+
+**Fix.** Worker 0 counts a listed vertex that was removed, and has no edges again, as having long been quiet. If the log then stands still for 10 s, it asks for the smallest audit, which gives the workers a window and a new position to save.
+The vertex still leaves in two steps, since older snapshots lack its edges.
+
+We did not let every listed vertex without edges leave. Worker 0 sees only a sample, so a small and busy one could come and go.
+
+**Tests.** `test_a_removed_vertex_may_leave_at_once` and the next in `tests/dataflow/test_vertex_cuts.py`, and `test_a_removed_vertex_leaves_the_registry_of_an_idle_cluster` in `tests/e2e/test_unsplit.py`.
+
+**Cost.** While any vertex is split, worker 0 makes one more pass over its records. An idle cluster saves one more round of snapshots.
+
+**Still open.** Only memory holds the removal until the vertex is marked as leaving, which takes a second unless others are leaving. If every replica's worker 0 restarts meanwhile from a later snapshot, the id waits its 1,024 windows.
+`test_a_removed_vertex_may_leave_after_a_restart` is expected to fail. And the replaced list's bytes stay in the log's files, as a key's do.
+
+## Still open: the key's bytes in the log's files
+
+They stay until NATS compacts the files. `test_no_file_of_the_log_has_the_key_of_a_replaced_snapshot`, in `tests/snapshots/test_leftovers.py`, is expected to fail.
+
+We tried JetStream's erasing delete, `STREAM.MSG.DELETE`, on a nearly idle log of three nodes, and searched their files every 50 s. That was one run.
+
+| a value that was | in the registry's files | in Raft's log |
+|---|---|---|
+| replaced, as keys are | on all three nodes after 300 s, when the run ended | on all three after 100 s, on one after 150 s, on none after 200 s |
+| erased | on none after 2 s | the same |
+
+So erasing would shorten the stay to minutes, on nodes that run, and not end it. It was not adopted:
+
+- It erases a whole record, and a key shares its record with the manifest, which must never be absent. So each key needs a record of its own, with a migration, and every reader of a snapshot a second read that can race with the erasure.
+- A key that is erased by mistake, as by a saver that was paused, loses the partition's only snapshot. Today one write replaces the snapshot and its key together.
+
+To end it, keys must never enter Raft's log. That takes a second replicated store, which catches up after a lost disk as the log does.
 
 The set that a reboot of all log nodes leaves in the bucket [cannot be deleted safely](../snapshots-left-in-s3.md).

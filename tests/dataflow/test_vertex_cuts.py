@@ -120,19 +120,39 @@ def test_a_vertex_may_leave_only_once_it_is_small_and_has_long_been_quiet():
         assert judge.unwanted.tolist() == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="its id stays in the registry until it has long been quiet",
-)
-def test_a_removed_vertex_may_leave_at_once():
+@pytest.mark.parametrize("workers", [1, 2, 5])
+@pytest.mark.parametrize("tuning", [Tuning(), ALWAYS_DELTAS], ids=["default", "deltas"])
+def test_a_removed_vertex_may_leave_at_once(workers, tuning):
+    replica = Replica(MODEL, workers, 0, tuning._replace(giant_length=16_000))
+    judge = replica.workers[0].vertex_cuts
+    split(replica, [0, 1, 2])
+    write(replica, Op.ADD_EDGE, IDS[3:], 0)
+    write(replica, Op.REMOVE_VERTEX, [0, 7], 0)
+    assert judge.unwanted.tolist() == [0]
+    write(replica, Op.REMOVE_EDGE, 2**62, 2**62)
+    assert judge.unwanted.tolist() == [0]
+    write(replica, Op.ADD_EDGE, np.arange(3, 6000), 0)
+    assert judge.unwanted.tolist() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no snapshot names what was removed")
+def test_a_removed_vertex_may_leave_after_a_restart():
     replica = Replica(MODEL, 2, 0)
-    write(replica, Op.ADD_EDGE, IDS[1:], 0)
     split(replica, [0])
     write(replica, Op.REMOVE_VERTEX, 0, 0)
-    for _ in range(3):
-        write(replica, Op.REMOVE_EDGE, 2**62, 2**62)
+    replica.replace(0, replica.workers[0].image())
+    replica.run_until_quiet()
+    write(replica, Op.REMOVE_EDGE, 2**62, 2**62)
     assert replica.workers[0].vertex_cuts.unwanted.tolist() == [0]
+
+
+@pytest.mark.parametrize("is_leaving", [False, True])
+def test_its_removal_does_not_make_a_vertex_busy(is_leaving):
+    replica = Replica(MODEL, 2, 0, ALWAYS_DELTAS._replace(giant_length=4000))
+    split(replica, SplitList(IDS[: int(is_leaving)]).with_leaving(IDS[:1]).pack())
+    write(replica, Op.ADD_EDGE, IDS[1:], 0)
+    write(replica, Op.REMOVE_VERTEX, 0, 0)
+    assert not any(len(worker.vertex_cuts.wanted) for worker in replica.workers)
 
 
 def test_a_leaving_vertex_that_is_busy_again_is_asked_to_stay():

@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import graphtide
-from graphtide import ReadResult, Updates
+from graphtide import Op, ReadResult, Updates
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.status import NodeStatus
@@ -39,6 +39,7 @@ class Rig:
         self.folder = folder
         self.client = client
         self.position = 0
+        self.spared = IDS[:0]  # vertices that no random batch removes
         self._history = [(0, updates) for updates in loaded]
         self._random = np.random.default_rng(1)
 
@@ -50,6 +51,7 @@ class Rig:
             random.random(size) < 0.3, 0, (src + random.integers(4, size=size)) % len(IDS)
         )
         op = random.choice(4, size, p=[0.5, 0.29, 0.2, 0.01])
+        op[(op == Op.REMOVE_VERTEX) & np.isin(IDS[src], self.spared)] = Op.SET_FEATURES
         features = random.uniform(-8, 8, (size, WIDTH)).astype(np.float32)
         return Updates(op, IDS[src], IDS[dst], random.integers(2, size=size), features)
 

@@ -117,9 +117,11 @@ def test_all_of_it_works_over_http(copies: Rig) -> None:
 
 def test_sharded_replicas_list_the_edges_of_split_vertices_at_one_position(tmp_path) -> None:
     with open_rig(tmp_path, replicas=2) as rig:
+        rig.spared = IDS[:3]  # one that was removed would leave the list again
         with rig.streaming():
             change_list(rig, lambda listed: listed.with_vertices(IDS[:3]))
             eventually(lambda: split_in_all(rig) == 2 * 3)
+            rig.spared = IDS[:0]
             asked = IDS[:5].tolist() * 8
             found = [(each, rig.client.edges(each, limit=10**6)) for each in asked]
         for vertex, edges in found:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
+from graphtide import Op, Updates
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.graph.vertex_cut import SplitList
@@ -14,16 +15,16 @@ from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, Rig, open_rig
 
 
-def change_list(rig: Rig, change: Callable[[SplitList], SplitList]) -> None:
-    async def run() -> None:
+def change_list(rig: Rig, change: Callable[[SplitList], SplitList]) -> SplitList:
+    async def run() -> SplitList:
         access = resolve(rig.folder, None)
         log = await connect(access.urls, access.token)
         try:
-            await change_split_list(Registry(log), change)
+            return await change_split_list(Registry(log), change)
         finally:
             await log.close()
 
-    asyncio.run(run())
+    return asyncio.run(run())
 
 
 def split_in_all(rig: Rig) -> int:
@@ -32,13 +33,30 @@ def split_in_all(rig: Rig) -> int:
 
 def test_vertices_leave_both_replicas_and_the_snapshots_keep_their_edges(tmp_path: Path) -> None:
     with open_rig(tmp_path, replicas=2, snapshot_interval_s=2) as rig:
+        rig.spared = IDS[:5]  # one that was removed would leave before it is told to
         with rig.streaming():
             change_list(rig, lambda listed: listed.with_vertices(IDS[:5]))
             eventually(lambda: split_in_all(rig) == 2 * 5)
+            rig.spared = IDS[3:5]
             change_list(rig, lambda listed: listed.with_leaving(IDS[:3]))
             eventually(lambda: split_in_all(rig) == 2 * 2)
         rig.check_all_is_there()
         assert rig.audit().findings == []
         rig.kill()
         local.up(rig.folder)
+        rig.check_all_is_there()
+
+
+def test_a_removed_vertex_leaves_the_registry_of_an_idle_cluster(tmp_path: Path) -> None:
+    with open_rig(tmp_path, replicas=2, snapshot_interval_s=2) as rig:
+        change_list(rig, lambda listed: listed.with_vertices(IDS[:2]))
+        edge = Updates([Op.ADD_EDGE], IDS[:1], IDS[1:2])
+        eventually(lambda: rig.write(edge) and split_in_all(rig) == 2 * 2)
+        rig.write(Updates([Op.REMOVE_VERTEX], IDS[:1]))
+        eventually(lambda: change_list(rig, lambda listed: listed).ids.tolist() == [IDS[1]])
+        rig.check_all_is_there()
+        assert rig.audit().findings == []
+        rig.kill()
+        local.up(rig.folder)
+        rig.write(edge)
         rig.check_all_is_there()

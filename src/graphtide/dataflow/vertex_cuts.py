@@ -6,6 +6,7 @@ has changed: all follow the newest that any knows, before they apply the same wi
 An owner sees when its vertex is too large or too busy. Once that is split, each worker has a
 random sample of its edges, so worker 0 alone judges when it may leave. It must be well below the
 one limit, and have stayed well below the other for long, so as not to come and go.
+A vertex that was removed does not wait, since the list would keep its id.
 """
 
 from collections.abc import Iterator, Sequence
@@ -20,12 +21,13 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.partition import Partition
-from graphtide.graph.records import TAG_MASK, attributes_of
+from graphtide.graph.records import TAG_MASK, VERTEX, attributes_of, ops_of
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
-from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
+from graphtide.graph.vertex_cut import LONGEST_LIST, UNLISTED, SplitList, are_among
 from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Int32s, Int64s
+from graphtide.protocol.updates import Op
 
 QUIET_WINDOWS = 1024  # several minutes, on a replica that is large enough to split anything
 
@@ -47,6 +49,7 @@ class VertexCuts:
         self._giant_length, self._quiet_windows = giant_length, quiet_windows
         self._heard = self._applied = self._announced = SplitList()
         self._judged, self._quiet_for = graph.split_ranks, self.wanted  # windows, by rank there
+        self._removed = self.wanted  # listed ids, since the list was last judged
 
     def learn(self, packed: Int64s) -> None:
         """The whole list is now this, or was once."""
@@ -87,10 +90,21 @@ class VertexCuts:
             raise Garbled("a peer's edges are not those of any list")
         keep_gathered(graph, arrived)
 
+    def note_removals(self, records: Int64s) -> None:
+        """Of the records that are being applied. Every worker gets each removal of a vertex."""
+        if self._is_judge:
+            ids = records[ops_of(records) == Op.REMOVE_VERTEX, VERTEX]
+            listed = ids[self._graph.split_ranks.ranks(ids) != UNLISTED]
+            self._removed = distinct(np.append(self._removed, listed))
+
+    @property
+    def _is_judge(self) -> bool:
+        return self._grid.index == 0 and len(self._graph.split_ranks) > 0
+
     def survey(self, changes: Changes) -> None:
         """After a window: look at the hubs that it changed, at how much, and at their sizes."""
         graph, arcs, busy = self._graph, changes.into_hubs, self._giant_length // _BUSY_DIVISOR
-        judges = self._grid.index == 0 and len(graph.split_ranks) > 0 and arcs is not None
+        judges = self._is_judge and (arcs is not None or len(self._removed) > 0)
         if graph.workers == 1 and not judges:
             return
         changed = np.sort(arcs.vertices) if arcs else graph.leaving[:0]  # a slot for each arc
@@ -112,6 +126,8 @@ class VertexCuts:
         quiet_for = np.append(self._quiet_for, 0).take(self._judged.ranks(ids), mode="clip")
         self._judged = graph.split_ranks
         self._quiet_for = (quiet_for + 1) * (changed * graph.workers <= busy // _QUIET_DIVISOR)
+        is_gone = are_among(ids, self._removed) & (lengths == 0)
+        self._quiet_for[is_gone], changed[is_gone], self._removed = self._quiet_windows, 0, ids[:0]
         small = min(self._giant_length // _SMALL_DIVISOR, _MOST_EDGES_GATHERED)
         may_leave = (self._quiet_for >= self._quiet_windows) & (lengths * graph.workers <= small)
         fits = lengths[may_leave].cumsum() <= _MOST_EDGES_GATHERED

@@ -409,6 +409,7 @@ class Worker:
         for routed in self._router.release_in_parts(self.position, end):
             if not len(routed.records):
                 continue
+            self.vertex_cuts.note_removals(routed.records)
             if self._patchwork:
                 self._patchwork.apply(self.graph, routed, self._changes)
             else:

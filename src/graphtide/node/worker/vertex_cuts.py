@@ -7,8 +7,9 @@ from typing import NoReturn
 
 from graphtide.dataflow.vertex_cuts import VertexCuts
 from graphtide.graph.vertex_cut import SplitList
+from graphtide.log.messages import Mark
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer_client import newest_position
+from graphtide.log.sequencer_client import ask_until_answered, newest_position
 from graphtide.metadata.split_list import (
     SPLIT_KEY,
     as_split_list,
@@ -20,6 +21,7 @@ from graphtide.snapshots.catalogue import safe_position
 SNAPSHOTS_LOOK_INTERVAL_S = 10.0
 _LOOK_INTERVAL_S = 0.1
 _FOLLOW_INTERVAL_S = 1.0
+_SMALLEST_AUDIT = Mark(0, 1 << 16)
 
 logger = logging.getLogger(__name__)
 
@@ -58,11 +60,14 @@ async def take_off_leaving(registry: Registry, seen: SplitList) -> None:
     """Once all snapshots have their edges, take off the leaving, unless the list is edited first.
 
     A snapshot beyond the log's end as of now ends after they were marked. Whoever saves it
-    reads the list after that, and does not save it without their edges.
+    reads the list after that, and does not save it without their edges. If nobody writes, an
+    audit moves the log on, so that there is a window to gather them in, and a snapshot to save.
     """
     marked_by = await newest_position(registry.log)
     while await safe_position(registry) <= marked_by:
         await asyncio.sleep(SNAPSHOTS_LOOK_INTERVAL_S)
+        if await newest_position(registry.log) == marked_by:
+            await ask_until_answered(registry.log, _SMALLEST_AUDIT)
         if as_split_list(await registry.peek(SPLIT_KEY)).edits > seen.edits:
             return
     await change_split_list(
