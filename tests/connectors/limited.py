@@ -7,6 +7,7 @@ import os
 
 from graphtide.__main__ import main as run_command
 from graphtide.connectors.exactly_once import Sender
+from graphtide.connectors.postgres.held_table import HeldTable
 
 
 async def accepts_time(sender: Sender, time: int) -> bool:
@@ -16,4 +17,6 @@ async def accepts_time(sender: Sender, time: int) -> bool:
 
 if __name__ == "__main__":
     Sender.accepts_time = accepts_time
+    if "LISTS_NO_ROWS" in os.environ:  # as up to 0.6.0
+        HeldTable.add = lambda *_: None
     run_command()

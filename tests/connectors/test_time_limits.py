@@ -15,7 +15,7 @@ from graphtide.connectors.postgres.memo import MOST_HELD, SlotMemo
 from graphtide.connectors.postgres.sums import LANES
 from graphtide.connectors.streams import OffsetBookmark, SourceError, TimeLimit
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
-from tests.connectors.envelopes import Make, dsts, put
+from tests.connectors.envelopes import Make, dsts, put, stop_of
 from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
 
@@ -115,3 +115,14 @@ def test_it_does_so_among_later_rows_that_were_not(make: Make, lag_ms: int) -> N
     put(scene, 2, None)
     scene.follow()
     assert dsts(scene) == [0, 1, 4]
+
+
+def test_an_unused_time_stops_a_topic_and_does_not_make_dead_letters_of_it(make: Make) -> None:
+    scene = make(entry := Edges(src="a", dst="b"), schema=TIMED)
+    letters = scene.keep_dead_letters()
+    for row in {"a": 1, "b": 2}, {"sent": "2026-01-31"}, {"a": 1, "b": 3, "sent": "2026-01-31"}:
+        scene.topic.publish(None, row)
+    assert "offset 2: sent holds a date or time" in stop_of(scene)
+    scene.entries = [replace(entry, ignore=["sent"])]
+    scene.follow()
+    assert (dsts(scene), letters) == ([2, 3], [("offset 1", "there is no column 'a'")])

@@ -89,3 +89,39 @@ def test_a_row_whose_update_lacked_its_old_row_takes_no_other_rows_edge(
     assert dsts_after(shop, "UPDATE views SET note = 1; DELETE FROM month_3") == [1, 2]
     assert "None was removed" in dead_letters(tmp_path / "dead.jsonl")[-1]["reason"]
     assert dsts_after(shop, "DELETE FROM views") == [1]
+
+
+def test_updates_without_old_rows_cast_doubt_on_no_other_row(shop: Shop, follow: Follow) -> None:
+    follow(20)
+    dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + insert(3, 1)) == [1, 1, 2]
+    dsts_after(shop, "UPDATE views SET note = 1;" * 3 + "DELETE FROM views WHERE n = 2")
+    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    assert dsts_after(shop, "UPDATE views SET n = n + 10; DELETE FROM views") == [1, 2]
+    assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + "DELETE FROM views") == [1, 2]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    reason="journal/bugs/postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md",
+)
+def test_a_row_that_an_earlier_release_set_aside_takes_no_other_rows_edge(
+    shop: Shop, follow: Follow, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    shop.run(insert(1, 1))
+    monkeypatch.setenv("LISTS_NO_ROWS", "")
+    follow(10)
+    monkeypatch.delenv("LISTS_NO_ROWS")
+    follow(10)
+    follow(20)
+    assert dsts_after(shop, insert(2, 1) + "DELETE FROM views WHERE n = 1") == [1]
+
+
+def test_a_users_table_of_the_lists_name_is_left_alone(shop: Shop, follow: Follow) -> None:
+    shop.run("CREATE TABLE SLOT_held AS SELECT 7")
+    connector = follow(20)
+    assert shop.run("SELECT * FROM SLOT_held") == [(7,)]
+    assert "is in the way" in connector.last_words()
+    shop.run("ALTER TABLE SLOT_held RENAME TO away")
+    follow(20)
+    assert dsts_after(shop, insert(1, 1)) == [1]

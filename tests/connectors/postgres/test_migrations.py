@@ -319,18 +319,21 @@ def test_bounds_on_an_array_of_a_domain_do_not_have_its_check_run(shop: Shop) ->
     assert shop.run("SELECT is_called FROM calls") == [(False,)]
 
 
+@pytest.mark.parametrize(("bounds", "connections"), [("FOR VALUES IN (3)", 0), ("DEFAULT", 1)])
 def test_a_backlog_of_keys_is_set_aside_without_a_connection_for_each(
-    shop: Shop, tmp_path: Path
+    shop: Shop, tmp_path: Path, bounds: str, connections: int
 ) -> None:
     shop.kill(shop.follow())
-    shop.run(f"CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3); {views(3)}")
+    shop.run(f"CREATE TABLE month_3 PARTITION OF views {bounds}; {views(3)}")
     for number in range(1, 6):
         shop.run(f"DELETE FROM month_3 WHERE b = v({number})")
+    if bounds == "DEFAULT":
+        shop.run(partition("views", "march", 3))  # so its bounds no longer prove those keys
     shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
     words = "--dead-letter", (letters := tmp_path / "dead.jsonl")
     assert shop.catches_up(connector := shop.accept(shop.refusal(), *words))
     assert len(dead_letters(letters)) == 5
-    assert connector.output().count("another partition's key") == 0
+    assert connector.output().count("another partition's key") == connections
 
 
 def test_a_dead_letter_holds_what_was_sent_and_a_vertex_needs_no_old_row(

@@ -8,7 +8,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphtide.connectors.kafka.unused_times import refuse_times
+from graphtide.connectors.kafka.unused_times import UnusedTime, refuse_times
 from graphtide.connectors.mapping import Edges, MappingEntry, lacks_time
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import noticed_columns, updates_from_table
@@ -84,12 +84,16 @@ class _Inserts(RowMapper):
             refuse_marked(row, self.has_edges, self._unjudged)
         except InvalidInput as error:
             raise InvalidInput(f"{error}, or list it in the entry's `ignore`") from error
-        if self.lacks_time(out.schema):
+        if self.lacks_time(out.schema) and self._has_an_edge(row):
             refuse_times(row, self._unjudged)
         self.change(None, row, out)
 
     def lacks_time(self, schema: Schema) -> bool:
         return schema.has_times and any(lacks_time(each, schema) for each in self.entries)
+
+    def _has_an_edge(self, row: Row) -> bool:
+        edges = (each for each in self.entries if isinstance(each, Edges))
+        return any(None not in (row.get(each.src), row.get(each.dst)) for each in edges)
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
@@ -133,6 +137,8 @@ def _arrow_rows(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> Non
     for number, row in enumerate(_as_rows(table)):
         try:
             mapper.add(row, own)
+        except UnusedTime:
+            raise
         except InvalidInput as error:
             raise InvalidRow(number, str(error)) from error
     out.extend(decode(own.take(own.length()), out.schema))

@@ -13,8 +13,12 @@ from graphtide.protocol.unused_times import number_pattern
 _LONGEST_TIME = 100  # in characters, which bounds how long a pattern takes
 
 
+class UnusedTime(InvalidInput):
+    """A fault of the mapping, which every later record is likely to meet too."""
+
+
 def refuse_times(row: Row, used: Container[str]) -> None:
-    """Raises `InvalidInput` if a column has one, other than the `used` ones and their fields."""
+    """Raises `UnusedTime` if a column has one, other than the `used` ones and their fields."""
     fields = list(row.items())
     while fields:
         name, cell = fields.pop()
@@ -23,9 +27,10 @@ def refuse_times(row: Row, used: Container[str]) -> None:
         if isinstance(cell, dict):
             fields += [(f"{name}.{key}", each) for key, each in cell.items()]
         elif _is_time(name, cell):
-            raise InvalidInput(
+            raise UnusedTime(
                 f"{name} holds a date or time, but the entry names no `time`, so an old edge "
-                "would count as new. Name it there if it is the edge's, or list it in `ignore`"
+                "would count as new. To go on so, list it in `ignore`. Otherwise name it in "
+                "`time`, which takes an empty cluster once a record has been applied"
             )
 
 

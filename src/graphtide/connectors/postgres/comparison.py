@@ -128,7 +128,7 @@ def _compare(
     with reading(database, tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
         for table in tables:
-            markers = markers_among(table.unmapped, table)
+            markers = markers_among(table.unmapped - table.unreadable, table)
             for some in read_rows(database, table, SMALL_BATCH_ROWS, markers):
                 for each in some if markers else ():
                     refuse_soft_delete(each, table)

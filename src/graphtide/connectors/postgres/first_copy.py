@@ -21,9 +21,9 @@ from typing import Any
 import msgspec
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
-from graphtide.connectors.mapping import Edges, has_edges
+from graphtide.connectors.mapping import has_edges
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
-from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows
+from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, may_hold_rows
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.own_table import OwnTable
@@ -32,6 +32,7 @@ from graphtide.connectors.postgres.soft_deletes import (
     check_published,
     markers_among,
     refuse_soft_delete,
+    require_readable_markers,
 )
 from graphtide.connectors.postgres.sums import NO_ROWS, added
 from graphtide.connectors.postgres.tables import (
@@ -81,7 +82,7 @@ class FirstCopy:
         self._destination = destination
         self._beside = beside
         self._has_edges = any(has_edges(table.mapper.entries) for table in catalogue.tables)
-        self._table = OwnTable(self._database, f"{slot.name}_copy", _CLAIMED)
+        self._table = OwnTable(self._database, f"{slot.name}_copy", _CLAIMED, may_lack_comment=True)
         self._held = HeldTable(self._database, slot.name)
 
     def complete(self) -> None:
@@ -139,6 +140,7 @@ class FirstCopy:
         self._table.drop()
         publish(self._database, self._slot.name, self._catalogue.tables)
         check_published(self._database, self._slot.name, self._catalogue.tables)
+        require_readable_markers(self._catalogue.tables)
         with self._database.transaction():
             self._table.execute("SET LOCAL synchronous_commit = on")
             columns = "number bigint PRIMARY KEY, lsn bigint, batch bytea"
@@ -161,8 +163,7 @@ class FirstCopy:
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
-            entries = (each for table in self._catalogue.tables for each in table.mapper.entries)
-            self._held.begin(any(isinstance(each, Edges) and each.time for each in entries))
+            self._held.begin(any(map(may_hold_rows, self._catalogue.tables)))
             for table in self._catalogue.tables:
                 for batch, checksums, letters in self._batches(table, most):
                     self._insert(digests, lsn, batch)

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from psycopg.errors import InsufficientPrivilege, InvalidSchemaName
+from psycopg.errors import DuplicateTable, InsufficientPrivilege, InvalidSchemaName
 
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.held_rows import HeldEdge, Steps
@@ -122,6 +122,12 @@ class HeldTable:
     def _create(self) -> None:
         try:
             self._table.create(_COLUMNS)
+        except DuplicateTable as error:
+            raise SourceError(
+                f"the table {self._table.name} is in the way: rows that are set aside are listed "
+                "under that name. If the connector made it under another role, make this role its "
+                "owner. Otherwise rename it, or put another schema first in the role's search path"
+            ) from error
         except (InsufficientPrivilege, InvalidSchemaName) as error:
             raise SourceError(
                 f"a row that is set aside must be listed in the table {self._table.name}, which "

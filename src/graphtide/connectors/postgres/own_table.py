@@ -23,8 +23,11 @@ class Namesake(NamedTuple):
 class OwnTable:
     """Its comment begins with `purpose`, by which it is found outside the search path too."""
 
-    def __init__(self, database: Database, name: str, purpose: str) -> None:
-        self.name = name
+    def __init__(
+        self, database: Database, name: str, purpose: str, may_lack_comment: bool = False
+    ) -> None:
+        """Only a table that an earlier release made `may_lack_comment`."""
+        self.name, self._may_lack_comment = name, may_lack_comment
         self._database, self._purpose = database, purpose
         self._table: sql.Composable = sql.Identifier(name)
 
@@ -34,8 +37,8 @@ class OwnTable:
 
     def find(self) -> bool:
         """Reading a table or view that another role has made could run that role's code."""
-        for schema, _, is_own in self.namesakes():
-            if is_own:
+        for schema, comment, is_own in self.namesakes():
+            if is_own and (self._may_lack_comment or comment.startswith(self._purpose)):
                 self._table = sql.SQL(".").join([sql.SQL(schema), sql.Identifier(self.name)])
                 return True
         return False

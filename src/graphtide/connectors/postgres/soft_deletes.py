@@ -35,6 +35,13 @@ def require_sent_markers(table: MappedTable, unpublished: Iterable[str] = ()) ->
         raise SourceError(_complaint(names[0], table, "the publication leaves that column out"))
 
 
+def require_readable_markers(tables: list[MappedTable]) -> None:
+    """For the first copy. Changes show every column, whatever the role may read."""
+    for table in tables:
+        if names := markers_among(table.unreadable, table):
+            raise SourceError(_complaint(names[0], table, "the role may not read that column"))
+
+
 def check_published(database: Database, publication: str, tables: list[MappedTable]) -> None:
     """Raises `SourceError` unless it has every change, with every column that matters."""
     for table, left_out in zip(

@@ -27,7 +27,12 @@ _TABLE = """
               WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped),
         (SELECT coalesce(json_object_agg(attname, 8 * attlen - 1), '{}')
          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-         WHERE attrelid = c.oid AND typoutput::text IN ('int2out', 'int4out', 'int8out'))
+         WHERE attrelid = c.oid AND typoutput::text IN ('int2out', 'int4out', 'int8out')),
+        ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid
+              WHERE attrelid = c.oid AND contype = 'p' AND NOT condeferrable
+                AND attnum = ANY(conkey) ORDER BY attnum),
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+              AND NOT has_column_privilege(attrelid, attnum, 'SELECT'))
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
 """
@@ -53,6 +58,9 @@ class MappedTable:
     generated: frozenset[str]  # but for these, which are not sent
     bits: dict[str, int]  # for each column of integers, the most that one has
     lane: int = 0  # of the sums, for its rows
+    is_partitioned: bool = False
+    primary_key: tuple[str, ...] = ()
+    unreadable: frozenset[str] = frozenset()  # columns that the role may not select
 
     def checksum(self, row: Row | None) -> int:
         """Of the mapped columns. No row has 0.
@@ -98,7 +106,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
     for name, entries in sources.items():
         if not (found := database.execute(_TABLE, [bare_name(name)]).fetchone()):
             raise SourceError(f"there is no table {name}")
-        oid, schema, own_name, is_partitioned, columns, generated, bits = found
+        oid, schema, own_name, is_partitioned, columns, generated, bits, key, unreadable = found
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
         if missing := [column for column in mapper.columns if column not in columns]:
             raise SourceError(
@@ -114,6 +122,9 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
             unmapped,
             frozenset(generated),
             bits,
+            is_partitioned=is_partitioned,
+            primary_key=tuple(key),
+            unreadable=frozenset(unreadable),
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
     return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
