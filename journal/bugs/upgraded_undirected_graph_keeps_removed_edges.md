@@ -6,9 +6,9 @@
 
 **Cause.** [The earlier fix](rolled_out_undirected_model_keeps_removed_edges.md) asked only a model that had been rolled out. 0.4.0 wrote `edges: undirected` both for a saved graph and for any model that sends messages both ways.
 
-**Fix.** If the cluster's record names the parts of its features, and its first model does not, `save_graph` must have written it. The upgrade then lets removals find either order.
+**Fix.** If the cluster's record says that kinds were left out, `save_graph` must have written it. [A first rule was wrong](upgrade_misjudges_undirected_graphs.md). The upgrade then lets removals find either order.
 
-**What is left.** A backup of 0.4.0, or a cluster whose first replicas are gone or whose model names its features, has the same record for a list of edges whose removals must keep their order. Guessing would remove edges there that should stay.
+**What is left.** A backup of 0.4.0, or a graph that was saved with an `edge_type`, has the same record for a list of edges whose removals must keep their order. Guessing would remove edges there that should stay.
 Rolling out a model that was exported with the undirected example mends it for good.
 
 **Test.** `test_removals_are_those_of_the_saved_graph_that_format_10_loaded` in `tests/log/test_upgrading.py`, which has the expected failure too.

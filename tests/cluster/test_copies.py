@@ -126,6 +126,15 @@ def test_files_that_were_moved_from_under_a_running_cluster_are_refused(shop):
     assert resolve(moved, None) == resolve(shop, None)
 
 
+def test_so_they_are_if_an_earlier_copy_has_left_its_mark_of_having_stopped(shop):
+    local.up(shop)
+    (moved := copy_of(shop, "moved")).joinpath("stopped").touch()
+    with pytest.raises(ClusterError, match="lack any writes that it acknowledged meanwhile"):
+        local.up(moved, arrival=Arrival.MOVED)
+    local.down(shop)
+    local.up(copy_of(shop, "after down"), arrival=Arrival.MOVED)
+
+
 def test_every_command_refuses_a_copy(shop):
     trial = copy_of(shop, "trial")
     for command in "up", "status", "down", "rotate-tokens", "verify", "writers list", "backup b":

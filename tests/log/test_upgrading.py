@@ -74,7 +74,7 @@ def test_removals_are_those_of_the_undirected_model_that_format_10_rolled_out(tm
     assert schema.undirected_kinds == tuple(range(256))
 
 
-SAVED = (("edges", "undirected"), ("features", "16 of x"))
+SAVED = (("edges", "undirected"), ("features", "16 of x"), ("kinds of edge", "left out"))
 UNKNOWABLE = pytest.mark.xfail(
     strict=True, reason="journal/bugs/upgraded_undirected_graph_keeps_removed_edges.md"
 )
@@ -82,7 +82,12 @@ UNKNOWABLE = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     ("recorded", "is_restored", "kinds"),
-    [(SAVED, False, 256), (SAVED[:1], False, 0), pytest.param(SAVED, True, 256, marks=UNKNOWABLE)],
+    [
+        (SAVED, False, 256),
+        (SAVED[:1], False, 0),
+        pytest.param(SAVED[:2], False, 0, id="saved without edges"),
+        pytest.param(SAVED, True, 256, marks=UNKNOWABLE),
+    ],
 )
 def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
     tmp_path, recorded, is_restored, kinds
@@ -103,3 +108,9 @@ def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
 
     with LogCluster(tmp_path, sequencers=False) as cluster:
         assert len(asyncio.run(scenario(cluster)).undirected_kinds) == kinds
+
+
+def test_so_they_are_once_the_first_replicas_have_been_replaced(tmp_path):
+    founding, schema = Founding(1, 1, loaded=Loaded(6, 6)), Schema(16, conventions=SAVED)
+    old = Description(schema=schema, storage=Stores(), format=10, founding=founding)
+    assert upgraded_after_a_rollout(tmp_path, old, ()).undirected_kinds == tuple(range(256))

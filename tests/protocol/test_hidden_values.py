@@ -1,6 +1,7 @@
 """What a caller's object does not hold is never saved: masked values, or a stream's spent rows."""
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 
@@ -34,6 +35,17 @@ def test_a_masked_value_is_refused_with_its_row(updates):
 def test_so_is_a_masked_id_that_is_read():
     with pytest.raises(InvalidInput, match="id is null"):
         check_ids(SECOND, SCHEMA)
+
+
+def test_a_masked_row_in_a_frame_is_null():
+    table = as_table(pd.DataFrame({"id": [1, 2], "features": list(ROWS)}), ["id", "features"])
+    assert table["features"].to_pylist() == [[1, 2], None]
+
+
+@pytest.mark.parametrize("ids", [np.ma.zeros(2, "i8,i8"), [np.ma.array(4, mask=True)]])
+def test_masks_that_numpy_cannot_take_off_are_invalid_input(ids):
+    with pytest.raises(InvalidInput):
+        check_ids(ids, SCHEMA)
 
 
 def test_a_row_may_mask_what_its_op_ignores():

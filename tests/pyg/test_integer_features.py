@@ -1,5 +1,6 @@
 """A row of features is x, in its own order, and then the tables, whatever the type of x."""
 
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ import graphtide
 from graphtide import InvalidInput, Op, Updates
 from graphtide.cluster import backup
 from graphtide.cluster.bootstrap import checked_model
+from graphtide.cluster.chosen_rows import ChosenRows
 from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.table_rollout import TableRows
 from graphtide.dataflow.exchange.routing import route
@@ -21,7 +23,13 @@ from graphtide.graph.contents import Features
 from graphtide.graph.widths import Widths
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
-from graphtide.protocol.conventions import name_rows, of_tables, require_agreement, with_tables_of
+from graphtide.protocol.conventions import (
+    Lookup,
+    name_rows,
+    of_tables,
+    require_agreement,
+    with_tables_of,
+)
 from graphtide.protocol.updates import check
 
 COUNT = 12
@@ -201,6 +209,8 @@ CHOSEN = {
     "by each of two": lambda m, x: m.table(x[:, [2, 0]]).flatten(1),
     "by all": lambda m, x: m.table(x).flatten(1),
     "after a clamp": lambda m, x: m.table(x[:, 1].clamp(max=3)),
+    "after a clamp of all": lambda m, x: m.table(x.clamp(max=3)[:, 1]),
+    "by fields with offsets": lambda m, x: m.table(x[:, 1:] + torch.tensor([0, 2])).flatten(1),
     "by a remainder": lambda m, x: m.table(x[:, 1] % 3),
 }
 
@@ -233,6 +243,47 @@ def test_a_written_category_that_the_folder_lacks_stops_a_rollout_unless_its_row
         rolled_out(new, old, written, rows)
     rows[5] = 0
     assert rolled_out(new, old, written, rows)[5].tolist() == [*written[5].tolist(), 0, 0, 0, 0]
+
+
+def test_a_row_that_a_backup_has_as_zeros_is_not_its_categorys():
+    folder = np.float32([[1, 0.1], [2, 0.5], [2, 0]])
+    given = folder[:1].copy()
+    assert not ChosenRows(Lookup(1, 2, (0,)), lambda: [folder]).choose(np.float32([[2, 9]]), given)
+    assert given[0, 1] == 0.5
+
+
+@pytest.mark.parametrize("is_chosen", [False, True])
+def test_a_file_of_0_6_0_is_refused_only_if_a_written_x_may_choose_its_rows(is_chosen):
+    def parts(model, x):
+        return [x.float(), model.table(x[:, 0]) if is_chosen else model.table.weight]
+
+    model, data = Model(parts), example()
+    new = exported(model, data)
+    new = new._replace(conventions=tuple(x for x in new.conventions if x[0] != "lookups"))
+    model.table.requires_grad_(False)
+    stored, written = parts(model, data.x), parts(model, data.x.roll(1, 0))
+    assert np.array_equal(rolled_out(new, new, *stored), np.hstack(stored))
+    with pytest.raises(InvalidInput, match="Export it again") if is_chosen else nullcontext():
+        assert np.array_equal(rolled_out(new, new, *written), np.hstack(written))
+
+
+def test_a_file_of_today_says_if_x_does_not_choose_the_rows_that_vertices_share():
+    model, data = Model(table_then_x), example()
+    model.table.weight.data[1] = model.table.weight.data[0]
+    new, written = exported(model, data), (data.x + 1, model.rows)
+    assert np.array_equal(rolled_out(new, new, *written), np.hstack(written))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/rollout_puts_a_category_back_if_x_is_not_stored.md",
+)
+def test_a_written_category_is_kept_though_x_is_not_stored():
+    first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    written = data.x[:, 0].roll(1)
+    assert np.array_equal(rolled_out(new, old, first.rows[written]), second.rows[written])
 
 
 def test_the_new_model_may_choose_by_another_column():

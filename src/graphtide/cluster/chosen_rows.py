@@ -38,6 +38,7 @@ class ChosenRows:
     def _find(self, wanted: set[bytes]) -> None:
         batches = iter(self._read_folder())
         while wanted and (features := next(batches, None)) is not None:
+            features = features[features[:, self._table].any(axis=1)]  # a backup's may be unset
             places = {each: place for place, each in enumerate(self._categories(features))}
             for category in wanted & places.keys():
                 self._rows[category] = features[places[category], self._table].copy()
@@ -46,3 +47,14 @@ class ChosenRows:
 
     def _categories(self, features: Float32s) -> list[bytes]:
         return [each.tobytes() for each in features[:, self.by] + np.float32(0)]  # no -0
+
+
+def may_be_chosen(features: Float32s, is_trained: Bools, starts: Iterable[int]) -> bool:
+    """For a model that does not say: whether x is whole, and vertices share a row of a table.
+
+    Tables begin at the columns `starts`. Two numbers tell a row, and several may lie side by side.
+    """
+    heads = (features[:, start : start + 2] for start in starts if is_trained[start])
+    rows = (each[each.any(axis=1)] for each in heads)
+    is_whole = not (features[:, ~is_trained] % 1).any()
+    return is_whole and any(len(np.unique(each, axis=0)) < len(each) for each in rows)

@@ -114,6 +114,11 @@ class ClusterFolder:
         return self.path / "operator.lock"
 
     @property
+    def start_mark(self) -> Path:
+        """Exists from `up` until `down`. A folder with both marks is one copy made over another."""
+        return self.path / "started"
+
+    @property
     def stop_mark(self) -> Path:
         """Exists from `down` until the next `up`. It tells a stopped cluster from a crashed one."""
         return self.path / "stopped"

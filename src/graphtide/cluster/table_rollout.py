@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from graphtide.cluster import backup
 from graphtide.cluster.capture import OVERTAKEN, Capture, Captured, capturing
-from graphtide.cluster.chosen_rows import ChosenRows
+from graphtide.cluster.chosen_rows import ChosenRows, may_be_chosen
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
@@ -52,12 +52,14 @@ from graphtide.metadata.topology import Layout
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.compatibility import OLD_COLUMNS
 from graphtide.protocol.conventions import (
+    LOOKUPS,
     Conventions,
     lookups_of,
     may_hide_x,
     of_tables,
     parts_of,
     table_widths,
+    topic,
 )
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
@@ -107,6 +109,7 @@ class TableRows:
             ]
             for type, name in names.items()
         }
+        self._undeclared = {type for type in types if is_checked and self._may_hide_lookups(type)}
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
@@ -160,14 +163,30 @@ class TableRows:
         return self._name(written[0]) if len(written) else None
 
     def _choose(self, type: int, ids: Int64s, stored: Float32s, given: Float32s) -> None:
+        if type in self._undeclared:
+            has_new_x = (stored != given)[:, ~self._columns[type]].any(axis=1) & stored.any(axis=1)
+            if has_new_x.any():
+                raise InvalidInput(
+                    f"the x of {self._name(ids[has_new_x][0])} has changed, and the model's file, "
+                    "from 0.6.0 or earlier, does not say whether x chooses a row of a table. "
+                    "Export it again, or add --unchecked to take each row as the folder has it"
+                )
         for rows in self._chosen[type]:
             if len(lacking := np.flatnonzero(rows.choose(stored, given))):
                 category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
                 raise InvalidInput(
                     f"the category {category} in the x of {self._name(ids[lacking[0]])} chooses a "
-                    f"row of a table, and no vertex in {self._folder} has that category. Export "
+                    f"row of a table, and no vertex in {self._folder} has a row for it. Export "
                     "with an example that has it, or set that row to zeros"
                 )
+
+    def _may_hide_lookups(self, type: int) -> bool:
+        record, name = self._schema.conventions, self._schema.type_names[type]
+        columns = self._columns[type]
+        starts = len(columns) - np.cumsum(table_widths(record, name)[::-1])
+        return topic(LOOKUPS, name) not in dict(record) and any(
+            may_be_chosen(features, columns, starts) for features in self._features_of(type)
+        )
 
     def _features_of(self, type: int) -> Iterator[Float32s]:
         for piece in self._pieces:

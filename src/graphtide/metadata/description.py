@@ -19,7 +19,8 @@ from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
 from graphtide.protocol.conventions import (
     EDGES,
-    FEATURES,
+    KINDS,
+    LEFT_OUT,
     UNDIRECTED,
     migrated_conventions,
     of_tables,
@@ -195,7 +196,7 @@ async def upgrade_format(registry: Registry) -> None:
     # nothing of what they `loaded` also called a model so if no example had shown it.
     if model and old.founding and old.founding.loaded:
         kinds = model.undirected_kinds
-    elif not model and await _was_saved_as_undirected(registry, old):
+    if _was_saved_as_undirected(old):
         kinds = undirected_kinds(schema.edge_types, schema.conventions)
     if kinds and not schema.undirected_kinds:
         position = await last_position(registry.log)
@@ -212,21 +213,14 @@ async def upgrade_format(registry: Registry) -> None:
     await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
 
 
-async def _was_saved_as_undirected(registry: Registry, old: Description) -> bool:
+def _was_saved_as_undirected(old: Description) -> bool:
     """Whether `save_graph` must have said so. A model that sends messages both ways does too.
 
-    But it alone can have named the parts of the features, if the first model does not.
+    But it alone says that kinds were left out, and only of edges whose direction it records.
     """
     recorded = dict(old.schema.conventions)
     is_loaded = old.founding and old.founding.loaded and not old.founding.is_restored
-    if not (is_loaded and recorded.get(EDGES) == UNDIRECTED and FEATURES in recorded):
-        return False
-    from graphtide.model.files import stored_conventions
-
-    serving = (await current_topology(registry)).serving
-    if not serving or serving[0].number:
-        return False
-    return FEATURES not in dict(stored_conventions(await read_model(registry, serving[0].model)))
+    return bool(is_loaded) and (recorded.get(EDGES), recorded.get(KINDS)) == (UNDIRECTED, LEFT_OUT)
 
 
 async def _rolled_out(registry: Registry) -> Schema | None:

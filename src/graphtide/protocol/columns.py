@@ -50,6 +50,8 @@ def unmasked(name: str, values: Any, needed: Bools | bool = True) -> Any:
     """The same values without NumPy's mask, which is a null, and so refused in a `needed` row."""
     if not isinstance(values, MaskedArray):
         return values
+    if values.dtype.names:
+        raise InvalidInput(f"{name} must be a plain array, and not one with named fields")
     mask = np.atleast_1d(np.ma.getmaskarray(values))
     is_null = np.asarray(mask.any(axis=tuple(range(1, mask.ndim))))
     refuse_rows(
@@ -62,7 +64,7 @@ def as_array(name: str, values: Any) -> NDArray[Any]:
     values = unmasked(name, values)
     try:
         return np.asarray(values)
-    except (ValueError, TypeError) as error:
+    except (ValueError, TypeError, np.ma.MaskError) as error:
         raise InvalidInput(f"{name} is not a rectangular array of numbers") from error
     except RuntimeError as error:  # a tensor that still has its gradient
         raise InvalidInput(f"{name} cannot be made an array: {error}") from error
@@ -168,7 +170,7 @@ def _from_lists(name: str, rows: Sequence[Any]) -> NDArray[Any] | Ragged:
         rows = [None if np.ma.is_masked(row) else row for row in rows]
     try:
         whole = np.asarray(rows)
-    except (ValueError, TypeError, RuntimeError):  # each row is looked at below
+    except (ValueError, TypeError, RuntimeError, np.ma.MaskError):  # each row is looked at below
         whole = np.zeros(0, object)
     if whole.dtype != object:
         return whole

@@ -37,7 +37,7 @@ _DECISIONS = {
     FEATURES: r"none|\d+ of .+",
     TABLES: f"{X_ITSELF}|those with the digest [0-9a-f]{{16}}",
     INTEGERS: NONE,
-    LOOKUPS: r"columns \d+:\d+ by x .+",
+    LOOKUPS: r"none|columns \d+:\d+ by x .+",
 }
 
 

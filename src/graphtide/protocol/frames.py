@@ -104,7 +104,7 @@ def _indexes(columns: pa.Schema, rows: int) -> dict[str, str | range]:
 def _converted(given: Any, used: Collection[str]) -> pa.Table:
     if not hasattr(given, "isetitem"):  # it is no frame of pandas
         return pa.table(given)
-    frame = _with_times_as_text(given) if "time" in used else given
+    frame = _with_masks_as_nulls(_with_times_as_text(given) if "time" in used else given)
     with suppress(*_UNCONVERTIBLE):
         return pa.table(frame)
     # A column may mix types. As text, it can still be watched.
@@ -116,6 +116,15 @@ def _converted(given: Any, used: Collection[str]) -> pa.Table:
             except _UNCONVERTIBLE:
                 frame.isetitem(at, cells.map(str, na_action="ignore").astype(object))
     return pa.table(frame)
+
+
+def _with_masks_as_nulls(frame: Any) -> Any:
+    """Arrow takes the numbers under the mask of an array that is in a cell."""
+    for at in np.flatnonzero(frame.dtypes == np.dtype(object)):
+        if np.ma.MaskedArray in map(type, cells := frame.iloc[:, at]):
+            frame = frame.copy(deep=False)
+            frame.isetitem(at, cells.map(lambda cell: None if np.ma.is_masked(cell) else cell))
+    return frame
 
 
 def _with_times_as_text(given: Any) -> Any:

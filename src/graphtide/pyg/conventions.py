@@ -77,5 +77,6 @@ def _lookups(layout: Layout) -> Iterator[tuple[str, str]]:
             for start, stop, by in layout.choices.lookups.get((type, name), ()):
                 found.append(words.Lookup(first + start, first + stop, by))
             first += width
-        if found:
-            yield topic(words.LOOKUPS, type), words.name_lookups(found)
+        tables = layout.choices.tables.get(type, {})
+        if any((type, name) not in layout.choices.made_of_x for name in tables):
+            yield topic(words.LOOKUPS, type), words.name_lookups(found) or words.NONE

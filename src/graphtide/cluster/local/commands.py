@@ -272,6 +272,8 @@ def _up(
         else:
             _stop(folder, missing)
         raise
+    with suppress(OSError):  # a full disk must not keep it from starting
+        folder.start_mark.touch(0o600)
     folder.stop_mark.unlink(missing_ok=True)
 
 
@@ -506,6 +508,7 @@ def _look_at_processes(node: NodeStatus, folder: ClusterFolder) -> None:
 def _shut_down(folder: ClusterFolder) -> None:
     """On purpose, so that a resize or rollout that is running fails."""
     with suppress(OSError):  # a full disk must not keep the cluster from stopping
+        folder.start_mark.unlink(missing_ok=True)
         folder.stop_mark.touch(0o600)
     _stop_all(folder)
 

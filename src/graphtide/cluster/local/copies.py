@@ -48,12 +48,13 @@ def require_separable(folder: ClusterFolder) -> None:
 
 def require_stopped_first(folder: ClusterFolder) -> None:
     """A cluster acknowledges writes while its files are copied. A moved disk has them all."""
-    if is_copy(folder.path, or_image=False) and not folder.stop_mark.exists():
+    was_running = folder.start_mark.exists() or not folder.stop_mark.exists()
+    if is_copy(folder.path, or_image=False) and was_running:
         raise ClusterError(
             f"the files in {folder.path} were copied from a cluster that `down` had not stopped, "
             "so they lack any writes that it acknowledged meanwhile. If you have the original, "
-            "stop it and copy it again. If it had crashed before, or you will send those writes "
-            "again, add --unchecked"
+            "stop it and copy it to a new folder. If it had crashed before, or you will send "
+            "those writes again, add --unchecked"
         )
 
 

@@ -8,13 +8,16 @@ program cannot compute. That is stored beside x or in its place, and the writer 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from typing import Any
 
+import numpy as np
 import torch
 import xxhash
 from torch import Tensor
 
-from graphtide.model.program import Select
+from graphtide.model.program import Apply, Combine, Constant, Linear, Select, Value
+from graphtide.protocol.arrays import Bools
 from graphtide.protocol.conventions import Lookup
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.graph_functions import HANDLERS
@@ -59,24 +62,42 @@ def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> I
     )
 
 
-def lookups(name: str, ids: Sequence[Ids], result: Tensor) -> list[Lookup]:
+def lookups(name: str, ids: Sequence[Ids], call: Call) -> list[Lookup]:
     """Which columns of x choose which of the numbers that a call has looked up for each vertex."""
-    columns, width = _all_columns(ids), result.shape[1:].numel()
-    if name == "embedding" and ids[0].rows and not ids[0].is_changed and columns:
-        each = width // len(columns)
-        return [
-            Lookup(n * each, (n + 1) * each, (column,)) for n, column in enumerate(ids[0].columns)
-        ]
+    columns, width = _all_columns(ids), call.result.shape[1:].numel()
+    if name == "embedding" and (sources := _sources(call.builder, ids[0].rows)):
+        each = width // len(sources)
+        return [Lookup(n * each, (n + 1) * each, by) for n, by in enumerate(sources) if by]
     return [Lookup(0, width, tuple(sorted(set(columns))))] if columns else []
 
 
 def _columns(builder: Builder, rows: Rows | None, inputs: Iterable[Symbol]) -> tuple[int, ...]:
-    made = builder.operations[rows.value] if rows else None
-    if isinstance(made, Select) and isinstance(builder.operations[made.input], Input):
-        return made.columns
-    if rows and isinstance(made, Input):
-        return tuple(range(builder.widths[rows.value]))
-    return tuple(sorted(set(_all_columns(inputs))))
+    return tuple(sorted(set[int]().union(*_sources(builder, rows) or [_all_columns(inputs)])))
+
+
+def _sources(builder: Builder, rows: Rows | None) -> list[tuple[int, ...]]:
+    """The columns of x that each number of a row is computed from. Empty if that is not known."""
+
+    @cache
+    def uses(value: Value) -> Bools:
+        match builder.operations[value]:
+            case Input():
+                return np.eye(builder.widths[value], dtype=np.bool_)
+            case Constant():
+                return np.zeros((builder.widths[value], 1), np.bool_)
+            case Select(input, columns):
+                return uses(input)[list(columns)]
+            case Linear(input, weight):
+                return weight.astype(np.bool_) @ uses(input)
+            case Apply(input):
+                return uses(input)
+            case Combine(left, right):
+                return uses(left) | uses(right)
+        raise NotImplementedError
+
+    with suppress(NotImplementedError):
+        return [tuple(np.flatnonzero(each).tolist()) for each in uses(rows.value)] if rows else []
+    return []
 
 
 def _all_columns(inputs: Iterable[Symbol]) -> tuple[int, ...]:

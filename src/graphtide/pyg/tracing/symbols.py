@@ -86,7 +86,7 @@ class Ids(Symbol):
     type: int
     name: str
     rows: Rows | None = None  # the same numbers, if a program can compute them from x
-    columns: tuple[int, ...] = ()  # of x, if they depend on nothing else; one for each if unchanged
+    columns: tuple[int, ...] = ()  # of x, if they depend on nothing else
     steps: str = ""  # a digest of the functions that led to them
     is_changed: bool = False  # one of those has done more than move numbers about
     is_widened: bool = False  # one has made more numbers than it was given

@@ -495,7 +495,7 @@ class Tracer(TorchFunctionMode):
                 known = {key: note.symbol for key, note in notes.items()}
                 return integers.after(name, call, (args, kwargs), known)
             if tables and (first.name != "x" or name in integers.LOOKING_UP):
-                chosen = integers.lookups(name, [x for x in ids if isinstance(x, Ids)], result)
+                chosen = integers.lookups(name, [x for x in ids if isinstance(x, Ids)], call)
                 return self._features(first.type, names, result, lookups=chosen)
             if first.name == "x" and name in CASTS:
                 return self._as_floats(first, result)
