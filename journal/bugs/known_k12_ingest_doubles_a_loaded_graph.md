@@ -21,11 +21,11 @@ Rows that came from a client or a connector, or were loaded before a backup or b
 
 **Fix.** A backup's list carries the record of the loaded files, and a restore keeps it. Where a connector would need `beside` for a loaded graph or another connector, `ingest` asks the graph itself.
 It looks up 32 of a new input's first edges, and refuses it if nine in ten are there. That holds for any order or part of the rows, and for a graph that an earlier release loaded.
-A write token may not look, so beside a connector it needs a `--writer`.
+A write token may not look, so beside a connector it [gets only a warning](write_token_ingests_no_edges_beside_a_connector.md).
 
 **Test.** `tests/connectors/test_ingest_once.py`, from `test_nor_is_it_after_a_restore` on, and `test_ingest_and_dump` for types and attributes.
 
-**Cost.** For each new input in such a cluster, 4 questions to the workers if its edges are new, and at most 64. They wait for a fresh copy. A file of true repeats needs a `--writer`. None of this was timed.
+**Cost.** For each new input in such a cluster, 4 questions to the workers if its edges are new, and at most 64. They wait for a fresh copy, [until one times out](ingest_waits_for_a_worker_that_is_away.md). A file of true repeats needs a `--writer`. None of this was timed.
 
 **Options.** A filter of all loaded edges would grow with the graph, and earlier releases made none. Refusing a single known edge would stop the ordinary second view of an item.
 

@@ -13,15 +13,17 @@ import pyarrow.parquet as pq
 import pytest
 from typer.testing import CliRunner
 
-from graphtide import InvalidInput
+from graphtide import InvalidInput, Keep, Unavailable, connect
 from graphtide.cli.main import app
 from graphtide.cli.options import access, connected
-from graphtide.connectors import copies
+from graphtide.cluster.local import commands as local
+from graphtide.connectors import copies, stored_edges
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, writer_name
 from graphtide.log.messages import AddSources
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
+from graphtide.model.files import stand_in
 from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.tokens import Role
 from tests.connectors.following import restored_from
@@ -274,10 +276,10 @@ def test_a_connectors_rows_are_not_doubled(timed: Rig, tmp_path: Path) -> None:
 
     asyncio.run(follow())
     timed.client.add_edges([src := next(VERTICES)] * 2, [1, 2], time=(time := now()))
-    assert "from kafka/views. Give the admin token" in ingest(timed, same := file("0.csv", time))
-    assert "already has 2 of the 2 edges" in as_admin(timed, same)
+    assert "already has 2 of the 2 edges" in as_admin(timed, file("0.csv", time))
     assert targets(timed, src) == [1, 2]
     assert "Ingested 2 rows" in as_admin(timed, file("1.csv", time - HOUR))
+    assert "Ingested 2 rows" in ingest(timed, file("2.csv", time - 2 * HOUR))
 
 
 def test_a_file_may_begin_with_the_only_edge_of_another(rig: Rig, tmp_path: Path) -> None:
@@ -303,3 +305,64 @@ def test_a_stream_stops_before_the_line_that_makes_it_a_list_both_ways(rig: Rig)
     with os.fdopen(reading), pytest.raises(InvalidInput, match=r"line 2: .*listed both ways"):
         asyncio.run(run())
     assert targets(rig, src) == [dst]
+
+
+def test_a_last_lines_removal_takes_the_next_copy_if_another_writer_took_the_oldest(
+    timed: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    src, look_up = next(VERTICES), stored_edges.StoredEdges.copies_of
+
+    async def overtaken(self, edge):
+        times = await look_up(self, edge)
+        await asyncio.to_thread(timed.client.remove_edges, [src], [1])
+        return times
+
+    timed.client.add_edges([src] * 2, [1, 1], time=[now() - HOUR, now()])
+    monkeypatch.setattr(stored_edges.StoredEdges, "copies_of", overtaken)
+    assert "Ingested" in as_admin(timed, append(tmp_path / "0.csv", f"op,src,dst\n1,{src},1"))
+    assert targets(timed, src) == []
+
+
+def test_files_are_ingested_while_the_workers_are_away(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    attempts = iter([Unavailable("no worker answers")])
+
+    async def once(*_):
+        raise next(attempts)
+
+    monkeypatch.setattr(stored_edges.StoredEdges, "_times_of", once)
+    src = next(VERTICES)
+    files = [append(tmp_path / f"{x}.csv", f"src,dst\n{src},{x}\n{src},{x + 1}\n") for x in (1, 3)]
+    assert "Ingested 4 rows" in as_admin(rig, *files)
+    assert targets(rig, src) == [1, 2, 3, 4]
+
+
+def test_edges_without_times_are_not_those_that_were_loaded(tmp_path: Path) -> None:
+    (edges := tmp_path / "graph/edges").mkdir(parents=True)
+    append(edges / "0.csv", f"src,dst,time\n1,2,{now() - HOUR}\n1,3,{now() - HOUR}\n")
+    (model := tmp_path / "model").write_bytes(stand_in(keep=Keep(latest=5)))
+    options = local.Options(model=model, graph=edges.parent, workers=1, cores=1, watchdog=False)
+    with local.running(folder := tmp_path / "cluster", options), connect(folder) as client:
+        loaded = Rig(folder, client, [])
+        assert "Ingested" in as_admin(loaded, append(tmp_path / "0.csv", "src,dst\n1,2\n1,3\n"))
+        assert targets(loaded, 1) == [2, 2, 3, 3]
+
+
+@pytest.mark.xfail(strict=True, reason="a bookmark has no checksum of a file's earlier rows")
+@pytest.mark.parametrize("shorter", [[*range(10)], [*range(20), 100]], ids=["copy", "other"])
+def test_a_shorter_file_is_applied_only_if_it_is_no_copy(
+    rig: Rig, tmp_path: Path, shorter: list[int]
+) -> None:
+    src = next(VERTICES)
+    for name, ends in ("0.csv", range(40)), ("1.csv", shorter):
+        ingest(rig, append(tmp_path / name, "src,dst\n" + "".join(f"{src},{x}\n" for x in ends)))
+    assert targets(rig, src) == sorted([*range(40), *shorter * (100 in shorter)])
+
+
+@pytest.mark.xfail(strict=True, reason="the graph does not keep where an edge came from")
+def test_repeats_of_what_ingest_wrote_are_applied(rig: Rig, tmp_path: Path) -> None:
+    src = next(VERTICES)
+    as_admin(rig, append(tmp_path / "0.csv", f"order,src,dst\na,{src},1\nb,{src},2\n"))
+    as_admin(rig, append(tmp_path / "1.csv", f"order,src,dst\nc,{src},2\nd,{src},1\n"))
+    assert targets(rig, src) == [1, 1, 2, 2]

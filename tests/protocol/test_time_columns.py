@@ -185,7 +185,13 @@ def test_edges_without_a_time_are_refused_if_another_column_may_be_it(
         timed = table.append_column("time", pa.array([NOON] * len(cells), "timestamp[ms]"))
         assert way(timed, tmp_path) == [NOON] * len(cells)
     others = {
+        "order": [1_580_472_000],
         "order_id": [1_580_472_000],
+        "orderid": [1_790_000_000_000_000_001],
+        "upc": [885_909_950_805],
+        "price_micros": [1_299_000_000],
+        "view_count": [1_500_000_000],
+        "title": ["iPad 11 Pro 2021"],
         "hash": [1_580_472_000, 1_280_472_000, 80_472_000],
         "phone": [4_155_550_123],
         "price": [2020],
@@ -240,6 +246,18 @@ def test_a_frames_index_is_judged_with_its_columns(way: Any, tmp_path: Path) -> 
 def test_an_empty_time_among_others_is_the_default_in_any_batch(write: Any, tmp_path: Path) -> None:
     table = edges("time", [None, "2026-01-31"]).append_column("seen", [["2026-02-01"] * 2])
     write(table, path := tmp_path / "edges")
+    with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
+        source.fill(1)
+        assert source.peek(1, TIMED).time.tolist() == [NO_TIME]
+
+
+def test_a_price_and_a_quantity_are_no_year_and_month() -> None:
+    assert as_table(edges("price_cents", [1999]).append_column("quantity", [[1]])) == [NO_TIME]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="each batch is judged by itself")
+def test_one_number_among_many_does_not_make_a_column_of_times(tmp_path: Path) -> None:
+    pq.write_table(edges("x", [1_500_000_000, *range(1, 100)]), path := tmp_path / "edges")
     with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
         source.fill(1)
         assert source.peek(1, TIMED).time.tolist() == [NO_TIME]

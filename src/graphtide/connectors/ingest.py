@@ -159,7 +159,9 @@ class _Part(NamedTuple):
         return _Part(bookmark, self.batch, undone) if size_bytes else self
 
     def record(self) -> bytes:
-        batch = with_last_time(self.batch, self.bookmark.unended_time)
+        # A removal means the oldest copy, and another writer may have taken the one that was noted.
+        is_removal = Op.REMOVE_EDGE in self.batch.op[-1:]
+        batch = self.batch if is_removal else with_last_time(self.batch, self.bookmark.unended_time)
         return encode(concatenated([*self.undoing, batch]) if self.undoing else batch)
 
 

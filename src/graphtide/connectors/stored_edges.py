@@ -1,11 +1,10 @@
 """Looking up an input's edges in the graph, which may have them from its load or a connector.
 
 Those came in another order and form, so only the graph itself can tell. A sample of the input's
-first edges is looked up in it. That needs the admin token. Without it, a connector's rows cannot
-be told from others, so the user must say that the input is meant, as a connector does by `beside`.
+first edges is looked up in it. That needs the admin token and the workers. Writes need neither,
+so without them the input is applied as a client's writes are, with a warning.
 """
 
-import asyncio
 import logging
 from contextlib import AsyncExitStack, suppress
 
@@ -13,7 +12,7 @@ import numpy as np
 
 from graphtide.client.asynchronous import AsyncClient, connect_async
 from graphtide.client.read.inspection import EdgesResult
-from graphtide.connectors.exactly_once import ATTEMPT_S, RETRY_PAUSE_S
+from graphtide.connectors.exactly_once import ATTEMPT_S
 from graphtide.log.connection import Log
 from graphtide.log.messages import AddSources, Enquiry
 from graphtide.log.registry import Registry
@@ -43,6 +42,7 @@ class StoredEdges:
     def __init__(self, cluster: Access, log: Log, schema: Schema, stack: AsyncExitStack) -> None:
         self._cluster, self._log, self._schema, self._stack = cluster, log, schema, stack
         self._client: AsyncClient | None = None
+        self._is_away = False  # so that a command with many files waits only once
 
     async def refuse_again(self, name: str, first: Batch) -> None:
         """Raise `InvalidInput` if an input with these first updates may double another source."""
@@ -52,13 +52,15 @@ class StoredEdges:
         followed = ", ".join(each for each in sources if each != FILES)
         if role_claimed(self._cluster.token) < Role.ADMIN:
             if followed:
-                raise InvalidInput(
-                    f"{name} may have edges that the graph has from {followed}. Give the admin "
-                    "token to have them compared. Or if it has only other rows, ingest it by "
-                    "itself with a --writer"
+                logger.warning(
+                    "%s is not compared with the edges from %s, which needs the admin token",
+                    name,
+                    followed,
                 )
         elif followed or (await read_description(Registry(self._log))).is_loaded:
-            found = [each for each in await self._look_up(edges) if each is not None]
+            if not followed:  # with `keep`, the files of a graph have times
+                edges = [each for each in edges if NO_TIME not in each.time]
+            found = [each for each in await self._look_up(name, edges) if each is not None]
             if sum(found) >= max(_FEWEST_EDGES, _STORED_FRACTION * len(found)):
                 raise InvalidInput(
                     f"{name}: the graph already has {sum(found)} of the {len(found)} edges that "
@@ -73,17 +75,14 @@ class StoredEdges:
                 return await self._times_of(edge, await self._newest_position())
         return None
 
-    async def _look_up(self, edges: list[Batch]) -> list[bool | None]:
-        """After all that has been acknowledged. Waits for the workers without limit."""
-        position = await self._newest_position()
-        while True:
-            try:
-                return await self._until_enough_lack(edges, position)
-            except Unavailable as error:
-                logger.warning(
-                    "waiting to compare rows with the graph, which --writer leaves out: %s", error
-                )
-                await asyncio.sleep(RETRY_PAUSE_S)
+    async def _look_up(self, name: str, edges: list[Batch]) -> list[bool | None]:
+        """After all that has been acknowledged. Empty if the workers do not answer."""
+        with suppress(Unavailable):
+            if not self._is_away:
+                return await self._until_enough_lack(edges, await self._newest_position())
+        self._is_away = True
+        logger.warning("%s is not compared with the graph, whose workers do not answer", name)
+        return []
 
     async def _until_enough_lack(self, edges: list[Batch], position: int) -> list[bool | None]:
         found = list[bool | None]()

@@ -30,6 +30,7 @@ _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exp
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
 _YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
 _SOURCE = re.compile(r"\W*(from|src|source)", re.I)
+_TARGET = re.compile(r"\W*(to|dst|dest|target|tgt|sink)", re.I)
 _HOW_TO_SAY = (
     "Say which with --header or --no-header, or for --graph with header = true or false in "
     "columns.toml"
@@ -264,7 +265,8 @@ def _are_labels(first: _Line, rows: list[_Line]) -> bool:
 def _has_source_first(names: list[str]) -> bool:
     """As in SNAP's FromNodeId and ToNodeId. Names such as node1 and node2 have no other order."""
     are_alike = len({re.sub(r"[\d\s]", "", each) for each in names}) == 1
-    return len(names) > 1 and (are_alike or bool(_SOURCE.match(names[0])))
+    are_letters = "".join(map(str.strip, names[:2])).lower() in ("uv", "ij")
+    return len(names) > 1 and (are_alike or are_letters or bool(_SOURCE.match(names[0])))
 
 
 def _may_have_source_last(comment: _Line, row: _Line) -> bool:
@@ -272,10 +274,11 @@ def _may_have_source_last(comment: _Line, row: _Line) -> bool:
     names = comment.cells
     if len(names) != 2 or len(row.cells) != 2 or _has_source_first(names):
         return False
-    are_names = not comment.values and all(len(each.split()) == 1 for each in names)
+    are_names = not comment.values and all(each.split() == [each] for each in names)
     is_header = are_names and comment.separator == row.separator != SPACES
+    is_a_pair = comment.separator != SPACES or _TARGET.match(names[0])  # and not "open source"
     return is_header or bool(
-        _SOURCE.match(names[1]) and len(names[1].split()) == len(names[0].split())
+        is_a_pair and _SOURCE.match(names[1]) and len(names[1].split()) == len(names[0].split())
     )
 
 

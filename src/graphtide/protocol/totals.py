@@ -32,11 +32,12 @@ def without_totals(
     *others, own = (
         [b""] if label is None else [x or b"" for x in held[label][-_LEAST_SUM:].to_pylist()]
     )
-    if _LABEL.fullmatch(own):  # which may be a firm's name. Totals may be counts, or have subtotals
+    if _LABEL.fullmatch(own):
+        # Totals may be rounded, filtered or distinct counts. A name that recurs may be a firm's.
+        is_alone = rows > 2 and own not in others
         are_totals = (sums == 2 * last) | (sums == 3 * last) | (last == rows - 1)
-        is_total = rows > 1 and (
-            not ids or are_totals.all() or any(map(_LABEL.fullmatch, set(others) - {own}))
-        )
+        has_subtotals = any(map(_LABEL.fullmatch, set(others) - {own}))
+        is_total = rows > 1 and (not ids or is_alone or has_subtotals or are_totals.all())
     else:
         is_sum = len(ids) > 1 and rows > 2 and (sums == 2 * last).all()
         is_labelled = bool(_WORDS.fullmatch(own)) and own not in others

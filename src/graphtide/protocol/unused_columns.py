@@ -60,7 +60,7 @@ def refuse_unused_times(unused: pa.Table, lacks_time: Bools) -> None:
                 raise InvalidInput(complaint_about_time(field.name))
             texts.append((field.name, text))
     for (name, first), (_, second) in pairwise(texts):
-        if are_years_and_months(first, second):
+        if are_years_and_months(name, first, second):
             raise InvalidInput(complaint_about_time(name))
 
 

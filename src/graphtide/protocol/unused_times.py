@@ -1,8 +1,10 @@
 """Telling that a column which we do not use holds dates or times.
 
 An edge without a time gets the clock's, so an old one would count as new. A timestamp shows by its
-type, and text and numbers by their values. A name only lets more numbers count, or none for an id.
+type, and text and numbers by their values. A name lets more of those count, or fewer.
 """
+
+import re
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,6 +15,13 @@ from graphtide.protocol.time_texts import LIKE_A_DATE
 _MOMENTS = {"t", "ts", "timestamp", "date", "datetime", "at", "year"}  # as a name's last word
 # These may name a duration or a count too, as may a participle such as `created`.
 _MOMENTS_IF_LARGE = {"dt", "ds", "day", "epoch", "unix", "utc", "when", "on", "since", *_MOMENTS}
+# As a name's last word, these name an id, a quantity or a label, which looks like a time by chance.
+_OTHER_THINGS = re.compile(
+    r"(?!paid$|valid$).*id|(number|num|no|nr|key|code|ref|hash|sku|upc|ean|gtin|isbn|phone|order"
+    r"|invoice|session|account|user|buyer|seller|customer|listing|item|product"
+    r"|price|amount|cost|total|cent|count|quantity|size|byte|title|name|description|address)s?"
+)
+_SCALES = ("micros", "nanos")  # of a price, as well as of a second
 _ANY_NUMBER = r"^\s*-?\d"
 _LARGE_NUMBER = r"^\s*(\d{8,}(\.\d*)?|\d(\.\d+)?e\+(0?[7-9]|1\d))\s*$"  # from 19700101 on
 # Seconds since 1970, or thousandths of them and so on, from 1992 to 2039. Or digits as in 20260131.
@@ -58,16 +67,26 @@ def are_times(name: str, text: pa.ChunkedArray) -> bool:
         return int(pc.sum(matches, min_count=0).as_py())
 
     filled = len(text) - text.null_count - count(_NOTHING)
-    if count(LIKE_A_DATE, _SPELLED_MOMENT, number_pattern(name)) >= max(1, filled / 2):
+    is_other = _names_another_thing(name)
+    spelled = None if is_other else _SPELLED_MOMENT
+    if count(LIKE_A_DATE, spelled, number_pattern(name)) >= max(1, filled / 2):
         return True
     least = max(1, _NUMBERED_FRACTION * (filled - count(_NO_MOMENT)))
-    return not _is_an_id(name) and count(_NUMBERED_MOMENT) >= least
+    return not is_other and count(_NUMBERED_MOMENT) >= least
 
 
-def are_years_and_months(first: pa.ChunkedArray, second: pa.ChunkedArray) -> bool:
+def are_years_and_months(name: str, first: pa.ChunkedArray, second: pa.ChunkedArray) -> bool:
     """Whether two columns of text begin a date that is in parts, as in the folders y=/m=/d=."""
+    if _names_another_thing(name):  # such as a price of 1999 cents, before a quantity
+        return False
     parts = (first, rf"^\s*{_YEAR}\s*$"), (second, r"^\s*(0?[1-9]|1[012])\s*$")
     return all(pc.all(pc.match_substring_regex(*each)).as_py() for each in parts)
+
+
+def _names_another_thing(name: str) -> bool:
+    words = [each for each in words_of(name) if each not in _SCALES]
+    is_other = bool(words and _OTHER_THINGS.fullmatch(words[-1]))
+    return _is_an_id(name) or (is_other and _MOMENTS.isdisjoint(words))
 
 
 def _is_an_id(name: str) -> bool:
