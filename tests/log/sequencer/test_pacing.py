@@ -37,3 +37,25 @@ def test_a_first_stop_hands_on_twice_the_workers_rate_so_far():
     assert pacer.lasting_bytes_per_s == 0
     pacer.flow(True, 2.5)
     assert pacer.lasting_bytes_per_s == 8_000_000
+
+
+def test_an_outage_ends_a_pace_that_the_workers_easily_kept():
+    pacer = Pacer()
+    pacer.note_workers(0, 5000, 0.0)
+    pacer.flow(True, 5.0)  # they were paused
+    for window in range(4):
+        pacer.note_workers(5000 + 100 * window, 100, 5 + window / 4)
+        pacer.flow(False, 5 + window / 4)
+    assert pacer.bytes_per_s == 1e6
+    pacer.note_outage(7.0)
+    assert pacer.bytes_per_s == 0
+
+
+def test_an_outage_keeps_the_pace_of_busy_workers():
+    pacer = Pacer()
+    pacer.flow(True, 0.0)
+    for window in range(1, 4):  # of 1 s each
+        pacer.note_workers(5_000_000 * window, 5_000_000, window)
+        pacer.flow(False, window)
+    pacer.note_outage(4.0)
+    assert 5e6 < pacer.bytes_per_s < 6e6

@@ -51,6 +51,7 @@ class Pacer:
         self._served_bytes = 0.0
         self._flowed_s = 0.0
         self._is_stopped = False
+        self._was_easy = False  # the last window: for the pace, it held little and left little
         self._rate = 0.0  # the workers' own, over those windows
         self._waited_s = self._given_up_s = -math.inf  # when that last happened
         self._strained_s = self._reported_s = -math.inf  # likewise
@@ -92,6 +93,7 @@ class Pacer:
                 self._end()
             if now_s - self._waited_s < _CALM_S and now_s - self._given_up_s > _RETRY_S:
                 self._follow(self._rate, backlog_bytes)
+            self._was_easy = window.size_bytes + backlog_bytes < self.bytes_per_s * _EASY_WINDOW_S
         if now_s - self._busy_since_s > _EASY_WINDOW_S or backlog_bytes > self._rate * WINDOW_S:
             self._strained_s = now_s
         if applied_bytes != before or not backlog_bytes:
@@ -102,6 +104,7 @@ class Pacer:
     def flow(self, is_stopped: bool, now_s: float) -> None:
         """`is_stopped` if the workers are so far behind that no ticket is served."""
         self._is_stopped = is_stopped
+        self._was_easy &= not is_stopped
         calm_s = _EASY_CALM_S if now_s - self._strained_s >= _EASY_S else _CALM_S
         if is_stopped or self.queue_s:
             self._waited_s = now_s
@@ -118,7 +121,8 @@ class Pacer:
         """No replica is whole. This takes the place of `note_workers` and `flow`."""
         self._applied_bytes, self._strained_s = None, now_s
         self._set_pace(self.lasting_bytes_per_s)
-        if now_s - self._reported_s >= _OUTAGE_S:
+        # A pace that was easily kept is not the workers' limit, and no window will now raise it.
+        if self._was_easy or now_s - self._reported_s >= _OUTAGE_S:
             self._end()
         self.flow(False, now_s)
 
