@@ -122,6 +122,16 @@ def test_what_goes_from_a_whole_copy_is_judged_only_by_a_later_answer(needless, 
     assert inspector.is_whole == is_whole
 
 
+def test_a_loss_that_raft_has_replayed_does_not_turn_the_next_trim_into_one():
+    inspector, doubtful = started(needless=10), [node("b", whole=False)]
+    inspector.trims.note("shard0", 30, 10)
+    inspector.look(*at(1, node("a", shard0=records(100, 70)), doubtful))
+    assert not inspector.is_whole
+    for now_s, own in enumerate([node("a"), node("a", shard0=records(100, 50))], 2):
+        inspector.look(*at(now_s, own, PEERS))
+        assert inspector.is_whole
+
+
 def test_a_server_stops_only_while_an_absent_node_may_alone_hold_what_it_lacks():
     def must_stop(*moments):
         return inspected(*moments, needless=10).must_stop(len(moments) * HOLE_CHECK_S)

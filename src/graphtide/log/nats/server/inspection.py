@@ -60,6 +60,7 @@ class Inspector:
             for stream in STREAMS
             if not self._has_caught_up(stream.name, own)
         }
+        self.trims.forget_mended(own.holdings)
         short = self.trims.exceeded(own.holdings)
         self._seek(short, peers, now_s)
         # With no whole copy to be had, the next trim may still make this one whole.
@@ -180,6 +181,11 @@ class Trims:
     def note(self, name: str, gone: int, needless: int) -> None:
         """The log must have been asked after so many were seen to be `gone`."""
         self._asked[name], self._needless[name] = gone, max(needless, self._needless[name])
+
+    def forget_mended(self, holdings: Mapping[str, Holding]) -> None:
+        """Raft's log may bring lost records back. What goes after that is a new question."""
+        for name in holdings.keys() - self.unexplained(holdings):
+            del self._asked[name]
 
     def exceeded(self, holdings: Mapping[str, Holding]) -> list[str]:
         """The streams that lack records which the log needs."""
