@@ -29,6 +29,11 @@ A server also accepted nobody while its parent hung. Filtering on the server's o
 **No setting is a safe default.** By the source of nats-server 2.15.1, it opens both ports itself, for TCP only, and accepts without any bound or list of addresses. It cannot be handed a socket that has a filter.
 Shorter times for a login only raise the rate that a flood needs, and would shut out nodes on slow networks or cores.
 
-**A design that is not built.** Both ports listen on loopback only. A `Listener`, which bounds strangers by host, takes their place, and joins a caller to the server with `splice`, so that no bytes pass through Python.
-At the route port it takes only the peers' addresses. At the other it cannot see a login inside TLS, so nodes would first have to prove their token to it, which changes the protocol.
-It also puts a process of ours on the path of every write, whose cost and failures would have to be measured.
+**A forwarder was built, and rejected.** It is `a1cc28f2`, which is reachable and not in the tree. The server listened only on loopback, and its parent joined a caller to it once that had spoken.
+It could not see a login inside TLS, so it counted a connection as unproven for 15 s, and bounded those. Silent floods did no harm, and [the standard rig held](../fixing-0.6.0.md#what-the-fixes-cost). But its tester found three faults, two of them in plain use:
+
+- The proxy opens a connection for each client. With 1,024 descriptors, 220 idle readers locked out admins and restarted workers.
+- Over 1,024 clients that connected at once dropped each other without end.
+- Callers that sent one byte stopped writes for 5 to 11 s, where they otherwise wait 0.3 s.
+
+A next try should let the proxy reach the inner port directly, and never drop a connection that the server has accepted.

@@ -65,7 +65,7 @@ def plan(
         )
         if updates > planning.MOST_UPDATES_HELD:
             held = planning.MOST_UPDATES_HELD
-            typer.echo(f"No whole copy of 6B edges has kept up with over {held:,} updates/s yet.")
+            typer.echo(f"Our largest run, of 6B edges, kept up with only {held:,} updates/s.")
         return
     typer.echo(f"At --speed {speed:g} a whole copy is too much for one machine.")
     if faster := planning.choose_machine(demand, _BEST_SPEED, cores, memory):

@@ -36,9 +36,9 @@ def with_no_answer_lost(monkeypatch):
     monkeypatch.setattr(rebuild_turns, "CATCHING_UP_S", 600)
 
 
+@pytest.mark.alone  # since a copy that hardly runs loses its turn
 @pytest.mark.parametrize("flood", FLOODS)
-def test_copies_withdraw_by_turns_and_the_oldest_view_goes_first(flood, monkeypatch):
-    monkeypatch.setattr(rebuild_turns, "WATCHING_S", 600)  # or crowded cores would be a fault
+def test_copies_withdraw_by_turns_and_the_oldest_view_goes_first(flood):
     copies, shown = [with_a_giant() for _ in range(3)], []
     copies[0].write(Op.REMOVE_EDGE, [5], [5])
     for at, copy in enumerate(copies):

@@ -1,0 +1,26 @@
+"""The addresses that a log server is given for its peers."""
+
+import json
+
+import pytest
+
+from graphtide.log.config import ServerConfig
+from graphtide.log.connection import address_of
+from graphtide.log.nats.server.settings import server_settings
+from graphtide.protocol.errors import InvalidInput
+from tests.log.rig import TOKEN
+
+UNBRACKETED = pytest.mark.xfail(
+    strict=True,
+    raises=InvalidInput,
+    reason="journal/bugs/ipv6_addresses_keep_log_servers_from_starting.md",
+)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.2", pytest.param("::1", marks=UNBRACKETED)])
+def test_a_route_names_its_peer(host):
+    config = ServerConfig(
+        node="log-0", token=TOKEN, folder="", host=host, port=1, route_port=2, peers=((host, 3),)
+    )
+    [route] = json.loads(server_settings(config, "route", None))["cluster"]["routes"]
+    assert address_of(route) == (host, 3)
