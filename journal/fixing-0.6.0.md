@@ -1,0 +1,3 @@
+# Fixing 0.6.0: costs, checks and leads
+
+## What the fixes cost
