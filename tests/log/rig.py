@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -97,6 +98,11 @@ class LogCluster:
                         stderr=output,
                         start_new_session=True,
                     )
+
+    def inner_port(self, node: str) -> int:
+        """Where a node's server itself listens for clients, even while its parent hangs."""
+        output = (self.folder / f"{node}-logserver.log").read_text()
+        return int(re.findall(r"client connections on [\d.]+:(\d+)", output)[-1])
 
     def signal(self, number: signal.Signals, *nodes: str) -> None:
         for (node, _), process in self.processes.items():

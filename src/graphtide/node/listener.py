@@ -17,7 +17,7 @@ import ssl
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal, Self
 
@@ -231,11 +231,9 @@ class Listener:
             self._strangers[caller] = connection
             self._strangers_by_host[caller.host] += 1
             self._counts.strangers += 1
-            while len(self._strangers) > min(MAX_STRANGERS, descriptor_limit() // 16):
+            while len(self._strangers) > most_strangers():
                 self._flooded_until_s = time.monotonic() + _SWEEP_S
-                hosts = self._strangers_by_host
-                most = max(hosts.values())
-                self._drop(next(each for each in self._strangers if hosts[each.host] == most))
+                self._drop(oldest_of_busiest(self._strangers, self._strangers_by_host))
 
     def _has_spoken(self, caller: Caller) -> bool:
         """Get a readable connection ready to be handed over, or close it if it has only hung up."""
@@ -307,6 +305,17 @@ class Listener:
         self._tasks.remove(task)
         if not task.cancelled():
             task.result()
+
+
+def most_strangers() -> int:
+    """At one port."""
+    return min(MAX_STRANGERS, descriptor_limit() // 16)
+
+
+def oldest_of_busiest(oldest_first: Iterable[Caller], by_host: Counter[str]) -> Caller:
+    """The stranger to drop: the oldest of the host that has the most."""
+    most = max(by_host.values())
+    return next(each for each in oldest_first if by_host[each.host] == most)
 
 
 def descriptor_limit() -> int:

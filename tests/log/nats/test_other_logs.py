@@ -145,7 +145,7 @@ def restored_while_the_last_hangs(folder, monkeypatch, kept=2):
 def test_a_server_that_outlived_its_cluster_gets_no_route_to_the_next(tmp_path, monkeypatch):
     async def is_heard() -> bool:
         heard = asyncio.Event()
-        survivor = await connect(old.urls[2:], old.token)
+        survivor = await connect([f"nats://127.0.0.1:{old.inner_port(NODES[2])}"], old.token)
         restored = await connect(new.urls[:2], old.token)
         with restored.subscription("greeting", lambda _: heard.set()):
             for _ in range(50):
@@ -161,7 +161,6 @@ def test_a_server_that_outlived_its_cluster_gets_no_route_to_the_next(tmp_path, 
         output = Path(f"/proc/{server.pid}/fd/2")
         threading.Thread(target=output.read_bytes, daemon=True).start()
         server.resume()
-        old.processes[NODES[2], "proxy"].send_signal(signal.SIGCONT)
         assert not asyncio.run(asyncio.wait_for(is_heard(), 60))
 
 

@@ -3,17 +3,15 @@
 import asyncio
 import json
 
-from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import SYSTEM_USER, USERS, Log
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role, password
-from tests.log.rig import LogCluster
+from tests.log.rig import NODES, LogCluster
 
 SUBSCRIPTIONS = range(20_000)  # which take the server a while to end
 
 
-async def leave_twice(url: str, system: Log, token: str) -> None:
-    port = int(url.rpartition(":")[2]) + SERVER_OFFSET
+async def leave_twice(port: int, system: Log, token: str) -> None:
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     info = json.loads((await reader.readline()).removeprefix(b"INFO"))
     login = json.dumps({"user": USERS[Role.ADMIN], "pass": password(token), "verbose": False})
@@ -45,7 +43,7 @@ def test_a_node_goes_on_hearing_other_servers_however_its_neighbours_leave(tmp_p
         with logs[0].subscription("news", lambda _: heard.set()):
             assert await is_heard(logs[1], heard)
             for _ in range(10):
-                await leave_twice(here[0], system, cluster.token)
+                await leave_twice(cluster.inner_port(NODES[0]), system, cluster.token)
             await asyncio.sleep(0.5)  # for the other servers to be told
             assert await is_heard(logs[1], heard)
         await asyncio.gather(*(each.close() for each in (*logs, system)))

@@ -166,15 +166,34 @@ def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogClus
     assert asyncio.run(read()) > 0.9 * (reads - 1) * size_bytes / ANSWER_BYTES_PER_S
 
 
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(reason="journal/bugs/strangers_exhaust_the_log_servers.md")
-def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path) -> None:
-    with LogCluster(tmp_path, sequencers=False) as cluster, contextlib.ExitStack() as strangers:
-        [server] = psutil.Process(cluster.processes[NODES[0], "logserver"].pid).children()
-        limit, address = server.num_fds() + 100, addresses(cluster, SERVER_OFFSET)[0]
-        server.rlimit(psutil.RLIMIT_NOFILE, (limit, limit))
-        for _ in range(200):
+def server_of(cluster: LogCluster) -> psutil.Process:
+    [server] = psutil.Process(cluster.processes[NODES[0], "logserver"].pid).children()
+    return server
+
+
+def own_addresses(server: psutil.Process) -> list[Address]:
+    return [each.laddr for each in server.net_connections() if each.status == "LISTEN"]
+
+
+def assert_descriptors_last(server: psutil.Process, flooded: list[Address]) -> None:
+    limit = server.num_fds() + 100
+    server.rlimit(psutil.RLIMIT_NOFILE, (limit, limit))
+    with contextlib.ExitStack() as strangers:
+        for address in 200 * flooded:
             strangers.enter_context(socket.create_connection(address, 60))
         for _ in range(20):
             time.sleep(0.05)
             assert server.num_fds() < limit
+
+
+def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path) -> None:
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        ports = [addresses(cluster, offset)[0] for offset in (SERVER_OFFSET, ROUTE_OFFSET)]
+        assert_descriptors_last(server_of(cluster), ports)
+        assert {host for host, _ in own_addresses(server_of(cluster))} == {"127.0.0.1"}
+
+
+@pytest.mark.xfail(reason="journal/bugs/strangers_exhaust_the_log_servers.md")
+def test_a_process_on_its_machine_cannot_take_all_of_a_servers_descriptors(tmp_path: Path) -> None:
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        assert_descriptors_last(server := server_of(cluster), own_addresses(server))

@@ -77,7 +77,7 @@ def an_admin_is_a_breach(c: Client) -> None:
 
 @trial
 def strangers_are_bounded(c: Client) -> None:
-    """A log server's own two ports have NATS's limits. A plain socket is the planted error."""
+    """A log server's inner ports have NATS's limits. A plain socket is the planted error."""
     with socket.create_server(("127.0.0.1", 0), backlog=2000) as plain:  # noqa: SIM117
         with hostile.strangers(plain.getsockname(), 1100) as strangers:
             assert still_open(strangers) > 1024

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from graphtide.log.config import ServerConfig
+from graphtide.log.config import INNER_HOST, ServerConfig
 from graphtide.log.connection import SYSTEM_USER
 from graphtide.log.nats.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
 from graphtide.log.nats.server.accounts import ACCOUNT, streams_account
@@ -46,8 +46,8 @@ def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles |
     route_login = {"user": route_user, "password": secret.encode().hex()}  # safe in a URL
     settings: dict[str, Any] = {
         "server_name": config.node,
-        "host": config.host,
-        "port": config.port,
+        "host": INNER_HOST,
+        "port": config.inner.clients,
         "logtime": False,  # its parent adds the time
         "max_payload": MAX_PAYLOAD_BYTES,
         "no_fast_producer_stall": True,  # a paused peer must not slow the others down
@@ -58,9 +58,10 @@ def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles |
         },
         "cluster": {
             "name": CLUSTER_NAME,
-            "host": config.host,
-            "port": config.route_port,
-            "no_advertise": True,
+            "host": INNER_HOST,
+            "port": config.inner.routes,
+            "advertise": f"[{config.host}]:{config.route_port}",  # to the other servers
+            "no_advertise": True,  # to clients
             "authorization": route_login,
             "routes": [
                 "nats://{user}:{password}@".format_map(route_login) + f"{host}:{port}"
