@@ -4,16 +4,19 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Open, wholly or in part
 
-- [A rollout gives a vertex the row of its old category](rollout_puts_a_written_category_back.md).
-- [A PostgreSQL row that was too far ahead is later taken for added](postgres_row_once_dated_ahead_takes_anothers_edge.md).
-- [A made-up key passes once compaction has taken its delete](debezium_made_up_key_passes_once_its_delete_is_compacted.md).
+- [A damaged leader passed its loss on, and the cluster was called healthy](damaged_leader_spreads_its_loss_and_status_is_healthy.md).
+- [A rollout puts a category back if x is not stored (open)](rollout_puts_a_category_back_if_x_is_not_stored.md).
+- [A shutdown record can outlive a start by `trust-this-disk` (open)](record_outlives_a_trusted_start.md).
+- [A row that an earlier release set aside is still taken for added (open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
+- [An undirected graph from 0.4.0 still missed reversed removals (partly open)](upgraded_undirected_graph_keeps_removed_edges.md).
+- [Debezium's times were misread after their column's precision changed (partly open)](debezium_time_column_changes_its_unit.md).
+- [A key that changed its unit passed in a topic of one partition](debezium_widened_key_passes_in_one_partition.md).
 - [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
+- [A shorter file is judged by its first 16 rows](shorter_file_that_begins_alike_is_refused.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
-- [A time under another name was dropped, so old edges counted as new](time_column_in_another_spelling_is_dropped.md).
 - [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
-- [An upgraded cluster takes rows of its first tables](upgraded_cluster_takes_rows_of_its_first_tables.md).
 - [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
 - [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
 - [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
@@ -21,31 +24,77 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
 - [Failed logins, with no token, stopped the log (fixed, with a limit)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
-- [A log node that restarts while another is away stops writes (a limit)](node_restarts_while_another_is_away.md).
+- [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
 - [A burst of refused writes filled the log's disks for good](refused_writes_fill_the_logs_disks_for_good.md).
 - [A clock that was set right was ignored, and later edges were lost](corrected_clock_stays_wrong_and_drops_edges.md).
-- [After a lost log machine, the sequencers deposed each other for minutes (eased, and open)](sequencers_depose_each_other.md).
-- [When all log disks are slow, elections fail again and again (open)](known_k24_slow_disks_stop_elections.md).
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
-- [A sudden overload first stops all writes, for many seconds (open)](an_overload_first_stops_all_writes.md).
-- [A killed `resize` can hold the log (open)](killed_resize_holds_the_log.md).
+- [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
+- [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
 - [Nearly full copies all stopped answering in the same window (partly open)](known_k22_full_copies_all_stop_answering.md).
-- [A slow copy keeps the sound one from its turn to rebuild](slow_copy_keeps_the_sound_one_from_its_turn.md).
-- [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
 - [Additions are refused early while the only replica's worker is away (open)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [With Ray's defaults, every node dies a minute after Ray's head is lost (open)](known_k31_ray_kills_nodes_without_its_head.md).
-- [Debezium's edges stop though nothing is lost](debezium_stops_though_nothing_is_lost.md).
-- [A row of nulls is taken for another partition's key (partly open)](postgres_row_of_nulls_is_taken_for_a_key.md).
+- [IPv6 addresses keep log servers from starting (open)](ipv6_addresses_keep_log_servers_from_starting.md).
+- [Debezium's edges stopped though nothing was lost (partly open)](debezium_stops_though_nothing_is_lost.md).
+- [One caller's `assuming` starved the other callers of its gateway](assuming_starves_other_callers_of_a_gateway.md).
+- [Roles with few rights stopped the PostgreSQL connector](postgres_roles_of_040_stop_it.md).
+- [A file of repeat purchases was refused](repeat_purchases_are_refused.md).
+- [Ordinary columns were taken for times](ordinary_columns_are_taken_for_times.md).
 - [A large number in an unused column of an integer `x` is refused](unused_integer_column_stops_the_model.md).
-- [Among a thousand writers on a slow log, some are starved (open)](a_crowd_of_writers_starves_some.md).
 - [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
-- [On full cores, reads were marked and writes refused after a recovery (fixed in part)](trouble_after_recovery_on_full_cores.md).
-- [On Ray, a lost worker was waited for twice (fixed, with a limit)](ray_replacement_takes_over_20_s.md).
-- [Writes once stopped for 22 s after a log node's network had recovered (open, not explained)](elections_fail_after_large_packets_return.md).
 
 ## Shown to have no fix
 
 - [With `latest`, a self loop that the example lists once is one arc](known_k14_a_loop_that_is_listed_once_is_one_arc.md).
+
+## Fixed since `161f4f5b`
+
+- [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
+- [Among a thousand writers on a slow log, some are starved](a_crowd_of_writers_starves_some.md).
+- [A connector's metrics needed no token](connectors_metrics_need_no_token.md).
+- [One flipped bit, a loss of power and a repeated `init` lost the whole graph](damaged_registry_lets_init_replace_the_cluster.md).
+- [A column could be taken out of Debezium's `ignore`](debezium_ignore_may_be_taken_back.md).
+- [A made-up key passed once compaction had taken its delete](debezium_made_up_key_passes_once_its_delete_is_compacted.md).
+- [Debezium's state kept every deleted key](debezium_state_keeps_every_deleted_key.md).
+- [A copy that was one row behind its growing file was applied again](earlier_copy_of_a_growing_file_is_applied_again.md).
+- [Writes once stopped for 22 s after a log node's network had recovered](elections_fail_after_large_packets_return.md).
+- [A harmless comment stopped an edge list](harmless_comment_stops_an_edge_list.md).
+- [Headers and totals became rows, and a commented header was read backwards](headers_and_totals_are_taken_for_rows.md).
+- [`ingest -` applied rows that the shell had skipped](ingest_rewinds_its_standard_input.md).
+- [Ingest wrote nothing while a worker was away](ingest_waits_for_a_worker_that_is_away.md).
+- [A plain topic's edges lost their times](kafka_plain_edges_drop_their_time.md).
+- [An upgrade sent a whole plain topic to the dead letters](kafka_upgrade_sends_a_plain_topic_to_the_dead_letters.md).
+- [A killed `resize` held the log](killed_resize_holds_the_log.md).
+- [A row that says Total became an edge](labelled_totals_become_an_edge.md).
+- [A removal on a last line without an end could remove nothing](last_lines_removal_is_lost.md).
+- [A masked value was saved as what lay under its mask](masked_nulls_become_edges_to_vertex_0.md).
+- [Masked features in a data frame were saved](masked_rows_in_a_frame_are_saved.md).
+- [`up --moved` took a folder that was moved while its cluster ran](moving_a_running_cluster_loses_acknowledged_writes.md).
+- [Checks that were new in 0.6.0 refused files that 0.4.0 read](new_checks_refuse_ordinary_files.md).
+- [An outage kept a pace that was no limit](outage_keeps_a_pace_that_was_no_limit.md).
+- [`plan` recommended a fleet that our own run shows to fall behind](plan_recommends_a_fleet_that_falls_behind.md).
+- [The PostgreSQL connector dropped a user's table named `SLOT_held`](postgres_drops_a_users_table_named_held.md).
+- [Three more kinds of marked PostgreSQL row were added](postgres_other_marked_rows_are_still_added.md).
+- [A row of nulls is taken for another partition's key](postgres_row_of_nulls_is_taken_for_a_key.md).
+- [A PostgreSQL row that was too far ahead was later taken for added](postgres_row_once_dated_ahead_takes_anothers_edge.md).
+- [Updates without old rows made later rows' deletes bad records](postgres_valid_deletes_are_refused_after_updates_without_old_rows.md).
+- [On Ray, a lost worker was waited for twice](ray_replacement_takes_over_20_s.md).
+- [A repeated write of an Arrow stream was acknowledged without its rows](repeated_arrow_stream_is_acknowledged_and_lost.md).
+- [A rollout of an older model file still put a category back](rollout_of_a_0_6_0_file_puts_a_category_back.md).
+- [Going back to a backup gave a category a row of zeros](rollout_of_a_backup_copies_a_row_of_zeros.md).
+- [A rollout gives a vertex the row of its old category](rollout_puts_a_written_category_back.md).
+- [A rollout took a count for a category](rollout_takes_a_count_for_a_category.md).
+- [A running cluster that was copied over a stopped copy passed for stopped](running_cluster_copied_over_a_stopped_copy_passes.md).
+- [A sequencer whose stalls grew by degrees was never replaced](sequencer_that_slows_by_degrees_is_never_replaced.md).
+- [After a lost log machine, the sequencers deposed each other for minutes](sequencers_depose_each_other.md).
+- [`serve` ignored a read's `timeout=` while another thread read](serve_ignores_timeouts_during_a_read.md).
+- [A slow copy keeps the sound one from its turn to rebuild](slow_copy_keeps_the_sound_one_from_its_turn.md).
+- [A time under another name was dropped, so old edges counted as new](time_column_in_another_spelling_is_dropped.md).
+- [A trim after a mended loss condemned a whole copy](trim_after_a_mended_loss_condemns_a_whole_copy.md).
+- [On full cores, reads were marked and writes refused after a recovery (fixed in part)](trouble_after_recovery_on_full_cores.md).
+- [The upgrade took a graph without saved edges for undirected](upgrade_misjudges_undirected_graphs.md).
+- [An upgraded cluster takes rows of its first tables](upgraded_cluster_takes_rows_of_its_first_tables.md).
+- [A write token could ingest no edges beside a connector](write_token_ingests_no_edges_beside_a_connector.md).
+- [Eight waiting giants stopped a gateway's other large writes](writes_wait_behind_giants_at_a_gateway.md).
 
 ## Fixed since `cd57590f`
 
@@ -79,7 +128,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [MySQL's row had one key in a snapshot and another in the binlog](debezium_mysql_spells_one_key_in_two_ways.md).
 - [Debezium's placeholder became a vertex's features](debezium_placeholder_becomes_features.md).
 - [A row that was once too far ahead was never added](debezium_row_once_dated_ahead_is_never_added.md).
-- [A key that changed its unit passed in a topic of one partition](debezium_widened_key_passes_in_one_partition.md).
 - [Interrupting a rollout cancelled its repeat](earlier_rollout_withdraws_the_later.md).
 - [Times changed on their way in](earliest_nanosecond_time_becomes_2262.md).
 - [Peers that called too early took the core of the worker that they waited for](early_callers_starve_a_worker.md).
@@ -293,7 +341,6 @@ Each line says what used to happen. Of those marked *in part*, the file says wha
   Holders of one token could hear each other's answers.
 - The write token could [stop the log](one_header_from_a_writer_kills_the_log.md), [poison it](write_token_poisons_the_log_for_ever.md), [fill its disks](writer_that_ignores_refusals_fills_the_disks.md),
   [exhaust the workers](batch_that_only_the_client_refuses_exhausts_workers.md), or [leave the cluster degraded](writer_commits_a_batch_that_is_not_there.md).
-- With no token, a caller could [stop the log with failed logins](strangers_exhaust_the_log_servers.md) (*in part*), [forge a log server's output](log_nodes_believe_forged_output.md), or [replay signed datagrams](signed_datagrams_can_be_replayed.md).
   A local user could [read the exchange of a TLS cluster](local_user_taps_the_encrypted_exchange.md).
 - Nodes started with [an empty token](empty_token_opens_the_cluster.md), ran kernels from [a cache that others could write](writable_kernel_cache_is_trusted.md), and an encrypted gateway [took TLS 1.2](gateway_accepts_tls_1_2.md).
 - A caller could fill a gateway's memory with [a small Arrow body](small_arrow_body_fills_gateway_memory.md), [JSON](json_body_takes_twenty_times_its_size.md), reads that [waited](waiting_reads_fill_the_gateway.md) or [were abandoned](abandoned_reads_fill_the_gateway.md),
@@ -306,14 +353,12 @@ Each line says what used to happen. Of those marked *in part*, the file says wha
 - [One damaged file](one_damaged_term_file_kills_the_log.md) could stop the whole log, and so could [one damaged disk](damaged_leader_steps_out_for_ever.md) after [a power loss](damaged_disk_outranks_a_sound_one_after_a_power_loss.md).
 - So could [a server's restart while another node was gone](restart_while_a_log_node_is_gone_stops_the_log.md) (*in part*), and a log node that [listed the hosts in another order](misnamed_log_node_stops_a_rightful_one.md), also if it [started first](misnamed_log_node_starts_first.md).
 - Writes stopped for 35 s after [a crash during a refill](crash_during_a_refill_stops_writes_for_35_s.md), and for 5 s after [a failover among many writers](failover_with_many_waiting_writers_takes_5_s.md) or [a reset of connections](lost_handover_stops_writes.md).
-- [A tied election](failed_election_on_starved_cores.md) was repeated late (*in part*), and after a restart of all log nodes, one with an old log [delayed the first](restart_with_a_bad_disk_needs_two_elections.md).
 - Writes stopped while one log node's network was [slow or lossy](../../docs/log.md#when-a-log-node-is-slow), [narrow](one_large_batch_on_a_slow_link_stops_all_writes.md), [closed to TCP](cut_of_tcp_alone_is_not_noticed.md), or
   [losing large packets](log_node_that_loses_large_packets_stops_writes.md). Such a node is now named, and routed around.
 - A log node was never heard from after it came back at another address, or [stopped hearing the others](node_stops_hearing_other_servers.md) after a pause. It could be [blamed for another's fault](last_suspect_is_blamed_for_a_new_fault.md).
 - A log node [kept a copy that had stalled](stalled_copy_is_never_replaced.md), and discarded sound ones after [late datagrams](late_presences_discard_a_sound_copy.md), [a return](returning_log_node_discards_a_sound_copy.md) or [changes of keys](changing_keys_discard_a_sound_copy.md).
 - A log node's disk could fill [for good while the graph grew](growing_graph_wedges_the_logs_disks.md), or [while another store was slow](slow_store_fills_a_healthy_disk.md).
   A store that [had left](departed_store_counts_as_a_machine.md), or [had not come back after a reboot](earlier_boot_stops_snapshots.md), could stop all snapshots.
-- Too many writes [brought the log almost to a stop](../congestion-collapse.md), and [were refused late](many_writes_in_flight_slow_the_log.md) (*in part*) or [after the overload had ended](refusal_outlasts_its_cause.md).
   On one machine at a high rate, acknowledgements [could take seconds](../why-acknowledgements-failed.md).
 
 ### Workers that were not replaced, or wrongly
