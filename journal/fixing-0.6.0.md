@@ -72,6 +72,7 @@ The ranges overlap. That commit has the rejected forwarder, and lacks the later 
 | `test_debezium_histories.py` | the connectors' fixes | It has 0.4.0's excuses again, but **only because its clock stands still.** At 2 s a step, 16 of 300 seeds stop needlessly. None is wrong. |
 | `postgres/test_migrations.py`, `test_time_limits.py`, `test_debezium.py`, `test_gaps.py` | the same | One had lost a case, which is restored. Two pass only for a restart that takes no time. |
 | `test_ingest.py`, `test_ingest_once.py`, `test_time_columns.py` | the files' fixes | **Two had been weakened, and hid new refusals.** One is restored, and the other case is an expected failure. Two former expected failures pass only with the admin token. |
+| `test_full_disks.py` | the fix for damaged copies | As strict. |
 | `e2e/test_unsplit.py`, `e2e/test_questions.py` | nobody but their author | Their random streams spare the split vertices that they count. |
 | `test_a_connectors_rows_are_not_doubled` | nobody but its author | It no longer expects a write token's refusal, which is undone. |
 
@@ -90,7 +91,7 @@ Real clusters of 0.2.0, 0.3.0 and 0.4.0 with connectors, and typed ones of 0.1.0
 
 ## What we got wrong
 
-- The fixes' testers made 27 finds, most of them new faults. One dropped a user's table in PostgreSQL. The mends have had no tester of their own.
+- The fixes' testers made 29 finds, most of them new faults. One dropped a user's table in PostgreSQL. The mends have had no tester of their own.
 - Several fixes to files tell things by samples and lists of names, and refuse some ordinary files that 0.6.0 read. They should be made simpler, or undone.
 - The suite again ran beside eight other jobs, at a load average of 400. We ended it at a fifth, with one real failure and seven that look like starvation.
 - Not seen to fail without their fixes: the new tests of held PostgreSQL rows, of `ingest` on a cluster, of the held room, of the metrics' token, `test_replacements.py`, `test_link_budget.py` and `test_question_links.py`.

@@ -41,6 +41,8 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Ordinary columns were taken for times](ordinary_columns_are_taken_for_times.md).
 - [A large number in an unused column of an integer `x` is refused](unused_integer_column_stops_the_model.md).
 - [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
+- [On full cores, reads were marked and writes refused after a recovery (fixed in part)](trouble_after_recovery_on_full_cores.md).
+- [Trusting copies that lack batches does not resume writes (open)](trusting_short_copies_does_not_resume_writes.md).
 
 ## Shown to have no fix
 
@@ -90,7 +92,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A slow copy keeps the sound one from its turn to rebuild](slow_copy_keeps_the_sound_one_from_its_turn.md).
 - [A time under another name was dropped, so old edges counted as new](time_column_in_another_spelling_is_dropped.md).
 - [A trim after a mended loss condemned a whole copy](trim_after_a_mended_loss_condemns_a_whole_copy.md).
-- [On full cores, reads were marked and writes refused after a recovery (fixed in part)](trouble_after_recovery_on_full_cores.md).
 - [The upgrade took a graph without saved edges for undirected](upgrade_misjudges_undirected_graphs.md).
 - [An upgraded cluster takes rows of its first tables](upgraded_cluster_takes_rows_of_its_first_tables.md).
 - [A write token could ingest no edges beside a connector](write_token_ingests_no_edges_beside_a_connector.md).
