@@ -89,6 +89,11 @@ Real clusters of 0.2.0, 0.3.0 and 0.4.0 with connectors, and typed ones of 0.1.0
 - Edges that went missing after aborted Kafka transactions are the stand-in broker's fault: a plain consumer loses those records too.
 - K45 no longer reproduces. K44 and K46 are not ruled out.
 
+## The suite
+
+One run in a fresh clone reached its end, in 22 minutes for the first stage, with 5,854 passes. The other 74 all said "no ports are left". Each process had kept every port that it ever took, 1,028 of the 1,596 blocks in all,
+and earlier runs' folders held more. Ports are now given up after each file. The whole suite has not been run since that change.
+
 ## What we got wrong
 
 - The fixes' testers made 29 finds, most of them new faults. One dropped a user's table in PostgreSQL. The mends have had no tester of their own.

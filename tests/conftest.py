@@ -83,3 +83,11 @@ def without_earlier_garbage():
     gc.unfreeze()
     gc.collect()
     gc.freeze()
+
+
+@pytest.fixture(autouse=True, scope="module")
+def without_earlier_ports():
+    """Give up those of `free_ports`, or the whole suite would need nearly all that there are."""
+    from graphtide.cluster.local.ports import keep_ports
+
+    keep_ports(Path(f"/proc/{os.getpid()}"), ())

@@ -25,7 +25,7 @@ NODES = ("log-0", "log-1", "log-2")
 
 
 def free_ports(count: int) -> list[int]:
-    """Reserved while this process lives, so that a stopped server finds its port free again."""
+    """Reserved until the next file of tests, so that a stopped server finds its port free again."""
     with reserve_ports(Path(f"/proc/{os.getpid()}"), count) as ports:
         return ports
 
