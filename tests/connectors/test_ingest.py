@@ -22,7 +22,7 @@ from graphtide.connectors import exactly_once
 from graphtide.connectors.copies import refuse_copy
 from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
-from graphtide.connectors.ingest import Ingester, _Reading, writer_name
+from graphtide.connectors.ingest import Ingester, _decoded, _Reading, writer_name
 from graphtide.log import named_writers
 from graphtide.log.connection import Log
 from graphtide.log.messages import Answer, Request
@@ -233,7 +233,7 @@ def checksum_of(path: Path, line: str, schema: Schema) -> int:
     with open_input(path) as source:
         reading = _Reading(source, schema)
         asyncio.run(reading.take(asyncio.run(reading.gather(1, 1))))
-        return reading.checksum()
+        return reading.taken.checksum
 
 
 def test_a_bookmark_from_before_attributes_still_fits_and_a_new_one_covers_them(
@@ -264,7 +264,7 @@ def test_the_late_request_of_a_killed_process_does_not_stop_its_successor(
     pq.write_table(as_table(updates), path)
 
     async def die_at_row_20(log, *request) -> bytes:
-        if b'"first_row":20' in request[-1]:
+        if _decoded(request[-1]).first_row == 20:
             late.append(request)
             raise EOFError
         return await move_bookmark(log, *request)

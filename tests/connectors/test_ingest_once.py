@@ -7,10 +7,12 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from graphtide import InvalidInput, Keep, Unavailable, connect
@@ -19,8 +21,9 @@ from graphtide.cli.options import access, connected
 from graphtide.cluster.local import commands as local
 from graphtide.connectors import copies, stored_edges
 from graphtide.connectors.files import open_input
-from graphtide.connectors.ingest import Ingester, writer_name
-from graphtide.log.messages import AddSources
+from graphtide.connectors.ingest import Bookmark, Ingester, writer_name
+from graphtide.connectors.prefixes import MAX_TRAIL_BYTES
+from graphtide.log.messages import MAX_BOOKMARK_BYTES, AddSources
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
 from graphtide.model.files import stand_in
@@ -349,15 +352,44 @@ def test_edges_without_times_are_not_those_that_were_loaded(tmp_path: Path) -> N
         assert targets(loaded, 1) == [2, 2, 3, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="a bookmark has no checksum of a file's earlier rows")
-@pytest.mark.parametrize("shorter", [[*range(10)], [*range(20), 100]], ids=["copy", "other"])
+@pytest.mark.parametrize(
+    "shorter",
+    [[*range(10)], [*range(333)], [*range(20), 1000], [*range(20), *range(1000, 1330)]],
+    ids=lambda ends: str(len(ends)),
+)
 def test_a_shorter_file_is_applied_only_if_it_is_no_copy(
     rig: Rig, tmp_path: Path, shorter: list[int]
 ) -> None:
     src = next(VERTICES)
-    for name, ends in ("0.csv", range(40)), ("1.csv", shorter):
+    for name, ends in ("0.csv", range(400)), ("1.csv", shorter):
         ingest(rig, append(tmp_path / name, "src,dst\n" + "".join(f"{src},{x}\n" for x in ends)))
-    assert targets(rig, src) == sorted([*range(40), *shorter * (100 in shorter)])
+    assert targets(rig, src) == sorted([*range(400), *shorter * (1000 in shorter)])
+
+
+def test_nor_is_a_copy_applied_that_ends_within_a_line(rig: Rig, tmp_path: Path) -> None:
+    text = "src,dst\nV,1\nV,2\nV,34\nV,5\n".replace("V", str(next(VERTICES)))
+    as_admin(rig, append(tmp_path / "0.csv", text), "--batch-rows", 3)
+    assert "earlier copy" in ingest(rig, append(tmp_path / "1.csv", text[: text.index("4\n")]))
+
+
+def test_a_file_of_0_7_0_carries_on_and_its_shorter_copy_is_refused(
+    rig: Rig, tmp_path: Path
+) -> None:
+    src = next(VERTICES)
+    lines = ["src,dst\n", *(f"{src},{dst}\n" for dst in range(30))]
+    with pytest.MonkeyPatch.context() as old:
+        old.setattr(copies, "_SAMPLE_ROWS", 16)
+        old.setattr(Bookmark, "encoded", lambda it: msgspec.json.encode(replace(it, trail=b"")))
+        as_admin(rig, path := append(tmp_path / "0.csv", "".join(lines[:25])))
+    assert "earlier copy" in ingest(rig, append(tmp_path / "1.csv", "".join(lines[:20])))
+    as_admin(rig, append(path, "".join(lines[25:])))
+    assert targets(rig, src) == [*range(30)]
+
+
+def test_the_largest_bookmark_fits() -> None:
+    large, trail = 2**62, bytes(MAX_TRAIL_BYTES)
+    fields = large, 2**31, large, "f" * 16, large, large, large, large, large, True, True, trail
+    assert len(Bookmark(3, *fields).encoded()) <= MAX_BOOKMARK_BYTES
 
 
 @pytest.mark.xfail(strict=True, reason="the graph does not keep where an edge came from")

@@ -7,7 +7,7 @@ bookmark that shows whether a file begins with the rows that were applied.
 Several files may have one sample. The newest has its alias, and each has a link to the one before
 it: another alias, made from that one and its own writer.
 
-Earlier releases sampled a file's bytes. Their aliases are still looked for.
+Earlier releases sampled more updates, or a file's bytes. Their aliases are still looked for.
 """
 
 import asyncio
@@ -32,7 +32,8 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.text_tables import open_bytes
 from graphtide.protocol.updates import Batch, Op, pack, slices_at
 
-_SAMPLE_ROWS = 16
+_SAMPLE_ROWS = 2
+_OLD_SAMPLE_ROWS = 16  # in 0.6.0 and 0.7.0
 _SAMPLE_BYTES = 4096
 _END_OF_A_ROW = re.compile(rb"[}\n]")
 
@@ -67,7 +68,7 @@ async def refuse_copy(
                 await _refuse_earlier_copy(ingester, source, others)
     if writer not in known:  # or each growth takes a name
         await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
-        await _take_alias(log, samples[-1], writer)
+        await _take_alias(log, samples[:_SAMPLE_ROWS][-1], writer)
 
 
 async def refuse_loaded(
@@ -101,7 +102,7 @@ def _first_updates(source: InputBuffer, most: int, schema: Schema) -> Batch | No
 
 
 def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
-    """Those that it had as it grew, and last the one that it has now."""
+    """All that it may have had as it grew, in that order."""
     if not (batch := _first_updates(source, MOST_ROWS, schema)):
         return []
     with open_bytes(path) as file:
@@ -109,7 +110,7 @@ def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
     # Today's table of vertices often begins with all of yesterday's, and Parquet never grows.
     if text.startswith(MAGIC) and (batch.op == Op.SET_FEATURES).all():
         return _samples_of_bytes(path)
-    ends = range(1, min(len(batch.op), _SAMPLE_ROWS) + 1)
+    ends = range(1, min(len(batch.op), _OLD_SAMPLE_ROWS) + 1)
     samples = [pack(*slices_at(batch, schema, [end])) for end in ends]
     # Other files may begin with the same update, so a file of only one is known by its text.
     return samples if len(samples) != 1 else [*samples, text.removesuffix(b"\n") + b"\n"]
@@ -165,9 +166,9 @@ def _alias(sample: bytes) -> str:
 
 
 async def _refuse_earlier_copy(ingester: Ingester, source: InputBuffer, alike: set[str]) -> None:
-    """A bookmark has a checksum only of all its rows, so fewer cannot be shown to differ."""
+    """Its rows after the last length that a trail covers cannot be shown to differ."""
     first = await asyncio.to_thread(_first_updates, source, MOST_ROWS, ingester.schema)
-    if first and Op.ADD_EDGE in first.op and await ingester.is_shorter(source, alike):
+    if first and Op.ADD_EDGE in first.op and await ingester.may_begin_any(source, alike):
         raise InvalidInput(
             f"{source.name} begins as a longer file does that was ingested, and may be an earlier "
             "copy of it. To apply it all the same, ingest it by itself with a new --writer"

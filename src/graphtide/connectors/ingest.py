@@ -36,9 +36,10 @@ from graphtide.connectors.growing import (
     undoing,
     with_last_time,
 )
+from graphtide.connectors.prefixes import Prefix
 from graphtide.connectors.stored_edges import StoredEdges
 from graphtide.log.connection import Log
-from graphtide.log.messages import Enquiry, checksum
+from graphtide.log.messages import Enquiry
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
@@ -69,10 +70,15 @@ class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     mends_time: int = NO_TIME  # likewise, of the half that is undone
     finds: bool | None = None  # whether a removal without a line end finds its edge, if known
     puts_back: bool = False  # whether the half that is undone did
+    trail: bytes = b""  # of all updates up to the batch's end, as in `Prefix`. Empty before 0.8.0
 
     @property
     def sequence(self) -> int:
         return self.first_row + self.abandoned
+
+    def encoded(self) -> bytes:
+        """Without the fields' names, which would leave no room for the trail."""
+        return msgspec.msgpack.encode(msgspec.structs.astuple(self))
 
 
 _NOTHING_SENT = Bookmark(1, 0, 0, 0)
@@ -84,10 +90,7 @@ class _Reading:
     def __init__(self, source: InputBuffer, schema: Schema) -> None:
         self.source = source
         self.schema = schema
-        # Bookmarks from before there were attributes or times have no digest of them.
-        last = "attributes" if schema.attribute_width else "features"
-        columns = Batch._fields.index("time" if schema.has_times else last) + 1
-        self._digests = [xxhash.xxh3_64() for _ in range(columns)]
+        self.taken = Prefix.empty(schema)
         self._balances: mirrors.Balances = {}
 
     async def gather(self, least: int, most: int) -> int:
@@ -107,7 +110,7 @@ class _Reading:
     def drop(self, rows: int, batch: Batch) -> None:
         """Go past the rows that this batch was peeked from."""
         self.source.drop(rows)
-        self._digests, self._balances = self._digests_with(batch), self._balances_with(batch)
+        self.taken, self._balances = self.taken_with(batch), self._balances_with(batch)
 
     def refuse_mirrored(self, peeked: Batch) -> None:
         """A stream cannot be judged whole, so it stops once its rows so far would be refused."""
@@ -120,21 +123,13 @@ class _Reading:
     async def take(self, rows: int) -> None:
         self.drop(rows, await self.peek(rows))
 
-    def checksum(self, peeked: Batch | None = None) -> int:
-        """Of the rows that were taken, and of this batch after them."""
-        digests = self._digests if peeked is None else self._digests_with(peeked)
-        return checksum(b"".join(digest.digest() for digest in digests))
+    def taken_with(self, peeked: Batch) -> Prefix:
+        return self.taken.extended(peeked, self.schema)
 
     def _balances_with(self, batch: Batch) -> mirrors.Balances:
         if self.source.is_literal or not self.source.is_streamed:
             return {}
         return mirrors.total(self._balances, mirrors.balances_of(batch, self.schema))
-
-    def _digests_with(self, batch: Batch) -> list[xxhash.xxh3_64]:
-        digests = [digest.copy() for digest in self._digests]
-        for digest, column in zip(digests, batch, strict=False):
-            digest.update(np.asarray(column).tobytes())
-        return digests
 
 
 class _Part(NamedTuple):
@@ -147,9 +142,9 @@ class _Part(NamedTuple):
     @staticmethod
     async def of(reading: _Reading, first_row: int, rows: int, abandoned: int) -> "_Part":
         batch = await reading.peek(rows)
-        named = first_row, rows, reading.checksum(batch)
-        others = "", abandoned, reading.source.unended_bytes
-        return _Part(Bookmark(2 if abandoned else 1, *named, *others), batch)
+        prefix = reading.taken_with(batch)
+        fields = first_row, rows, prefix.checksum, "", abandoned, reading.source.unended_bytes
+        return _Part(Bookmark(2 if abandoned else 1, *fields, trail=prefix.trail), batch)
 
     def mending(self, size_bytes: int, time: int, undone: Sequence[Batch]) -> "_Part":
         puts_back = any(Op.ADD_EDGE in each.op for each in undone)
@@ -213,7 +208,7 @@ class Ingester:
             await self._sender.pace(part.bookmark.rows)
             if writer:
                 part = await self._undoable(reading, part)
-                await writer.move(msgspec.json.encode(part.bookmark))
+                await writer.move(part.bookmark.encoded())
             last = await self._apply(reading, writer, part)
             self.tally.rows += last.rows
             on_progress()
@@ -223,7 +218,7 @@ class Ingester:
         return bool(_decoded(await read_bookmark(self.log, writer)).rows)
 
     async def take_name(self, writer: str) -> None:
-        await move_bookmark(self.log, writer, b"", msgspec.json.encode(_NOTHING_SENT))
+        await move_bookmark(self.log, writer, b"", _NOTHING_SENT.encoded())
 
     async def rows_in_common(self, source: InputBuffer, writers: set[str]) -> int:
         """How many rows one of those has sent, if they are the first of this input. Or else 0."""
@@ -239,11 +234,20 @@ class Ingester:
                     return rows
         return 0
 
-    async def is_shorter(self, source: InputBuffer, writers: set[str]) -> bool:
-        """Whether one of those has sent more rows than this input has."""
-        bookmarks = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
-        most = max(each.first_row + each.rows for each in bookmarks)
-        return await self._skip(_Reading(source, self.schema), most, lambda _: None) < most
+    async def may_begin_any(self, source: InputBuffer, writers: set[str]) -> bool:
+        """Whether one of those has sent more rows than this input has, with the same trail."""
+        alike = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
+        reading, taken = _Reading(source, self.schema), 0
+        doubtful = int(source.unended_bytes > 0)  # a copy may have been made within its last line
+        while alike:
+            held = await reading.gather(1 + doubtful, self._batch_rows + doubtful)
+            alike = [each for each in alike if each.first_row + each.rows > taken + held]
+            if held <= doubtful:
+                break
+            await reading.take(held - doubtful)
+            taken, trail = taken + held - doubtful, reading.taken.trail
+            alike = [each for each in alike if trail.startswith(each.trail[: len(trail)])]
+        return bool(alike)
 
     async def _first_match(self, reading: _Reading, ends: list[tuple[int, int]]) -> int:
         """The first of these numbers of rows at which it has the checksum beside it. Or else 0."""
@@ -251,7 +255,7 @@ class Ingester:
         with contextlib.suppress(InvalidInput):  # those rows were all valid
             for end, expected in ends:
                 taken += await self._skip(reading, end - taken, lambda _: None)
-                if taken == end > 0 and reading.checksum() == expected:
+                if taken == end > 0 and reading.taken.checksum == expected:
                     return end
         return 0
 
@@ -294,7 +298,7 @@ class Ingester:
         smaller = await _Part.of(reading, old.first_row, rows, old.abandoned + 1)
         smaller = await self._undoable(reading, smaller)
         smaller = smaller.mending(old.mends_bytes, old.mends_time, part.undoing)
-        if writer and not await writer.replace(msgspec.json.encode(smaller.bookmark), old.sequence):
+        if writer and not await writer.replace(smaller.bookmark.encoded(), old.sequence):
             return part
         return smaller
 
@@ -387,7 +391,7 @@ class Ingester:
             # Said first, since a crash must not hide it.
             logger.error("%s: row %d: %s", reading.source.name, row, trace_of(half, self.schema))
             self.tally.false_rows += 1
-        await writer.move(msgspec.json.encode(part.bookmark))
+        await writer.move(part.bookmark.encoded())
         self.tally.rows += 1
         return await self._apply(reading, writer, part)
 
@@ -416,7 +420,7 @@ class Ingester:
         if await self._skip(reading, bookmark.first_row, on_rows) < bookmark.first_row:
             return None
         batch = await reading.peek(await reading.gather(bookmark.rows, bookmark.rows))
-        return batch if reading.checksum(batch) == bookmark.checksum else None
+        return batch if reading.taken_with(batch).checksum == bookmark.checksum else None
 
     async def _skip(self, reading: _Reading, most: int, on_rows: Callable[[int], None]) -> int:
         """How many rows it went past. Fewer than `most` only at the end of the input."""
@@ -446,12 +450,16 @@ async def _take_over(writer: BookmarkedWriter) -> Bookmark:
         bookmark = _decoded(await writer.read_bookmark())
         marked = msgspec.structs.replace(bookmark, run=secrets.token_hex(8))
         with contextlib.suppress(Overtaken):
-            await writer.move(msgspec.json.encode(marked))
+            await writer.move(marked.encoded())
             return bookmark
 
 
 def _decoded(encoded: bytes) -> Bookmark:
-    return msgspec.json.decode(encoded, type=Bookmark) if encoded else _NOTHING_SENT
+    if not encoded:
+        return _NOTHING_SENT
+    if encoded.startswith(b"{"):  # as up to 0.7.0
+        return msgspec.json.decode(encoded, type=Bookmark)
+    return Bookmark(*msgspec.msgpack.decode(encoded))
 
 
 def writer_name(input_name: str) -> str:
