@@ -49,6 +49,9 @@ def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_C
         b"Edges by src and dst and time\nsrc,dst\n1,2\n3,4\n",
         b"Follows\n1,2\n3,4\n",
         b"# source,target\n1,2\n3,4\n",
+        b"# buyer,listing\n1,2\n3,4\n",
+        b"# row,col\n1,2\n3,4\n",
+        b"# topic,author\n1,2\n3,4\n",
         b"# node1\tnode2\n1\t2\n3\t4\n",
         b'src,dst,note\n1,2,"Ann\n12, High St, Leeds"\n3,4,x\n',
         b"# my graph\n1 2\n3 4\n",
@@ -97,6 +100,13 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"# target, source\n2,1\n", "comments leave in doubt"),
         (b"# target,source\n2,1\n", "comments leave in doubt"),
         (b"# Ziel;Quelle\n2;1\n", "comments leave in doubt"),
+        (b"# Ziel Quelle\n2 1\n", "comments leave in doubt"),
+        (b"# destination,origin\n2,1\n", "comments leave in doubt"),
+        (b"# target_id,user\n2,1\n", "comments leave in doubt"),
+        (b"# ToNodeId\tFromNodeId\n2\t1\n", "comments leave in doubt"),
+        (b"# tonode,fromnode\n2,1\n", "comments leave in doubt"),
+        (b"# node_to node_from\n2 1\n", "comments leave in doubt"),
+        (b"0 1\n30 31\n", "could be a header or data"),
         (b"# to from\n2 1\n", "comments leave in doubt"),
         (b"# follows, exported today\n0,1\n30,31\n", "could be a header or data"),
         (b"src;dst\n40;41\n42;43\n82;84\n", "totals"),
@@ -142,6 +152,24 @@ def test_users_say_which_columns_mean_what(
     choices = ColumnChoices.of({"id": [ids], "features": [features]}, ["is_active", "src", "fold"])
     batch = read(tmp_path / "vertices.csv", content, choices)
     assert (batch.src.tolist(), batch.features.tolist()) == ([0, 1], [[1, 2], [3, 4]])
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"# Undirected graph\n0 1\n0 2\n",
+        b"% the karate club, 34 nodes\n0\t1\n0\t2\n",
+        b"# row,col\n0,1\n0,2\n",
+        b"# from node, to node\n0,1\n0,2\n",
+    ],
+)
+def test_a_commented_list_may_begin_with_the_edge_0_1(tmp_path: Path, content: bytes) -> None:
+    assert read(tmp_path / "0.txt", content).dst.tolist() == [1, 2]
+
+
+def test_small_ids_may_be_the_sums_of_those_above(tmp_path: Path) -> None:
+    content = b"name,src,dst\nann,1,2\nbob,2,3\ncarol,3,5\n"
+    assert read(tmp_path / "0.csv", content).dst.tolist() == [2, 3, 5]
 
 
 def test_a_first_row_of_values_is_no_header(tmp_path: Path) -> None:

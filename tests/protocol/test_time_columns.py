@@ -255,9 +255,25 @@ def test_a_price_and_a_quantity_are_no_year_and_month() -> None:
     assert as_table(edges("price_cents", [1999]).append_column("quantity", [[1]])) == [NO_TIME]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="each batch is judged by itself")
-def test_one_number_among_many_does_not_make_a_column_of_times(tmp_path: Path) -> None:
-    pq.write_table(edges("x", [1_500_000_000, *range(1, 100)]), path := tmp_path / "edges")
+def test_an_unnamed_index_of_large_numbers_has_ids(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_280_472_000, 1_380_472_001])
+    frame.to_csv(path := tmp_path / "0.csv")
+    assert read(path, TIMED).time.tolist() == [NO_TIME] * 3
+    assert as_table(frame) == as_parquet(pa.table(frame), tmp_path) == [NO_TIME] * 3
+
+
+@pytest.mark.parametrize("first", ["1500000000", "2020", "2020-01-31"])
+def test_one_number_among_many_does_not_make_a_column_of_times(first: str, tmp_path: Path) -> None:
+    table = edges("x", [first, *map(str, range(1, 100))]).append_column("y", [[1] * 100])
+    pq.write_table(table, path := tmp_path / "edges")
     with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
         source.fill(1)
         assert source.peek(1, TIMED).time.tolist() == [NO_TIME]
+
+
+def test_times_that_begin_late_in_a_file_are_noticed(tmp_path: Path) -> None:
+    pq.write_table(edges("x", [None] * 2000 + [1_500_000_000]), path := tmp_path / "edges")
+    with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
+        source.drop(source.fill(2001) - 1)
+        with pytest.raises(InvalidInput, match="x holds dates or times"):
+            source.peek(1, TIMED)

@@ -184,7 +184,7 @@ def read_piece(piece: FilePiece, schema: Schema) -> Iterator[Batch]:
     with _open(piece.path, piece.choices) as file:
         for rows in filter(len, file.read(piece.row_groups, first_row)):
             try:
-                batch = _as_batch(with_our_names(rows), piece, schema, file.is_timed)
+                batch = _as_batch(with_our_names(rows), piece, schema, file)
             except InvalidRow as bad:
                 raise InvalidRow(first_row + bad.row, bad.reason) from None
             yield batch
@@ -334,7 +334,7 @@ def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
     return not_numbers(name, found)
 
 
-def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema, is_timed: bool) -> Batch:
+def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema, file: TableFile) -> Batch:
     if (
         piece.table == "vertices" and "features" not in rows.column_names
     ):  # of a type that has no features
@@ -343,7 +343,7 @@ def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema, is_timed: bool) 
         op = Op.SET_FEATURES if piece.table == "vertices" else Op.ADD_EDGE
         reason = f"op can only be {op.name.lower()} here: apply a history with `graphtide ingest`"
         refuse_rows(ops(rows) != op, reason)
-    updates = updates_from_table(rows, schema, is_timed)
+    updates = updates_from_table(rows, schema, file.is_timed, file.head)
     if schema.is_typed:
         updates = dataclasses.replace(updates, kind=piece.type, type=piece.type)
     return check(updates, schema)

@@ -284,7 +284,7 @@ class _Table:
             if self.choices.has_moments:  # or it would be taken for a time that is not used
                 table = table.drop([x for x in table.column_names if x.strip().lower() == "at"])
             try:
-                updates = updates_from_table(table, schema, self.file.is_timed)
+                updates = updates_from_table(table, schema, self.file.is_timed, self.file.head)
                 columns = our_names(table.column_names)
                 batch = check(self._typed_by_folder(updates, columns, schema), schema)
                 self.folder.require_agreement(batch, schema)

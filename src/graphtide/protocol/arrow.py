@@ -64,10 +64,13 @@ def written_updates(given: Any, schema: Schema) -> Updates:
     return updates
 
 
-def updates_from_table(given: Any, schema: Schema, is_timed: bool = False) -> Updates:
+def updates_from_table(
+    given: Any, schema: Schema, is_timed: bool = False, head: pa.Table | None = None
+) -> Updates:
     """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`.
 
-    It `is_timed` if it is part of a file whose column `time` is known not to be empty.
+    It `is_timed` if it is part of a file whose column `time` is known not to be empty. The `head`
+    has that file's first rows.
     """
     table = with_our_names(as_table(given, noticed_columns(schema.has_times)))
     op, names = ops(table), table.column_names
@@ -85,9 +88,10 @@ def updates_from_table(given: Any, schema: Schema, is_timed: bool = False) -> Up
         refuse_unused(names, schema)
     time = times(table, "time", is_copy) if schema.has_times and "time" in names else None
     if schema.has_times and time is None:
-        refuse_unused_times(table.select(unused), is_copy)
+        refuse_unused_times(table.select(unused), is_copy, head)
     elif time is not None and not is_timed and np.isnat(time).all():
-        refuse_unused_times(table.select(unused), op == Op.ADD_EDGE)  # removals mean the oldest
+        # A removal without a time means the oldest copy.
+        refuse_unused_times(table.select(unused), op == Op.ADD_EDGE, head)
     kind: Names | None = None
     if "kind" in names:
         kind = (_names if schema.is_typed else integers)(table, "kind", is_edge)

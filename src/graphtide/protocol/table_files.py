@@ -25,6 +25,7 @@ from graphtide.protocol.totals import without_totals
 from graphtide.protocol.unused_columns import watched_names
 
 _TEXT_ROW_BYTES = 16  # a guess, for sharing out files whose rows have not been counted
+_HEAD_ROWS = 1000
 _DECIMAL_COMMAS = r"^\s*([-+]?\d+\s+)*[-+]?\d+,\d+(\s+[-+]?\d+(,\d+)?)*\s*$"
 
 
@@ -59,6 +60,7 @@ class TableFile(ABC):
         )
         self._unused = [x for x in found if x.name not in used and x.name not in self._spoken_for]
         self.is_timed = False  # until a row has been read that has a time
+        self.head: pa.Table | None = None  # the first rows that were read
         self._hidden = hidden_indexes(found, rows or 0, used)
         self._needed = self._names_to_read(choices.has_times)
 
@@ -78,6 +80,7 @@ class TableFile(ABC):
                 named = self._named(table, first_row)
             except InvalidRow as bad:
                 raise InvalidRow(first_row + bad.row, bad.reason) from None
+            self.head = self.head or named[:_HEAD_ROWS]
             yield named
             first_row += len(table)
 

@@ -13,6 +13,7 @@ from functools import partial
 from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
+from graphtide.protocol.change_markers import words_of
 from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.time_texts import LIKE_A_DATE
@@ -29,8 +30,8 @@ _DECIMAL_COMMA = re.compile(r"\s*[-+]?\d+(,\d+)?\s*")
 _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
 _YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
-_SOURCE = re.compile(r"\W*(from|src|source)", re.I)
-_TARGET = re.compile(r"\W*(to|dst|dest|target|tgt|sink)", re.I)
+_SOURCES = ("from", "src", "source", "origin", "quelle")
+_TARGETS = ("to", "dst", "dest", "destination", "target", "tgt", "sink", "ziel")
 _HOW_TO_SAY = (
     "Say which with --header or --no-header, or for --graph with header = true or false in "
     "columns.toml"
@@ -228,11 +229,7 @@ def _is_header(first: _Line, rows: list[_Line], texts: list[str], choices: Colum
     cells = [each.strip() for each in first.cells]
     cells = cells if _NUMBER.fullmatch(cells[0]) else cells[1:]
     counts_up = bool(cells) and cells == [str(each) for each in range(len(cells))]
-    is_named_above = any(
-        choices.names_a_key(each.cells) or _has_source_first(each.cells)
-        for each in _comments(texts[: first.first])
-        if each.shape == first.shape
-    )
+    is_named_above = any(_is_heading(x, first, choices) for x in _comments(texts[: first.first]))
     is_unlike_rows = choices.counts_rows and _are_labels(first, rows)
     columns = zip(
         *(each.cells for each in (first, *rows) if each.shape == first.shape), strict=True
@@ -262,24 +259,26 @@ def _are_labels(first: _Line, rows: list[_Line]) -> bool:
     return bool(rows) and is_alone and len(set(first.cells)) == len(first.cells)
 
 
-def _has_source_first(names: list[str]) -> bool:
-    """As in SNAP's FromNodeId and ToNodeId. Names such as node1 and node2 have no other order."""
-    are_alike = len({re.sub(r"[\d\s]", "", each) for each in names}) == 1
-    are_letters = "".join(map(str.strip, names[:2])).lower() in ("uv", "ij")
-    return len(names) > 1 and (are_alike or are_letters or bool(_SOURCE.match(names[0])))
+def _is_heading(comment: _Line, first: _Line, choices: ColumnChoices) -> bool:
+    """Whether it takes a header's place: it names the columns, or is above a plain edge list."""
+    if first.shape == (SPACES, 2) and first.numbers == 2:
+        return True
+    are_names = not comment.values and len({len(each.split()) for each in comment.cells}) == 1
+    return comment.shape == first.shape and (are_names or choices.names_a_key(comment.cells))
 
 
-def _may_have_source_last(comment: _Line, row: _Line) -> bool:
-    """Any two words split at spaces, so there only the second's meaning shows a header."""
-    names = comment.cells
-    if len(names) != 2 or len(row.cells) != 2 or _has_source_first(names):
+def _has_source_last(comment: _Line, row: _Line) -> bool:
+    """Names that say nothing of direction, such as buyer and listing, leave the source first."""
+    if len(comment.cells) != 2 or len(row.cells) != 2:
         return False
-    are_names = not comment.values and all(each.split() == [each] for each in names)
-    is_header = are_names and comment.separator == row.separator != SPACES
-    is_a_pair = comment.separator != SPACES or _TARGET.match(names[0])  # and not "open source"
-    return is_header or bool(
-        is_a_pair and _SOURCE.match(names[1]) and len(names[1].split()) == len(names[0].split())
-    )
+    first, second = map(words_of, comment.cells)
+    if len(first) == len(second):
+        pairs = zip(first, second, strict=True)
+        if any(a.startswith(_TARGETS) and b.startswith(_SOURCES) for a, b in pairs):
+            return True
+    # One such word is not enough in what may be prose, such as "open source".
+    are_names = comment.separator != SPACES and all(len(x.split()) == 1 for x in comment.cells)
+    return are_names and bool(set(first) & set(_TARGETS) or set(second) & set(_SOURCES))
 
 
 def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
@@ -306,7 +305,7 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
         return list(min(best))
     is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
     if choices.has_header is not False:
-        is_reversed |= any(_may_have_source_last(each, first) for each in _comments(texts))
+        is_reversed |= any(_has_source_last(each, first) for each in _comments(texts))
     if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"

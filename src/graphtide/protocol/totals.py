@@ -9,8 +9,7 @@ import pyarrow.compute as pc
 
 from graphtide.protocol.errors import InvalidInput
 
-_LABEL = re.compile(rb"\W*((grand|sub)\W?)?(totals?|sum)\W*", re.I)
-_WORDS = re.compile(rb"\D{3,}")
+_LABEL = re.compile(rb"\W*((grand|sub)\W?)?(totals?|sum(me)?)\W*", re.I)
 _LEAST_SUM = 40  # smaller ids are the sums of those above them by chance too often
 
 
@@ -40,8 +39,7 @@ def without_totals(
         is_total = rows > 1 and (not ids or is_alone or has_subtotals or are_totals.all())
     else:
         is_sum = len(ids) > 1 and rows > 2 and (sums == 2 * last).all()
-        is_labelled = bool(_WORDS.fullmatch(own)) and own not in others
-        is_total = is_sum and (is_labelled or last.min() >= _LEAST_SUM)
+        is_total = is_sum and last.min() >= _LEAST_SUM
     if is_total:
         raise InvalidInput(
             "its last row looks like the totals of the others: remove it. If it is a row like "

@@ -49,19 +49,34 @@ def refuse_marked_rows(unused: pa.Table, adds_edge: Bools, sets_features: Bools)
                 raise InvalidRow(row, complaint(name, bytes(cell).decode(errors="replace")))
 
 
-def refuse_unused_times(unused: pa.Table, lacks_time: Bools) -> None:
-    """Raise `InvalidInput` if one of these columns may have the times of those rows."""
+def refuse_unused_times(unused: pa.Table, lacks_time: Bools, head: pa.Table | None = None) -> None:
+    """Raise `InvalidInput` if one of these columns may have the times of those rows.
+
+    A few cells can look like times by chance, so they are judged with the `head` of their file.
+    """
     table, texts = watched(unused, with_times=True), list[tuple[str, pa.ChunkedArray]]()
+    more = watched(head, with_times=True) if head and len(head) > len(unused) else pa.table({})
     for field, column in zip(table.schema, table.columns, strict=True):
         if _may_hold_times(field.type) and lacks_time.any():
             text = pa.chunked_array(map(_as_text, column.chunks)).filter(lacks_time)
-            is_typed = is_moment(_value_type(field.type)) and text.null_count < len(text)
-            if is_typed or are_times(field.name, text):
+            if is_moment(_value_type(field.type)) and text.null_count < len(text):
                 raise InvalidInput(complaint_about_time(field.name))
             texts.append((field.name, text))
+    for name in _with_times(texts):
+        if name in _with_times([(x, _extended(text, more, x)) for x, text in texts]):
+            raise InvalidInput(complaint_about_time(name))
+
+
+def _with_times(texts: list[tuple[str, pa.ChunkedArray]]) -> Iterator[str]:
+    yield from (name for name, text in texts if are_times(name, text))
     for (name, first), (_, second) in pairwise(texts):
         if are_years_and_months(name, first, second):
-            raise InvalidInput(complaint_about_time(name))
+            yield name
+
+
+def _extended(text: pa.ChunkedArray, more: pa.Table, name: str) -> pa.ChunkedArray:
+    chunks = more[name].chunks if more.column_names.count(name) == 1 else ()
+    return pa.chunked_array([*text.chunks, *(_as_text(x).cast(text.type) for x in chunks)])
 
 
 def _is_watched(name: str, found: pa.DataType, with_times: bool = False) -> bool:
