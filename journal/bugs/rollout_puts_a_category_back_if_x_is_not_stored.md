@@ -1,4 +1,4 @@
-# A rollout puts a category back if x is not stored (open)
+# A rollout put a category back if x is not stored (partly open)
 
 **Found by.** The tester of the fixes for the operator's tools.
 
@@ -6,6 +6,15 @@
 
 **Cause.** Such an `x` is not in the row, so only the old row tells the category, and the cluster does not have the old table.
 
-**Fix.** None yet. Write those vertices again. Storing `x` would change the width that such models' writers send. Matching old rows to categories by a majority would be a guess.
+**Fix.** The same vertices must share rows in the cluster and in the folder, field by field. If they do not, either may be the newer, so the rollout is refused. `--unchecked` takes the folder's.
+Where no two of the folder's vertices share a row, `x` is an id and no category, and rows are replaced as before.
 
-**Test.** `test_a_written_category_is_kept_though_x_is_not_stored`, which is expected to fail, in `tests/pyg/test_integer_features.py`.
+**What is left.** If every vertex of a category was given one and the same other row, which no other vertex has, the same vertices still share rows. A vertex that is alone in its category is the likeliest case.
+The stored rows are then those of a cluster whose old table had that row for the first category, so no rule on the rows can tell.
+
+**Tests.** In `tests/pyg/test_integer_features.py`: `test_a_rollout_stops_if_categories_that_are_not_stored_differ`, `test_each_field_that_is_not_stored_is_compared_by_itself`, and an expected failure for what is left.
+
+**Cost.** A folder with newer categories than the cluster's needs `--unchecked`. The command hashes two rows for each vertex and field, and holds 24 bytes for each. Not timed.
+
+**Options.** Storing `x` would close the rest, but change the width that such models' writers send. Matching old rows to categories by a majority would be a guess.
+A hash of each category's row in the model's file would close it for plain lookups, but not for bags, and make the file grow with its tables. Not tried.

@@ -142,14 +142,15 @@ def of_0_4_0(*parts, tables=None):
     return schema
 
 
-def rolled_out(new, old, *stored):
+def rolled_out(new, old, *stored, is_checked=True):
     """The features that were stored in these parts, once the saved graph has been rolled out."""
     require_same_graph(new, as_read_by(old, old))
-    rows = TableRows(Path("graph"), new, old.conventions)
+    rows = TableRows(Path("graph"), new, old.conventions, is_checked=is_checked)
     empty = check(Updates(Op.ADD_EDGE, [0], [0]), new)
     given = route(next(rows.batches(), empty), 1, widths=Widths.of(new))[0]
-    [part] = rows.replacing([Features(IDS, np.hstack(stored).astype(np.float32))], given)
-    return part.features
+    features = np.hstack(stored).astype(np.float32)
+    parts = [Features(IDS[some], features[some]) for some in (slice(1), slice(1, None))]
+    return np.vstack([part.features for part in rows.replacing(parts, given)])
 
 
 @pytest.mark.parametrize("is_the_cluster_old", [False, True])
@@ -274,15 +275,59 @@ def test_a_file_of_today_says_if_x_does_not_choose_the_rows_that_vertices_share(
     assert np.array_equal(rolled_out(new, new, *written), np.hstack(written))
 
 
+@pytest.mark.parametrize("is_the_file_old", [False, True])
+def test_a_rollout_stops_if_categories_that_are_not_stored_differ(is_the_file_old):
+    first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
+    data = example()
+    data.x[:, 0] = torch.arange(COUNT) % 3
+    old, new = exported(first, data), exported(second, data)
+    if is_the_file_old:
+        new = new._replace(conventions=tuple(x for x in new.conventions if x[0] != "lookups"))
+    stored, saved = first.rows[data.x[:, 0]], second.rows[data.x[:, 0]]
+    stored[5] = 0
+    assert np.array_equal(rolled_out(new, old, stored), saved)
+    for category in (1, 9):
+        stored[0] = first.rows[category]
+        with pytest.raises(InvalidInput, match=r"vertex 0 and vertex \d+ share a row"):
+            rolled_out(new, old, stored)
+    assert np.array_equal(rolled_out(new, old, stored, is_checked=False), saved)
+
+
+def test_each_field_that_is_not_stored_is_compared_by_itself():
+    def rows(model, x):
+        return model.table(x[:, :2]).flatten(1)
+
+    first, second = (Model(lambda m, x: [rows(m, x)]) for _ in range(2))
+    data = example()
+    data.x[:, 0], data.x[:, 1] = torch.arange(COUNT), torch.arange(COUNT) % 2
+    old, new = exported(first, data), exported(second, data)
+    stored = rows(first, data.x).detach()
+    stored[:3, :4] = 0.5  # such as a mean for new vertices, in place of rows of their own
+    assert np.array_equal(rolled_out(new, old, stored), rows(second, data.x).detach())
+    stored[0, 4:] = stored[1, 4:]
+    with pytest.raises(InvalidInput, match="share a row"):
+        rolled_out(new, old, stored)
+
+
+def test_a_row_that_x_does_not_choose_alone_is_not_taken_from_another_vertex():
+    def rows(model, x):
+        return model.table(x[:, 0] + torch.arange(COUNT) % 2 * 5)
+
+    first, second = (Model(lambda m, x: [x.float(), rows(m, x)]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    with pytest.raises(InvalidInput, match="has no one row for it"):
+        rolled_out(new, old, written := data.x.roll(1, 0), rows(first, written).detach())
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="journal/bugs/rollout_puts_a_category_back_if_x_is_not_stored.md",
 )
-def test_a_written_category_is_kept_though_x_is_not_stored():
+def test_a_category_that_was_written_to_all_of_another_is_kept_though_x_is_not_stored():
     first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
     old, new = exported(first, data := example()), exported(second, data)
-    written = data.x[:, 0].roll(1)
+    written = torch.where(data.x[:, 0] == data.x[0, 0], 9, data.x[:, 0])
     assert np.array_equal(rolled_out(new, old, first.rows[written]), second.rows[written])
 
 

@@ -40,6 +40,8 @@ class ChosenRows:
         while wanted and (features := next(batches, None)) is not None:
             features = features[features[:, self._table].any(axis=1)]  # a backup's may be unset
             places = {each: place for place, each in enumerate(self._categories(features))}
+            if len(np.unique(features[:, self._table], axis=0)) > len(places):
+                break  # more than x chooses the row, so another vertex's would be wrong
             for category in wanted & places.keys():
                 self._rows[category] = features[places[category], self._table].copy()
                 wanted.remove(category)

@@ -19,7 +19,7 @@ import secrets
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
-from itertools import chain
+from itertools import accumulate, chain, pairwise
 from pathlib import Path
 from typing import NoReturn
 
@@ -32,6 +32,7 @@ from graphtide.cluster.chosen_rows import ChosenRows, may_be_chosen
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
+from graphtide.cluster.shared_rows import SharedRows
 from graphtide.cluster.table_files import require_own_rows, tables_by_type, trained_columns
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
@@ -54,6 +55,7 @@ from graphtide.protocol.compatibility import OLD_COLUMNS
 from graphtide.protocol.conventions import (
     LOOKUPS,
     Conventions,
+    X,
     lookups_of,
     may_hide_x,
     of_tables,
@@ -102,12 +104,19 @@ class TableRows:
             is_known = parts_of(held, names[type]) and type not in self._unsure
             if is_known and (columns[:first].any() or not columns[first:].all()):
                 raise InvalidInput(f"the graph has its tables in other columns. {OLD_COLUMNS}")
+        sources = {type: parts_of(model.conventions, names[type]) for type in types}
+        with_x = {type for type in types if any(each.source == X for each in sources[type])}
         self._chosen = {
             type: [
                 ChosenRows(each, partial(self._features_of, type))
-                for each in lookups_of(model.conventions, name)
+                for each in lookups_of(model.conventions, names[type])
             ]
-            for type, name in names.items()
+            for type in with_x
+        }
+        self._shared = {
+            type: [SharedRows(each) for each in self._chosen_columns(type)]
+            for type in types.keys() - with_x
+            if is_checked
         }
         self._undeclared = {type for type in types if is_checked and self._may_hide_lookups(type)}
 
@@ -155,6 +164,13 @@ class TableRows:
         for first in range(0, len(missing), size):
             some = missing[first : first + size]
             yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
+        for shared in chain.from_iterable(self._shared.values()):
+            if pair := shared.disagreement():
+                raise InvalidInput(
+                    f"{' and '.join(map(self._name, pair))} share a row of a table in only one of "
+                    f"the cluster and {self._folder}, so the two differ on a category. Export and "
+                    "save with the x that was last written, or add --unchecked to take the folder's"
+                )
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -171,14 +187,26 @@ class TableRows:
                     "from 0.6.0 or earlier, does not say whether x chooses a row of a table. "
                     "Export it again, or add --unchecked to take each row as the folder has it"
                 )
-        for rows in self._chosen[type]:
+        for shared in self._shared.get(type, ()):
+            shared.note(ids, stored, given)
+        for rows in self._chosen.get(type, ()):
             if len(lacking := np.flatnonzero(rows.choose(stored, given))):
                 category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
                 raise InvalidInput(
                     f"the category {category} in the x of {self._name(ids[lacking[0]])} chooses a "
-                    f"row of a table, and no vertex in {self._folder} has a row for it. Export "
-                    "with an example that has it, or set that row to zeros"
+                    f"row of a table, and {self._folder} has no one row for it. Export with an "
+                    "example in which that vertex has it, or set that row to zeros"
                 )
+
+    def _chosen_columns(self, type: int) -> list[slice]:
+        """By each category. A file from 0.7.0 or earlier does not say, so each table may be one."""
+        record, name = self._schema.conventions, self._schema.type_names[type]
+        if topic(LOOKUPS, name) in dict(record):
+            return [slice(each.start, each.stop) for each in lookups_of(record, name)]
+        widths, is_trained = table_widths(record, name), self._columns[type]
+        if not is_trained[(first := len(is_trained) - sum(widths)) :].all():  # x is among them
+            return []
+        return [slice(*each) for each in pairwise(accumulate(widths, initial=first))]
 
     def _may_hide_lookups(self, type: int) -> bool:
         record, name = self._schema.conventions, self._schema.type_names[type]

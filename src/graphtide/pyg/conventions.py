@@ -70,8 +70,7 @@ def _features(layout: Layout) -> Iterator[tuple[str, str]]:
 
 
 def _lookups(layout: Layout) -> Iterator[tuple[str, str]]:
-    """Where x is not stored, nothing tells a vertex's category but its row."""
-    for type in filter(layout.choices.with_x.__contains__, layout.example.counts):
+    for type in layout.example.counts:
         found, first = [], 0
         for name, width in layout.widths(type).items():
             for start, stop, by in layout.choices.lookups.get((type, name), ()):
