@@ -22,9 +22,10 @@ import msgspec
 
 from graphtide.log.binding import Binding
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
-from graphtide.log.nats.key_listing import listed_keys
+from graphtide.log.nats.key_listing import DELETION_KEY, Deletion, listed_keys
 from graphtide.log.nats.streams import (
     BARRIER_KEY,
+    EXPECTED_HEADER,
     PATIENCE_S,
     REGISTRY,
     Conflict,
@@ -106,6 +107,9 @@ class Registry:
 
         await change_record(self, _DELETED_KEY, _as_prefixes, with_these)
         for key in keys:
+            if (pattern := _pattern(key)) != key:
+                doomed = await self._listed(pattern, revision)
+                await self.put(DELETION_KEY, Deletion.encode(pattern, revision, doomed))
             await _insist(functools.partial(self._delete, key, revision))
             await self._barrier()  # so that log nodes can tell who has seen it: see `inspection`
 
@@ -128,17 +132,18 @@ class Registry:
 
     async def put(self, key: str, value: bytes) -> int:
         """Set a key, and return the new revision."""
-        return await self._write(key, value, {_ID_HEADER: secrets.token_hex(12)})
+        headers = {_ID_HEADER: secrets.token_hex(12)}
+        try:  # so that a new key is not taken to have replaced a lost one: see `inventory`
+            return await self._write(key, value, headers | {EXPECTED_HEADER: "0"})
+        except Conflict:
+            return await self._write(key, value, headers)
 
     async def compare_and_set(self, key: str, value: bytes, revision: int) -> int | None:
         """Set a key if it is at `revision` (0: never set). Returns the new revision, or None.
 
         None means that the key has moved on to another value, perhaps by way of this one.
         """
-        headers = {
-            _ID_HEADER: secrets.token_hex(12),
-            "Nats-Expected-Last-Subject-Sequence": str(revision),
-        }
+        headers = {_ID_HEADER: secrets.token_hex(12), EXPECTED_HEADER: str(revision)}
         while True:
             if not revision:  # the leader judges by its own copy, so wait until that is verified
                 await self._listed(key)

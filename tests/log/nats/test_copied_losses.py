@@ -1,15 +1,21 @@
 """Real servers, several of which lack the same records, as after one has copied another's loss."""
 
 import asyncio
+import re
 
 import msgspec
 import pytest
 
+from graphtide.log.connection import connect
 from graphtide.log.cuts import LOG_START_KEY
 from graphtide.log.nats.server.disk import TRUST_FILE
+from graphtide.log.nats.server.raft import hand_over_streams
+from graphtide.log.nats.streams import BARRIER_KEY, REGISTRY
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import if_answered
 from tests.log.failures import History
 from tests.log.nats.test_holes import records_missing, stop_cleanly, until_all_verified, until_whole
+from tests.log.nats.test_wrong_disks import until_status_says
 from tests.log.rig import NODES, LogCluster
 from tests.log.sequencer.test_trimming import trim_behind
 
@@ -82,21 +88,59 @@ def test_two_such_copies_wait_for_the_third_or_an_operator(tmp_path, does_return
     run_patiently(tmp_path, scenario)
 
 
-@pytest.mark.xfail(reason="the registry's copies are compared only with each other", strict=False)
+async def put_in_an_old_block(registry):
+    await registry.put("kept", b"a value to lose")
+    for _ in range(5):  # so that it is in an older block, and in no Raft log
+        await registry.put("large", bytes(4 << 20))
+
+
+def lose_the_key(folder):
+    for block in folder.rglob("streams/registry/msgs/1.blk"):
+        block.write_bytes(block.read_bytes().replace(b"to lose", b"is lost"))
+
+
 def test_copies_that_all_lack_a_key_of_the_registry_are_not_verified(tmp_path):
     async def scenario(cluster, history):
-        registry = Registry(history.log)
-        await registry.put("kept", b"a value to lose")
-        for _ in range(5):  # so that it is in an older block, and in no Raft log
-            await registry.put("large", bytes(4 << 20))
+        await put_in_an_old_block(registry := Registry(history.log))
         await until_all_verified(cluster)
         for node in NODES:
             await stop_cleanly(cluster, node)
-        for block in tmp_path.rglob("streams/registry/msgs/1.blk"):
-            block.write_bytes(block.read_bytes().replace(b"to lose", b"is lost"))
+        lose_the_key(tmp_path)
         cluster.start(*NODES)
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(until_all_verified(cluster), 30)
+        await until_status_says(cluster, "a whole copy of registry")
+        for node in NODES:
+            (tmp_path / node / TRUST_FILE).touch()
+        assert await registry.get("kept") is None
+
+    run_patiently(tmp_path, scenario)
+
+
+def test_a_short_copy_is_not_elected_though_its_logs_are_the_longest(tmp_path):
+    """It would pass its loss on to the node that was away."""
+    short, sound, away = NODES
+
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        cluster.kill(away)
+        await put_in_an_old_block(registry := Registry(history.log))
+        own = await connect([cluster.urls[0]], cluster.token)
+        while not (health := await if_answered(REGISTRY.health(own))) or health.leader != short:
+            hand_over_streams(own, [short])
+            await asyncio.sleep(1)
+        cluster.kill(sound)
+        await if_answered(REGISTRY.append(own, BARRIER_KEY, b""))
+        await own.close()
+        await stop_cleanly(cluster, short)
+        lose_the_key(tmp_path / short)
+        (output := tmp_path / f"{short}-logserver.log").write_text("")
+        cluster.start(*NODES)
+        await until_all_verified(cluster)
+        before_refill, _ = output.read_text().split("discarding this copy", 1)
+        assert not re.search("new stream leader.*registry", before_refill)
+        assert "lacks records" not in (tmp_path / f"{away}-logserver.log").read_text()
+        assert (await registry.get("kept")).value == b"a value to lose"
 
     run_patiently(tmp_path, scenario)
 

@@ -9,9 +9,43 @@ import asyncio
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
+import msgspec
+import xxhash
+
 from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.rpc import answering
+
+DELETION_KEY = "deletion"
+
+_MOST_LISTED_KEYS = 100_000
+
+
+class Deletion(msgspec.Struct, array_like=True):
+    """Names the keys that are about to go with a prefix: see `server.inventory`."""
+
+    subjects: str  # a pattern
+    revision: int
+    keys: list[int]  # by `key_hash`
+
+    @classmethod
+    def encode(cls, pattern: str, revision: int, keys: list[str]) -> bytes:
+        """The value of `DELETION_KEY`, given what `listed_keys` has returned."""
+        if len(keys) >= _MOST_LISTED_KEYS:
+            return b""
+        hashes = [key_hash(f"{REGISTRY.name}.{key}") for key in keys]
+        return msgspec.msgpack.encode(cls(f"{REGISTRY.name}.{pattern}", revision, hashes))
+
+    @classmethod
+    def decode(cls, body: bytes) -> "Deletion | None":
+        try:
+            return msgspec.msgpack.decode(body, type=cls)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return None
+
+
+def key_hash(subject: str) -> int:
+    return xxhash.xxh3_64_intdigest(subject.encode())
 
 
 def vouching_for_keys(

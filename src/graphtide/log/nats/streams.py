@@ -25,6 +25,7 @@ _API_PATIENCE_S = 2.0
 _WRONG_LAST_SEQUENCE = {10071, 10164}  # JetStream's error codes
 _NO_SUCH_RECORD = 10037
 SCAN_BYTES = 4 << 20
+EXPECTED_HEADER = "Nats-Expected-Last-Subject-Sequence"
 
 
 class Conflict(Exception):

@@ -15,13 +15,14 @@ import secrets
 import shutil
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 
 from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, DiskSpace, held_bytes
 from graphtide.log.messages import checksum
 from graphtide.log.nats.server import files
 from graphtide.log.nats.server.accounts import ACCOUNT
+from graphtide.log.nats.server.inventory import short_groups, stream_of
 from graphtide.log.nats.server.quorum import META_GROUP, StoredGroup
 from graphtide.log.nats.server.scrub import Scrubber
 from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT
@@ -30,6 +31,8 @@ TRUST_FILE = "trust-this-disk"
 RESERVE_BYTES = 16 << 20
 ROOM_TO_START_BYTES = 8 << 20
 IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first refused
+
+_SHORT_MARK = "short."  # followed by a Raft group. The file is empty, so it needs no room.
 
 
 class LogDisk:
@@ -68,6 +71,30 @@ class LogDisk:
 
     def raise_terms(self, terms: Mapping[str, int]) -> None:
         files.raise_terms(self._groups, terms)
+
+    def take_inventory(self) -> dict[str, str]:
+        """The streams that have lost records, by Raft group. The server must be stopped.
+
+        They are marked, since the server's next snapshot will no longer list those records.
+        """
+        for group in short_groups(self._groups, self._streams / ACCOUNT / "streams"):
+            _mark(self._streams / f"{_SHORT_MARK}{group}")
+        return self._marked_short()
+
+    def mark_short(self, streams: Collection[str]) -> dict[str, str]:
+        """Mark these streams and no others, and return them by Raft group."""
+        for group in self._groups.glob("*/"):
+            mark = self._streams / f"{_SHORT_MARK}{group.name}"
+            if group.name != META_GROUP and {stream_of(group), group.name} & set(streams):
+                _mark(mark)
+            else:
+                mark.unlink(missing_ok=True)
+        return self._marked_short()
+
+    def _marked_short(self) -> dict[str, str]:
+        """A group whose stream is unknown stands for it."""
+        groups = _marks(self._streams, _SHORT_MARK)
+        return {group: stream_of(self._groups / group) or group for group in groups}
 
     def scrubber(self) -> Scrubber:
         return Scrubber(self._streams / ACCOUNT / "streams", self._groups)
@@ -161,6 +188,19 @@ class LogDisk:
 
 def is_out_of_room(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def _mark(path: Path) -> None:
+    path.touch(0o600)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+def _marks(folder: Path, prefix: str) -> list[str]:
+    return [path.name.removeprefix(prefix) for path in folder.glob(f"{prefix}*")]
 
 
 def _room_for_next_snapshot(folder: Path) -> int:

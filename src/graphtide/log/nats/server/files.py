@@ -18,7 +18,7 @@ GROUPS_FOLDER = "_js_"
 RECORD = struct.Struct("<IQQH")  # length, sequence, time, length of the subject
 CHECKSUM_BYTES = 8
 HAS_HEADERS = 1 << 31  # in the length
-_ENTRY = struct.Struct("<8sQQQQ")  # leader, term, commit, and the term and index before it
+ENTRY = struct.Struct("<8sQQQQ")  # leader, term, commit, and the term and index before it
 _TERM = struct.Struct("<Q")  # which the vote follows
 _TERM_FILE = "tav.idx"
 _PEERS_FILE = "peers.idx"
@@ -28,7 +28,9 @@ _SNAPSHOT_NAME = re.compile(r"snap\.(\d+)\.(\d+)")
 _ABSURD_TERM = 1 << 48  # no elections lead there, and after 2^64 - 1 there could be none
 
 
-class _Record(NamedTuple):
+class StoredRecord(NamedTuple):
+    """One record of a block."""
+
     sequence: int  # with flags in its highest bits, if it is erased or a tombstone
     subject: memoryview
     body: memoryview  # headers included
@@ -46,9 +48,9 @@ def stored_groups(groups: Path) -> dict[str, StoredGroup]:
 
 def checksummed_files(groups: Path) -> list[Path]:
     """The blocks and snapshots of all Raft groups."""
-    blocks = [block for group in groups.glob("*/") for block in _blocks(group)]
+    logs = [block for group in groups.glob("*/") for block in blocks(group)]
     snapshots = groups.glob("*/snapshots/*")
-    return [*blocks, *(path for path in snapshots if _SNAPSHOT_NAME.fullmatch(path.name))]
+    return [*logs, *(path for path in snapshots if _SNAPSHOT_NAME.fullmatch(path.name))]
 
 
 def lacks_entries(group: Path, last_index: int) -> bool:
@@ -56,14 +58,20 @@ def lacks_entries(group: Path, last_index: int) -> bool:
 
     The snapshot is looked at after the log, since it is saved before the log is shortened.
     """
-    logged = {record.sequence for block in _blocks(group) for record in _records(block)}
+    logged = {record.sequence for block in blocks(group) for record in records_in(read(block))}
     covered = max((index for _, index in _snapshots(group)), default=0)
     return not all(index in logged for index in range(covered + 1, last_index + 1))
 
 
+def newest_snapshot(group: Path) -> tuple[Path, int]:
+    """Its file, which is missing if there is none, and the index of its last entry."""
+    term, index = max(_snapshots(group), default=NO_ENTRY)
+    return group / "snapshots" / f"snap.{term}.{index}", index
+
+
 def last_sequences(block: Path) -> dict[bytes, int]:
     """By subject. Tombstones and erased records have none."""
-    return {bytes(each.subject): each.sequence for each in _records(block) if each.subject}
+    return {bytes(each.subject): each.sequence for each in records_in(read(block)) if each.subject}
 
 
 def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
@@ -84,7 +92,7 @@ def drop_lone_peer_lists(groups: Path) -> None:
     That file has no checksum either. The server must be stopped.
     """
     for path in groups.glob(f"*/{_PEERS_FILE}"):
-        if int.from_bytes(_read(path)[:_GROUP_SIZE_BYTES], "little") < _LEAST_GROUP_SIZE:
+        if int.from_bytes(read(path)[:_GROUP_SIZE_BYTES], "little") < _LEAST_GROUP_SIZE:
             path.unlink()
 
 
@@ -96,7 +104,7 @@ def made_last_entry(group: Path, server: str) -> bool:
 
 def _read_term(group: Path) -> int:
     """The file has no checksum. One that is missing, short or absurd counts as 0."""
-    data = _read(group / _TERM_FILE)
+    data = read(group / _TERM_FILE)
     term: int = _TERM.unpack_from(data)[0] if len(data) >= _TERM.size else 0
     return term if term < _ABSURD_TERM else 0
 
@@ -115,38 +123,40 @@ def _snapshots(group: Path) -> list[EntryId]:
 
 
 def _last_in_log(group: Path) -> _Entry | None:
-    return next(filter(None, map(_last_entry, reversed(_blocks(group)))), None)
+    return next(filter(None, map(_last_entry, reversed(blocks(group)))), None)
 
 
 def _last_entry(block: Path) -> _Entry | None:
     last = None
-    for record in _records(block):
-        if len(record.body) >= _ENTRY.size:
-            leader, term, _, _, index_before = _ENTRY.unpack_from(record.body)
+    for record in records_in(read(block)):
+        if len(record.body) >= ENTRY.size:
+            leader, term, _, _, index_before = ENTRY.unpack_from(record.body)
             if record.sequence == index_before + 1 and term < _ABSURD_TERM:
                 last = _Entry((term, record.sequence), leader)
     return last
 
 
-def _blocks(group: Path) -> list[Path]:
-    """Of its log, oldest first."""
-    numbered = (path for path in group.glob("msgs/*.blk") if path.stem.isdigit())
+def blocks(folder: Path) -> list[Path]:
+    """Of a Raft log or a stream, oldest first."""
+    numbered = (path for path in folder.glob("msgs/*.blk") if path.stem.isdigit())
     return sorted(numbered, key=lambda path: int(path.stem))
 
 
-def _records(block: Path) -> Iterator[_Record]:
+def records_in(block: bytes) -> Iterator[StoredRecord]:
     """Up to the first that is cut short, or makes no sense."""
-    data, start = memoryview(_read(block)), 0
+    data, start = memoryview(block), 0
     while start + RECORD.size <= len(data):
         length, sequence, _, subject_bytes = RECORD.unpack_from(data, start)
         body, end = start + RECORD.size + subject_bytes, start + (length & ~HAS_HEADERS)
         if not body + CHECKSUM_BYTES <= end <= len(data):
             return
-        yield _Record(sequence, data[start + RECORD.size : body], data[body : end - CHECKSUM_BYTES])
+        yield StoredRecord(
+            sequence, data[start + RECORD.size : body], data[body : end - CHECKSUM_BYTES]
+        )
         start = end
 
 
-def _read(path: Path) -> bytes:
+def read(path: Path) -> bytes:
     """A file that the disk has lost is as good as empty."""
     try:
         return path.read_bytes()

@@ -39,6 +39,7 @@ class Gatekeeper:
         self.login = RouteLogin.proposed()  # the one to use, whenever the gate is open
         self.awaited = ""  # for an operator, once the wait is longer than usual
         self.has_lost_entries = False  # by the server's own word, so its Raft logs prove nothing
+        self.short: dict[str, str] = {}  # the streams that have lost records, by Raft group
         self.answer = _NO_ANSWER  # what its disk holds, and the heartbeats heard before it looked
         self.shutdown: ShutdownRecord | None = None  # its own
         self.records = ShutdownRecords()  # its peers'
@@ -123,10 +124,15 @@ class Gatekeeper:
             await asyncio.to_thread(self._disk.drop_metadata)
             self.note_discarded()
 
+    def note_short(self, short: dict[str, str]) -> None:
+        """Nobody must wait for the entries of a copy that may not lead, so it answers anew."""
+        if short != self.short:
+            self.short, self.answer = short, _NO_ANSWER
+
     def note_discarded(self) -> None:
         """Only the others' answers can make up for what is gone."""
         self.gate.trust(None)
-        self.has_lost_entries, self._seen, self.answer = False, {}, _NO_ANSWER
+        self.has_lost_entries, self._seen, self.short, self.answer = False, {}, {}, _NO_ANSWER
 
     async def run(self, presence: Callable[[], Presence]) -> None:
         """Never returns."""
@@ -164,7 +170,10 @@ class Gatekeeper:
         self.records.hear(own, self._neighbours.last_words())
         if is_asked(peers, self.answer[1]):
             heard = self._neighbours.heartbeats()
-            self.answer = await self._read_disk(), heard
+            stored = await self._read_disk()
+            for name in self.short.keys() & stored.keys():
+                stored[name] = StoredGroup(stored[name].term, NO_ENTRY)
+            self.answer = stored, heard
         elif not any(peer.question for peer in peers):
             self.answer = _NO_ANSWER
 

@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question
+from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question, may_lead
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
 
 HOLE_CHECK_S = 3.0
@@ -29,6 +29,7 @@ class Inspector:
 
     def __init__(self, question: Question) -> None:
         """The question must have been put after the last run ended."""
+        self.short: set[str] = set()  # streams that lack needed records; begin with `inventory`'s
         self.is_whole = False
         self.has_all_keys = False  # of the registry, whatever else it lacks; once found, it stays
         self._registry: Holding | None = None  # its own, until a peer's is seen to be as far
@@ -63,14 +64,15 @@ class Inspector:
         self.trims.forget_mended(own.holdings)
         short = self.trims.exceeded(own.holdings)
         self._seek(short, peers, now_s)
+        holed = self._holes.damaged(own, peers, now_s)
+        self.short = {*short, *holed, *(self.short - (self._mended(own) - behind.keys()))}
         # With no whole copy to be had, the next trim may still make this one whole.
-        refillable = short if may_discard(peers) else []
-        if streams := self._holes.damaged(own, peers, now_s) or refillable:
+        if streams := holed or (sorted(self.short) if may_discard(peers) else []):
             self.damage = f"it lacks records of {', '.join(streams)}"
         elif self._is_stuck(lagging := behind or self._trailing(own, peers), own, peers, now_s):
             self.damage = f"it is not catching up with {', '.join(lagging)}"
         was_whole = self.is_whole
-        self.is_whole = not (behind or short or self.damage) and all(
+        self.is_whole = not (behind or self.short or self.damage) and all(
             self._is_complete(stream.name, own.holdings[stream.name], peers) for stream in STREAMS
         )
         if self.is_whole and not was_whole:
@@ -88,6 +90,11 @@ class Inspector:
         delete all that the snapshot lacks.
         """
         return bool(self._sought) and now_s - self._unstranded_s >= _STRANDED_S
+
+    def _mended(self, own: Presence) -> set[str]:
+        """The streams that lack nothing but what was trimmed."""
+        gapless = {name for name, held in own.holdings.items() if not held.has_gaps}
+        return gapless - self.trims.unexplained(own.holdings).keys() - {REGISTRY.name}
 
     def _seek(self, short: list[str], peers: Sequence[Presence], now_s: float) -> None:
         self._lost.intersection_update(short)
@@ -107,7 +114,7 @@ class Inspector:
         """Only with peers that are as far, or new keys would make up for lost ones."""
         if self._registry is None:
             self._registry = own.holdings.get(REGISTRY.name)
-        if (held := self._registry) is None:
+        if (held := self._registry) is None or REGISTRY.name in self.short:
             return
         theirs = (peer.holdings.get(REGISTRY.name) for peer in peers)
         if counts := [
@@ -279,6 +286,16 @@ def heirs_of(own: Presence, peers: Sequence[Presence]) -> list[str]:
         return []
     fit = (peer for peer in peers if peer.is_whole and not (peer.is_suspect or peer.question))
     return sorted(peer.node for peer in fit)
+
+
+def unled_streams(own: Presence, peers: Sequence[Presence]) -> list[str]:
+    """Those that have a majority but no leader, and that this copy is too short to lead."""
+    nodes, unled = [own, *peers], []
+    for group, stream in own.short.items():
+        states = [each.groups[group].state for each in nodes if group in each.groups]
+        if len(states) > 1 and "LEADER" not in states and not may_lead(group, own, nodes):
+            unled.append(stream)
+    return sorted(unled)
 
 
 def would_fit_afresh(own: Presence, log_bytes: int, peers: Sequence[Presence]) -> bool:

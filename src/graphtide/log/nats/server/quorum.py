@@ -14,6 +14,7 @@ import msgspec
 from graphtide.log.health import DiskSpace
 from graphtide.log.nats.server.pings import LinkTrouble
 from graphtide.log.nats.server.route_login import RouteLogin
+from graphtide.log.nats.streams import COPIES, REGISTRY
 
 META_GROUP = "_meta_"
 ELECTION_S = 1.2  # followers stand within 0.8 s of being called
@@ -119,7 +120,7 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     hears: frozenset[str]  # the nodes, itself included, whose servers are answering
     is_whole: bool = False  # its server is answering, and has been found to hold every record
     is_stranded: bool = False  # its server is stopped, until a copy with what it lacks is heard
-    refills: int = 0  # how often this process has discarded its copy
+    refills: int = 0  # how often this process has tried to discard its copy
     disk: DiskSpace = DiskSpace()
     syncs: SyncTimes = SyncTimes()
     heartbeat: int = 0  # counts those that its process has sent, from a random number
@@ -135,6 +136,26 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     groups_age_s: float = 0.0  # since it asked its server for them
     shutdown: ShutdownRecord | None = None  # its own, once it will start no more servers
     kept: dict[str, ShutdownRecord] = {}  # its peers', by node
+    short: dict[str, str] = {}  # the streams of which it has lost records, by Raft group
+
+
+def may_lead(group: str, node: Presence, nodes: Sequence[Presence]) -> bool:
+    """Whether one of these nodes may stand for election. Followers copy what a leader has lost.
+
+    So a short copy stands only if all three are heard, and no other can win. That takes two bad
+    disks. Even then the registry's does not, since nothing would show the loss afterwards.
+    """
+    if group not in node.short:
+        return True
+    ends = {each.node: each.groups[group].last_entry for each in nodes if group in each.groups}
+    if len(ends) < COPIES or node.short[group] == REGISTRY.name:
+        return False
+    return not any(
+        voter != rival.node and end[1] and end <= ends[rival.node]
+        for rival in nodes
+        if group not in rival.short and rival.node in ends
+        for voter, end in ends.items()
+    )
 
 
 def agreed_present(own: Presence, peers: Sequence[Presence]) -> frozenset[str]:
@@ -292,15 +313,19 @@ def calls_for(group: str, term: int, own: Presence, peers: Sequence[Presence]) -
         key=lambda each: each.node,
     )
     random.Random(f"{group} {term}").shuffle(members)
-    members.sort(key=lambda each: each.groups[group].last_entry, reverse=True)
+    fit = {each.node for each in members if may_lead(group, each, members)}
+    members.sort(key=lambda each: (each.node in fit, each.groups[group].last_entry), reverse=True)
     favourite, runner_up, *_ = members
     best = favourite.groups[group]
     vote = Call(term + 1, best.last_entry, best.id.encode())
     calls = {each.node: vote for each in members} | {favourite.node: Call(term, NO_ENTRY)}
     is_repeat = not all(each.groups[group].leader for each in members)
     can_win = runner_up.groups[group].last_entry > losing_log(group, own, peers)
-    if can_win and (is_repeat or not slow_sync_s(members)):
+    if can_win and runner_up.node in fit and (is_repeat or not slow_sync_s(members)):
         calls[runner_up.node] = Call(term + 1, NO_ENTRY)
+    for each in members:  # a short copy with a longer log would refuse, stand, and end the term
+        if each.groups[group].last_entry > best.last_entry:
+            calls[each.node] = Call(term + 1, (term + 1, 0))
     return calls
 
 

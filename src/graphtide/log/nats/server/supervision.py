@@ -29,6 +29,7 @@ from graphtide.log.nats.server.inspection import (
     Inspector,
     may_discard,
     may_step_out,
+    unled_streams,
     would_fit_afresh,
 )
 from graphtide.log.nats.server.leadership import SyncTimer
@@ -49,6 +50,7 @@ from graphtide.log.nats.server.quorum import (
     Presence,
     Question,
     RaftGroup,
+    may_lead,
     slow_sync_s,
 )
 from graphtide.log.nats.server.raft import holdings, raft_groups
@@ -83,6 +85,7 @@ _ROOM_INTERVAL_S = 0.5
 _TRUST_INTERVAL_S = 0.5
 _COVER_PATIENCE_S = 10.0
 _TRIMS_PATIENCE_S = 5.0
+_USUAL_ELECTION_S = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -118,6 +121,7 @@ class LogServer:
         self._has_rot = False  # that the running server knows nothing of
         self._stranded: Inspector | None = None  # that of the last run, if it ended so
         self._may_lose_records = False  # by an operator's word, for one run of the server
+        self._unled: list[str] = []  # short streams, for which no whole copy gets elected
         self._refills = 0
         self._system: Log | None = None  # the connection to the server, while that is started
         self._groups: dict[str, RaftGroup] = {}
@@ -192,12 +196,16 @@ class LogServer:
             stored_after=stored_after,
             groups_after=self._groups_after,
             holdings_after=self._holdings_after,
-            awaited=self._awaited_copy() if self._stranded else self._keeper.awaited,
+            awaited=self._awaited(),
             login=self._keeper.login,
             groups_age_s=self._now() - self._sampled_s if groups else 0.0,
             shutdown=self._keeper.shutdown,
             kept=dict(self._keeper.records.kept),
+            short={} if self._may_lose_records else self._keeper.short,
         )
+
+    def _may_lead(self, group: str) -> bool:
+        return may_lead(group, own := self._presence(), [own, *self._neighbours.present()])
 
     def _reachable(self) -> list[Presence]:
         return self._routes.reachable(self._neighbours.present())
@@ -260,7 +268,7 @@ class LogServer:
         """It would vouch for the disk at some later start, when that may be an old copy."""
         while True:
             is_needless = self._hears_all() and self._keeper.question(self._groups) is None
-            if is_needless and await asyncio.to_thread(self._disk.take_trust):
+            if is_needless and not self._unled and await asyncio.to_thread(self._disk.take_trust):
                 logger.warning("deleted %s, since no log node is missing", TRUST_FILE)
             await asyncio.sleep(_TRUST_INTERVAL_S)
 
@@ -280,7 +288,13 @@ class LogServer:
         await self._keeper.drop_unproven_metadata()
         if self._is_suspect and await self._is_replaceable():
             await self._discard()
-            await self._keeper.wait_at_gate()
+        elif self._is_suspect:
+            self._refills += 1  # another suspect may be what holds it up, and now has its turn
+        self._keeper.note_short(await asyncio.to_thread(self._disk.take_inventory))
+        self._inspector.short = set(self._keeper.short.values())
+        if self._inspector.short:
+            logger.warning("this disk has lost records of %s", sorted(self._inspector.short))
+        await self._keeper.wait_at_gate()
         await asyncio.to_thread(self._disk.raise_terms, self._keeper.gate.terms)
         self._disk.force_check()
         logger.info("starting the server")
@@ -308,18 +322,31 @@ class LogServer:
             return
         logger.warning("waiting for %s", self._awaited_copy())
         while self._stranded.is_stranded(self._neighbours.present()):
-            if await asyncio.to_thread(self._disk.take_trust):
-                logger.warning("going on without the lost records, as an operator has asked")
-                self._may_lose_records = True
+            if await self._take_word_to_lose_records():
                 return
             await asyncio.sleep(TICK_S)
+
+    def _awaited(self) -> str:
+        if self._stranded:
+            return self._awaited_copy()
+        if self._keeper.awaited or not self._unled:
+            return self._keeper.awaited
+        return (
+            f"a whole copy of {' and '.join(self._unled)} to be elected, since {self._config.node} "
+            f"has lost records. Start any missing log node, or restore a backup. {self._way_out()}"
+        )
+
+    def _way_out(self) -> str:
+        return (
+            f"To give those records up, create {self._disk.folder / TRUST_FILE} on "
+            f"{self._config.node}. A worker that still needs them cannot go on"
+        )
 
     def _awaited_copy(self) -> str:
         node = self._config.node
         return (
             f"the server of a missing log node, which may alone hold acknowledged writes that "
-            f"{node} has lost. Start it, with an empty disk if its own is lost. To go on without "
-            f"those writes, create {self._disk.folder / TRUST_FILE} on {node}"
+            f"{node} has lost. Start it, with an empty disk if its own is lost. {self._way_out()}"
         )
 
     async def _wait_for_room(self) -> None:
@@ -364,7 +391,7 @@ class LogServer:
             except* _ServerFailed as failed:
                 failure = failed.exceptions[0]
             finally:
-                self._groups, self._holdings = {}, {}
+                self._groups, self._holdings, self._unled = {}, {}, []
                 with contextlib.suppress(ProcessLookupError):  # it has ended by itself
                     server.kill()
                 await server.wait()
@@ -378,7 +405,7 @@ class LogServer:
         """Raises a group with `_ServerFailed`."""
         node = self._config.node
         with (
-            VoteRelay(system, node, self._keeper.gate).relaying(),
+            VoteRelay(system, node, self._keeper.gate, self._may_lead).relaying(),
             system.subscription(_BEACON_SUBJECT, self._note_beacon),
             answering_verification(system, node, self._is_verified),
             self._steering.running(server, system),
@@ -388,6 +415,7 @@ class LogServer:
                 tasks.create_task(self._sample(system))
                 tasks.create_task(self._inspect(system))
                 tasks.create_task(self._ask_about_trims())
+                tasks.create_task(self._watch_short_streams())
                 tasks.create_task(self._scrub(system))
                 tasks.create_task(self._keep_saving_progress())
                 tasks.create_task(self._watch_login())
@@ -490,6 +518,25 @@ class LogServer:
             await asyncio.gather(*starmap(ask, trims.unexplained(self._holdings).items()))
             await asyncio.sleep(_HOLDINGS_INTERVAL_S if trims.exceeded(self._holdings) else TICK_S)
 
+    async def _watch_short_streams(self) -> None:
+        """Ask for an operator while one has no leader, and this copy may not become that."""
+        led_s = self._now()
+        while True:
+            own, peers = self._presence(), self._neighbours.present()
+            if not (unled := unled_streams(own, peers)):
+                led_s = self._now()
+            self._unled = unled if self._now() - led_s > _USUAL_ELECTION_S else []
+            if self._unled:
+                await self._take_word_to_lose_records()
+            await asyncio.sleep(_TRUST_INTERVAL_S)
+
+    async def _take_word_to_lose_records(self) -> bool:
+        if is_given := await asyncio.to_thread(self._disk.take_trust):
+            logger.warning("going on without the lost records, as an operator has asked")
+            self._may_lose_records = True
+            self._inspector.short.difference_update(self._unled)
+        return is_given
+
     async def _scrub(self, system: Log) -> None:
         """Not at once: before the server applies anything, it cuts each stream back in place."""
         while sum(group.applied > 0 for group in self._groups.values()) <= len(STREAMS):  # noqa: ASYNC110
@@ -525,6 +572,8 @@ class LogServer:
             self._progress = max(self._progress, sum(group.applied for group in streams))
             try:
                 await asyncio.gather(asyncio.to_thread(self._save_progress), asyncio.sleep(TICK_S))
+                if (short := set(self._inspector.short)) != set(self._keeper.short.values()):
+                    self._keeper.note_short(await asyncio.to_thread(self._disk.mark_short, short))
             except OSError as error:
                 kind = _DiskFull if is_out_of_room(error) else _ServerFailed
                 raise kind(f"its disk fails: {error}") from error

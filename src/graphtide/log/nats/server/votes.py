@@ -2,12 +2,13 @@
 
 Each request passes the candidate's own node, and then the voter's. Either may find the candidate's
 log too short. The request then still arrives, so that a server with a longer log stands at once,
-but it has lost its reply subject, and so the vote is never counted.
+but it has lost its reply subject, and so the vote is never counted. A request of a copy that
+may not lead goes no further than its own node.
 """
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from graphtide.log.connection import Log
 from graphtide.log.nats.link import Message
@@ -27,7 +28,10 @@ def to_node(node: str) -> str:
 class VoteRelay:
     """For one run of one server. `system` is a connection to that server alone."""
 
-    def __init__(self, system: Log, node: str, gate: RejoinGate) -> None:
+    def __init__(
+        self, system: Log, node: str, gate: RejoinGate, may_lead: Callable[[str], bool]
+    ) -> None:
+        self._may_lead = may_lead
         self._system = system
         self._node = node
         self._prefix = f"{_RELAYED}.{node.encode().hex()}."
@@ -47,7 +51,7 @@ class VoteRelay:
     def _send_on(self, request: Message) -> None:
         if self._echoes[key := (_group(request), request.body)]:
             self._echoes -= Counter([key])
-        else:
+        elif self._may_lead(_group(request)):
             self._pass_to(self._prefix, request)
 
     def _deliver(self, request: Message) -> None:
