@@ -28,7 +28,7 @@ from graphtide.graph.pieces import Summary
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log import cuts, graph_outline, health, messages, registry
-from graphtide.log.nats import streams
+from graphtide.log.nats import key_listing, streams
 from graphtide.log.nats.server.pings import Echo, Ping
 from graphtide.log.nats.server.presence import Inquiry
 from graphtide.log.nats.server.quorum import Presence
@@ -156,6 +156,7 @@ def _log() -> Format:
         "cut": messages.Cut,
         "sequencer-state": state.SequencerState,
         "checkpoint": checkpoints.Checkpoint,
+        "deletion": key_listing.Deletion,
         "log-start": cuts.LogStart,
         "description": description.Description,
         "identities": description.Identities,
@@ -212,6 +213,7 @@ def _registry_keys() -> list[str]:
         *(catalogue.manifest_key(1, 2), stores._PREFIX, stores.RETIRED_KEY),
         *(search._RESERVATIONS_PREFIX, search._TAKEOVERS_PREFIX),
         *sorted(garbage._OF_REPLICAS),
+        key_listing.DELETION_KEY,
         skipped.SKIPPED_KEY,
         loaded_files._key(1, 2),
         ownership.uploads_key(1, 2),

@@ -28,6 +28,7 @@ OTHER_STRUCTS = {
     *("_PandasMetadata", "_Range"),
     *("Request", "Signature", "Signatures"),  # of the compiler
     *("_RaftReport", "_StreamDetail", "_AccountDetail", "_Storage", "_StorageReport"),
+    *("Purge", "_PurgeEntry", "_GroupSettings"),  # in NATS's own files
     *(
         "_Refusal",
         "_Confirmation",
