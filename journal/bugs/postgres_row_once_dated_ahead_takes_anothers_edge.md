@@ -9,7 +9,7 @@
 **The same mistake elsewhere.** An update that lacks its old row is set aside, and so its new row was never added either. A row with bad values is safe, since it is as bad when it is deleted. A vertex's row is safe, since features are set and not counted.
 
 **Fix.** Such edges are counted in the table `SLOT_held`. Each change's steps are saved under its offset before a bookmark passes it, and the bookmark has their total, up to 127, so that a lost table stops the connector.
-A change of a held row removes nothing. An update adds one that was too far ahead. Whether the graph has the edge of the other kind is not known, so its delete is a bad record too. A truncation clears its tables' counts.
+A change of a held row removes nothing. An update adds one that was too far ahead. Listing the other kind [was undone](postgres_own_delete_is_refused_after_an_update_without_its_old_row.md). A truncation clears its tables' counts.
 
 **Test.** `tests/connectors/postgres/test_held_rows.py`.
 

@@ -6,8 +6,6 @@
 
 **Cause.** [`SLOT_held`](postgres_row_once_dated_ahead_takes_anothers_edge.md) counted each such update as one more row.
 
-**Fix.** Such a row is listed once, by its table's primary key. An insert under that key clears it.
+**Fix.** 0.7.0 listed such a row once, by its table's primary key. Now it is [not listed at all](postgres_own_delete_is_refused_after_an_update_without_its_old_row.md).
 
-**Test.** `test_updates_without_old_rows_cast_doubt_on_no_other_row` in `tests/connectors/postgres/test_held_rows.py`.
-
-**Limit.** If only the partitions have primary keys, updates are still counted. Each delete that is then set aside has a dead letter.
+**Test.** `test_a_row_is_deleted_though_its_updates_lacked_their_old_rows` in `tests/connectors/postgres/test_held_rows.py`.

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from tests.connectors import limited
@@ -78,27 +79,21 @@ def test_it_stops_without_its_list_and_a_truncation_empties_that(
     assert dsts_after(shop, f"TRUNCATE views; {insert(2, 1)} UPDATE views SET note = 1") == [1]
 
 
-def test_a_row_whose_update_lacked_its_old_row_takes_no_other_rows_edge(
+def test_a_row_is_deleted_though_its_updates_lacked_their_old_rows(
     shop: Shop, follow: Follow, tmp_path: Path
 ) -> None:
     follow(20)
     dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
-    assert dsts_after(shop, insert(1, 1, month=3) + insert(2, 2)) == [1, 2]
-    assert dsts_after(shop, "UPDATE views SET b = 2") == [1, 2]
-    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
-    assert dsts_after(shop, "UPDATE views SET note = 1; DELETE FROM month_3") == [1, 2]
-    assert "None was removed" in dead_letters(tmp_path / "dead.jsonl")[-1]["reason"]
-    assert dsts_after(shop, "DELETE FROM views") == [1]
-
-
-def test_updates_without_old_rows_cast_doubt_on_no_other_row(shop: Shop, follow: Follow) -> None:
-    follow(20)
-    dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
     assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + insert(3, 1)) == [1, 1, 2]
-    dsts_after(shop, "UPDATE views SET note = 1;" * 3 + "DELETE FROM views WHERE n = 2")
+    assert dsts_after(shop, "UPDATE views SET note = 1;" * 3) == [1, 1, 2]
+    assert dsts_after(shop, "UPDATE views SET b = 1 WHERE n = 2") == [1, 1, 2]
+    shop.rig.client.remove_edges([shop.ids[0]], [2])  # its dead letter, applied by hand
+    shop.rig.client.add_edges([shop.ids[0]], [1], time=np.array([15], "datetime64[ms]"))
     shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
-    assert dsts_after(shop, "UPDATE views SET n = n + 10; DELETE FROM views") == [1, 2]
-    assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + "DELETE FROM views") == [1, 2]
+    assert dsts_after(shop, "UPDATE views SET note = 2; DELETE FROM month_3") == [1]
+    assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + "DELETE FROM views") == []
+    letters = dead_letters(tmp_path / "dead.jsonl")
+    assert letters and all("lacks the old row" in each["reason"] for each in letters)
 
 
 @pytest.mark.xfail(

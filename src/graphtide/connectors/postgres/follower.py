@@ -169,8 +169,6 @@ class SlotFollower:
                 mapper.change(old, new, self._stream.out)
             reason = "it lacks the old row: give the table and its partitions REPLICA IDENTITY FULL"
             self._reject(change.offset, table, reason, table.as_record(old, new, key=old or ()))
-            steps = self._held_rows.without_old_row(table, new, self._stream.out.schema)
-            self._hold(change.offset, steps)
         else:
             self._map(change.offset, table, mapper, old, new)
 
