@@ -6,9 +6,12 @@
 |---|---|---|
 | With grants on only the mapped columns, `VACUUM FULL` gave "permission denied". | A comparison read an address's `billing_state` as a marker. | It reads the markers that the role may. A first copy names the column, and asks for `ignore`. |
 | Under a second role, a row that was too far ahead gave "already exists". | `SLOT_held` was the first role's. | The message says to change its owner. |
-| With `CREATE` revoked, a row that was set aside stopped it. | `SLOT_held` could not be made. | The first copy also makes it for a partitioned table. |
+| With `CREATE` revoked, a row that was set aside stopped it. | `SLOT_held` could not be made. | Only a mapping with a `time` needs it, and the first copy makes it. |
 
 **Test.** `tests/connectors/postgres/test_grants.py`.
 
 **Cost.** A migration that rewrites a marker which the role may not read goes unseen, as in 0.6.0.
-A slot of an earlier release still needs `CREATE` once, and its stop says so.
+
+**The upgrade.** A slot of 0.6.0 or earlier whose mapping has a `time` needs `CREATE` once, at its first row that is too far ahead. Going on without the list would let that row's delete take another's edge.
+So the grant is a step of the upgrade. Without it the connector stops before that row, says what to grant, and then goes on with nothing lost.
+`test_an_earlier_releases_role_is_asked_for_the_right_to_make_the_list` in `tests/connectors/postgres/test_held_rows.py` shows that. An update without its old row no longer needs the table.

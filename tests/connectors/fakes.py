@@ -234,6 +234,7 @@ class Scene:
         self.topic, self.cluster = Topic(partitions), Cluster(schema)
         self.folder, self.entries = folder, entries
         self.copy, self.has_snapshot = Copy(), True
+        self.needs_schemas = False  # as with `column_types_change = false`
         self.destination = _AtOnce(None, self.cluster, schema, None)
         for module in exactly_once, streams:
             patch.setattr(module, "read_bookmark", self.cluster.read_bookmark)
@@ -247,6 +248,7 @@ class Scene:
             copies={TOPIC: self.copy},
             accepted_losses=places_in(accept_loss),
             has_snapshot=self.has_snapshot,
+            needs_schemas=self.needs_schemas,
             now_s=lambda: topic.now_s,
         )
         committed = TopicPartition(TOPIC, number, OFFSET_INVALID)

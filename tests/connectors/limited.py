@@ -7,7 +7,9 @@ import os
 
 from graphtide.__main__ import main as run_command
 from graphtide.connectors.exactly_once import Sender
+from graphtide.connectors.postgres import first_copy
 from graphtide.connectors.postgres.held_table import HeldTable
+from graphtide.connectors.postgres.memo import remember
 
 
 async def accepts_time(sender: Sender, time: int) -> bool:
@@ -18,5 +20,6 @@ async def accepts_time(sender: Sender, time: int) -> bool:
 if __name__ == "__main__":
     Sender.accepts_time = accepts_time
     if "LISTS_NO_ROWS" in os.environ:  # as up to 0.6.0
-        HeldTable.add = lambda *_: None
+        HeldTable.add = HeldTable.begin = lambda *_: None
+        first_copy.remember = lambda stream, lists_all_held=False, **rest: remember(stream, **rest)
     run_command()

@@ -1,7 +1,7 @@
 """Keys and values that are not what they seem, and the state that tells which keys have rows."""
 
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import replace
 
 import msgspec
@@ -15,6 +15,7 @@ from graphtide.connectors.streams import SourceError
 from graphtide.protocol.schema import Schema
 from tests.connectors.envelopes import FOLLOWS, USERS, Make, dsts, put, stop_of
 from tests.connectors.fakes import Crash, Scene
+from tests.protocol.test_times import NOON, TIMED
 
 MYSQL, POSTGRES = {"connector": "mysql"}, {"connector": "postgresql"}
 BACKFILL = MYSQL | {"snapshot": "incremental"}
@@ -268,16 +269,47 @@ def test_the_oldest_deleted_keys_are_forgotten_and_their_repeats_still_pass(
     assert dsts(scene) == [2, 3]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/debezium_widened_key_passes_in_one_partition.md",
-)
 @pytest.mark.parametrize("op", ["r", "u"], ids=["backfill", "no_data"])
 def test_a_key_of_another_unit_without_a_schema_is_no_second_row(make: Make, op: str) -> None:
-    (scene := make(FOLLOWS)).has_snapshot = op == "r"
+    letters = (scene := make(FOLLOWS)).keep_dead_letters()
+    scene.has_snapshot, scene.needs_schemas = op == "r", True
     put(scene, 1_769_860_800_123, 2)
     put(scene, 1_769_860_800_123_000, 2, op, source=BACKFILL)
-    with suppress(SourceError):
-        scene.follow()
+    assert "offset 0: its key or its time has no schema" in stop_of(scene)
+    assert not dsts(scene) and not letters
+
+
+def test_a_time_of_another_unit_without_a_schema_is_not_taken_for_1970(make: Make) -> None:
+    scene = make(replace(FOLLOWS, time="at", time_unit="us"), schema=TIMED)
+    scene.needs_schemas = True
+    key = {"schema": {"fields": [{"field": "pk"}]}, "payload": {"pk": 1}}
+    for schema, dst, time in ({"fields": []}, 2, NOON * 1000), (None, 3, NOON):
+        change = {"op": "c", "after": {"a": 1, "b": dst, "at": time}}
+        scene.topic.publish(key, None)  # a tombstone has no value, and needs no schema of one
+        scene.topic.publish(key, {"schema": schema, "payload": change})
+    scene.has_snapshot = False
+    assert "offset 3: its key or its time has no schema" in stop_of(scene)
+
+
+@pytest.mark.parametrize("entry", [replace(FOLLOWS, src="pk"), USERS])
+def test_a_key_of_ids_needs_no_schema(make: Make, entry: MappingEntry) -> None:
+    (scene := make(entry)).needs_schemas = True
+    put(scene, 1, 2)
+    scene.follow()
+    assert dsts(scene) == [2] or scene.cluster.features == {1: [2]}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=SourceError,
+    reason="journal/bugs/debezium_lone_tombstone_of_a_real_key_0_stops_it.md",
+)
+def test_a_real_key_of_0_may_be_deleted_and_compacted(make: Make) -> None:
+    scene = make(FOLLOWS)
+    for pk in 1, 0:
+        put(scene, pk, 2, source=POSTGRES)
+    put(scene, 0, None, before={"pk": 0}, source=POSTGRES)
+    scene.topic.publish({"pk": 0}, None)
+    scene.topic.compact(0)
+    scene.follow()
     assert dsts(scene) == [2]

@@ -60,6 +60,12 @@ def test_a_wrong_mapping_is_explained(tmp_path: Path, text: str, complaint: str)
         read_mapping(tmp_path / "m.toml")
 
 
+@pytest.mark.parametrize("line", ["", "column_types_change = true", "column_types_change = false"])
+def test_debezium_needs_schemas_unless_types_are_said_to_stay(tmp_path: Path, line: str) -> None:
+    (tmp_path / "m.toml").write_text(section().replace("column_types_change = false", line) + USERS)
+    assert read_mapping(tmp_path / "m.toml").needs_schemas != line.endswith("false")
+
+
 def test_the_mappings_in_the_docs_are_right(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -120,18 +120,12 @@ def test_a_plain_edges_time_is_not_left_unused(form, more):
         assert out.additions() == 1
 
 
-NO_SCHEMA = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/debezium_time_column_changes_its_unit.md"
-)
-
-
 @pytest.mark.parametrize(
     ("unit", "name", "cell"),
     [
         ("us", "Timestamp", NOON + 123),
         ("ms", "NanoTimestamp", (NOON + 124) * 10**6 - 1),
         ("s", "MicroTimestamp", (NOON + 123) * 1000),
-        pytest.param("us", None, NOON + 123, marks=NO_SCHEMA),
     ],
 )
 def test_debeziums_time_has_the_unit_that_its_schema_gives(unit, name, cell):

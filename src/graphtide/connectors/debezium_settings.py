@@ -6,6 +6,7 @@ from typing import NamedTuple
 from graphtide.protocol.errors import InvalidInput
 
 SNAPSHOT_MODE = "snapshot.mode"
+TYPES_CHANGE = "column_types_change"
 WITHOUT_SNAPSHOT = ("no_data", "never", "schema_only")
 
 
@@ -38,20 +39,21 @@ _ALWAYS = (
 _FOR_SHARED_TYPES = _Setting(
     "ids_move_between_topics", ("false",), "the old topic's delete may zero the new row"
 )
+_WITHOUT_SCHEMAS = _Setting(TYPES_CHANGE, ("false",), "a key or a time changes its unit unseen")
 
 
-def section(settings: Iterable[_Setting] = _ALWAYS) -> str:
+def section(settings: Iterable[_Setting] = (*_ALWAYS, _WITHOUT_SCHEMAS)) -> str:
     """As a mapping has it."""
     return "".join(f"{line}\n" for line in ["[debezium]", *map(_Setting.line, settings)])
 
 
 def check_settings(given: dict[str, str], has_shared_type: bool) -> None:
     """Raises `InvalidInput`. A type is shared if several topics have its vertices."""
-    known = (*_ALWAYS, _FOR_SHARED_TYPES)
+    known = (*_ALWAYS, _FOR_SHARED_TYPES, _WITHOUT_SCHEMAS)
     if unknown := given.keys() - {each.name for each in known}:
         names = ", ".join(each.name for each in known)
         raise InvalidInput(f"in [debezium], {min(unknown)!r} is not one of {names}")
-    needed = known if has_shared_type else _ALWAYS
+    needed = (*_ALWAYS, _FOR_SHARED_TYPES) if has_shared_type else _ALWAYS
     if missing := [each for each in needed if given.get(each.name) not in each.safe_values]:
         raise InvalidInput(
             "a topic does not show how Debezium is set up, and its defaults give a wrong graph. "

@@ -9,7 +9,12 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from graphtide.connectors.debezium_settings import SNAPSHOT_MODE, WITHOUT_SNAPSHOT, check_settings
+from graphtide.connectors.debezium_settings import (
+    SNAPSHOT_MODE,
+    TYPES_CHANGE,
+    WITHOUT_SNAPSHOT,
+    check_settings,
+)
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Kind
 from graphtide.protocol.schema import NO_KEEP, KeepRule, Schema
@@ -119,6 +124,7 @@ class Mapping:
     sources: dict[str, list[MappingEntry]]  # by topic or table
     beside: tuple[str, ...] = ()  # the cluster's other sources, which have other rows than these
     has_snapshot: bool = True  # whether Debezium's topics begin with all the rows of their tables
+    needs_schemas: bool = True  # whether Debezium's keys and times may change their units
 
 
 _BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
@@ -205,7 +211,8 @@ def _mapping(document: dict[str, Any]) -> Mapping:
         topics = {(each.type, each.topic) for each in changes if isinstance(each, Vertices)}
         check_settings(debezium, has_shared_type=len(dict(topics)) < len(topics))
     has_snapshot = debezium.get(SNAPSHOT_MODE) not in WITHOUT_SNAPSHOT
-    return Mapping(connector, _settings(settings), sources, beside, has_snapshot)
+    needs_schemas = debezium.get(TYPES_CHANGE) != "false"
+    return Mapping(connector, _settings(settings), sources, beside, has_snapshot, needs_schemas)
 
 
 def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> MappingEntry:

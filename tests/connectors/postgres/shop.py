@@ -15,6 +15,11 @@ from tests.e2e.rig import WIDTH, Rig
 IDS = 1000  # that each shop has to itself. In SQL, `v(n)` is one of them, and `x(n)` some features.
 EDGES = 'edges = [{table = "views", src = "a", dst = "b"}]\n'
 VERTICES = 'vertices = [{table = "users", id = "id", features = ["x"]}]\n'
+ROLE = """
+    CREATE PUBLICATION SLOT FOR TABLE views, users WITH (publish_via_partition_root);
+    CREATE ROLE SLOT LOGIN REPLICATION; GRANT CREATE ON SCHEMA public TO SLOT;
+    GRANT SELECT (a, b) ON views TO SLOT; GRANT SELECT ON users TO SLOT;
+"""
 
 _numbers = itertools.count(1)
 

@@ -3,13 +3,7 @@
 from pathlib import Path
 
 from tests.connectors.following import Connector, dead_letters
-from tests.connectors.postgres.shop import Shop, views
-
-ROLE = """
-    CREATE PUBLICATION SLOT FOR TABLE views, users WITH (publish_via_partition_root);
-    CREATE ROLE SLOT LOGIN REPLICATION; GRANT CREATE ON SCHEMA public TO SLOT;
-    GRANT SELECT (a, b) ON views TO SLOT; GRANT SELECT ON users TO SLOT;
-"""
+from tests.connectors.postgres.shop import ROLE, Shop, views
 
 
 def start(shop: Shop, *words: object) -> Connector:

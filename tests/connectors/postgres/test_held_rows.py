@@ -9,7 +9,7 @@ import pytest
 from tests.connectors import limited
 from tests.connectors.databases import Server, open_server
 from tests.connectors.following import Connector, dead_letters
-from tests.connectors.postgres.shop import EDGES, Shop
+from tests.connectors.postgres.shop import EDGES, ROLE, Shop
 from tests.e2e.rig import Rig
 from tests.e2e.test_times import timed_rig
 
@@ -96,18 +96,41 @@ def test_a_row_is_deleted_though_its_updates_lacked_their_old_rows(
     assert letters and all("lacks the old row" in each["reason"] for each in letters)
 
 
-@pytest.mark.xfail(
+UNKNOWN = pytest.mark.xfail(
     strict=True,
     reason="journal/bugs/postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md",
 )
+
+
+@pytest.mark.parametrize("limit_at_upgrade", [10, pytest.param(20, marks=UNKNOWN)])
 def test_a_row_that_an_earlier_release_set_aside_takes_no_other_rows_edge(
+    shop: Shop, follow: Follow, monkeypatch: pytest.MonkeyPatch, limit_at_upgrade: int
+) -> None:
+    shop.run(insert(1, 1) + insert(2, 2) + insert(3, 3))
+    monkeypatch.setenv("LISTS_NO_ROWS", "")
+    shop.kill(follow(10))
+    monkeypatch.delenv("LISTS_NO_ROWS")
+    shop.run(insert(4, 4) + "DELETE FROM views WHERE n = 3")  # so the tables are past the bookmark
+    follow(limit_at_upgrade)
+    follow(20)
+    shop.run(insert(5, 1) + insert(6, 3) + "DELETE FROM views WHERE n = 1")
+    assert dsts_after(shop, "UPDATE views SET note = 1;" * 2) == [1, 2, 3, 4]
+
+
+def test_an_earlier_releases_role_is_asked_for_the_right_to_make_the_list(
     shop: Shop, follow: Follow, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    shop.run(insert(1, 1))
+    shop.run(f"{ROLE} GRANT SELECT ON views TO SLOT")
+    mapping = shop.mapping(TIMED_EDGES).replace("postgres@", f"{shop.slot}@")
+    monkeypatch.setattr(shop, "mapping", lambda _: mapping)
     monkeypatch.setenv("LISTS_NO_ROWS", "")
     follow(10)
     monkeypatch.delenv("LISTS_NO_ROWS")
-    follow(10)
+    shop.run("REVOKE CREATE ON SCHEMA public FROM SLOT")
+    (connector := follow(10)).check_running()
+    shop.run(insert(1, 1))
+    assert "Grant the role CREATE" in connector.last_words()
+    shop.run("GRANT CREATE ON SCHEMA public TO SLOT")
     follow(20)
     assert dsts_after(shop, insert(2, 1) + "DELETE FROM views WHERE n = 1") == [1]
 

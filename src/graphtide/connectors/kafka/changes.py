@@ -40,6 +40,11 @@ _MADE_UP = (
     "USING INDEX. If the table's is DEFAULT or FULL, give the topic's entries "
     f"replica_identity_has_key = true. Otherwise make it so. {NEW_TOPIC}"
 )
+_NO_SCHEMA = (
+    "its key or its time has no schema, so a column's new precision or scale would change its unit "
+    "unseen. If no migration changes the types of those columns, give column_types_change = false "
+    f"in [debezium]. Otherwise set the converters' schemas.enable. {NEW_TOPIC}"
+)
 
 
 class Unprovable(SourceError):
@@ -57,11 +62,12 @@ class DebeziumChanges:
         state: KeyedState | None,
         accept: Callable[[str, str], None],
         has_snapshot: bool,
+        needs_schemas: bool,
     ) -> None:
         self._decoder = DebeziumDecoder(entries, partitions)
         self._partition, self._partitions = partition, partitions
         self._state, self._accept = state, accept
-        self._has_snapshot = has_snapshot
+        self._has_snapshot, self._needs_schemas = has_snapshot, needs_schemas
         self._database: str | None = None  # once it has been looked for
         self._logs_keys = all(each.replica_identity_has_key for each in entries)
         self._may_be_deferrable = any(each.key_is_deferrable is not False for each in entries)
@@ -80,6 +86,8 @@ class DebeziumChanges:
             return memo, str(error)
         except InvalidInput as error:
             return memo, str(error)
+        if change.lacks_units and self._needs_schemas:
+            raise Unprovable(_NO_SCHEMA)
         self._check_key(record, change, memo)
         snapshot = self._snapshot_after(change, memo.snapshot)
         units = memo.key_units if change.key_units is None else change.key_units

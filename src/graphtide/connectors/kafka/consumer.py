@@ -117,6 +117,7 @@ class KafkaSource:
             starts_at_committed,
             accepted_losses,
             mapping.has_snapshot,
+            mapping.needs_schemas,
             self._keep_alive,
             self._fetched_until,
         )

@@ -46,6 +46,7 @@ class DebeziumChange(NamedTuple):
     database: str | None  # such as "mysql". None for a tombstone, which does not say.
     committed_ms: int  # by the database's clock, or 0 if it does not say
     key_may_be_made_up: bool
+    lacks_units: bool  # its key or its time may have a unit, and has no schema to give that
     problem: InvalidInput | None  # for which the row was taken as deleted, or lost a column
 
 
@@ -82,6 +83,9 @@ class DebeziumDecoder:
         self._columns = RowMapper(entries).columns
         timed = (each for each in entries if isinstance(each, Edges))
         self._time_units = {x.time: x.time_unit for x in timed if x.time and x.time_unit}
+        ids = {x.id for x in entries if isinstance(x, Vertices)}
+        ids.update(end for x in entries if isinstance(x, Edges) for end in (x.src, x.dst))
+        self._key_may_have_units = not ids.issuperset(self._key_columns)
         self._is_partitioned = partitions > 1
         self._edges = [RowMapper([each]) for each in entries if isinstance(each, Edges)]
         self._vertices = [RowMapper([each]) for each in entries if isinstance(each, Vertices)]
@@ -105,7 +109,9 @@ class DebeziumDecoder:
             is_doubtful = may_be_made_up(before or {}, self._key_columns)
         snapshot = _snapshot_of(envelope) if op == "r" else None
         row, problem = None if op == "d" else envelope.after, None
+        lacks_units = units is None and self._key_may_have_units
         if row and self._time_units:
+            lacks_units |= bytes(schema) == b"null"
             row = in_units(row, bytes(schema), self._time_units)
         try:
             refuse_marked(row or {}, False, self._unjudged)
@@ -118,8 +124,9 @@ class DebeziumDecoder:
                 "log. In PostgreSQL, give the table REPLICA IDENTITY FULL"
             )
         committed_ms = source.ts_ms if isinstance(source.ts_ms, int) else 0
+        doubts = is_doubtful, lacks_units, problem
         return DebeziumChange(
-            op, values, form, units, row, snapshot, database, committed_ms, is_doubtful, problem
+            op, values, form, units, row, snapshot, database, committed_ms, *doubts
         )
 
     def set_vertices(self, change: DebeziumChange, out: BatchBuilder) -> list[InvalidInput]:

@@ -27,6 +27,7 @@ class ConsumerGroup:
     starts_at_committed: bool = False
     accepted_losses: frozenset[str] = frozenset()
     has_snapshot: bool = True
+    needs_schemas: bool = True
     keep_alive: KeepAlive = lambda: None
     fetched_until: Callable[[Key], int] = lambda _: 0  # the member has all that it will get before
     now_s: Callable[[], float] = time.time

@@ -75,7 +75,13 @@ class KafkaPartition:
         if self._is_debezium:
             partitions = self._memo.partitions
             self._changes = DebeziumChanges(
-                self._entries, number, partitions, self._state, self._accept, group.has_snapshot
+                self._entries,
+                number,
+                partitions,
+                self._state,
+                self._accept,
+                group.has_snapshot,
+                group.needs_schemas,
             )
         else:
             self._decode = decoder_for(entries)

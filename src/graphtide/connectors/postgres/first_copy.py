@@ -23,7 +23,7 @@ import msgspec
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.mapping import has_edges
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
-from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, timed_parts
+from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, may_hold_rows
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.own_table import OwnTable
@@ -163,7 +163,7 @@ class FirstCopy:
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
-            self._held.begin(any(map(timed_parts, self._catalogue.tables)))
+            self._held.begin(any(map(may_hold_rows, self._catalogue.tables)))
             for table in self._catalogue.tables:
                 for batch, checksums, letters in self._batches(table, most):
                     self._insert(digests, lsn, batch)
@@ -171,7 +171,7 @@ class FirstCopy:
                         self._insert(digests, None, msgspec.msgpack.encode(letters))
                     rows = added(rows, table.lane, checksums)
         remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
-        remember(self._stream, held=self._held.total)
+        remember(self._stream, held=self._held.total, lists_all_held=True)
 
     def _insert(self, index: list[tuple[Any, ...]], lsn: int | None, content: bytes) -> None:
         self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), lsn, content)

@@ -48,14 +48,14 @@ class HeldRows:
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
             is_listable = self._counts and isinstance(entry, Edges)
-            if is_listable and old and (held := edge_of(part, old)) in self._counts:
+            if is_listable and old and (held := _edge_of(part, old)) in self._counts:
                 steps[held], removed = steps[held] - 1, None
             try:
                 part.mapper.change(removed, new, out)
             except InvalidInput as error:
                 problem = error
                 if new and isinstance(error, TooFarAhead):
-                    steps[edge_of(part, new)] += 1
+                    steps[_edge_of(part, new)] += 1
         return steps, problem
 
     def truncation(self, tables: tuple[MappedTable, ...]) -> Steps:
@@ -63,13 +63,11 @@ class HeldRows:
         return {edge: -count for edge, count in self._counts.items() if edge.table in oids}
 
 
-def timed_parts(table: MappedTable) -> list[MappedTable]:
-    """The table as each entry with a time reads it. No other entry holds rows back."""
-    timed = (each for each in table.mapper.entries if isinstance(each, Edges) and each.time)
-    return [replace(table, mapper=RowMapper([each])) for each in timed]
+def may_hold_rows(table: MappedTable) -> bool:
+    return any(isinstance(each, Edges) and each.time for each in table.mapper.entries)
 
 
-def edge_of(part: MappedTable, row: Row) -> HeldEdge:
+def _edge_of(part: MappedTable, row: Row) -> HeldEdge:
     """It is stored, so it must not change."""
     [entry] = part.mapper.entries
     assert isinstance(entry, Edges)

@@ -17,6 +17,7 @@ from graphtide.connectors.postgres.memo import MOST_HELD, memo_of
 from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.streams import BEGINNING, Offset, SourceError, Stream
 
+_UNLISTED: Offset = (0, -1)  # of the steps for rows that an earlier release did not list
 _PURPOSE = "The rows that a Graphtide connector has set aside"
 _COLUMNS = """lsn bigint, number bigint, relation bigint, digest bytea, is_doubtful boolean,
     step bigint, PRIMARY KEY (lsn, number, relation, digest, is_doubtful)"""
@@ -54,6 +55,14 @@ class HeldTable:
         """As the memo has it."""
         return min(self._total, MOST_HELD)
 
+    @property
+    def total_at_bookmark(self) -> int:
+        """Before any change has been added."""
+        repeated = (
+            sum(steps.values()) for at, steps in self._later.items() if at < self._bookmarked
+        )
+        return min(self._total + sum(repeated), MOST_HELD)
+
     def begin(self, is_likely_needed: bool) -> None:
         """For a new slot. The role may lose its right to make tables after the first copy."""
         self._table.drop()
@@ -64,16 +73,16 @@ class HeldTable:
         """As of where the stream goes on."""
         table, self._bookmarked = self._table, stream.bookmarked
         if table.find():
+            if not memo_of(stream).lists_all_held:  # so no bookmark has counted an earlier try
+                with self._committing():
+                    table.execute(_DELETE, *_UNLISTED)
             found = table.execute(_COUNTS, *stream.applied)
             self._count({HeldEdge(*edge): count for *edge, count in found})
             for lsn, number, *edge, step in table.execute(_LATER, *stream.applied):
                 self._later.setdefault((lsn, number), {})[HeldEdge(*edge)] = step
             with self._committing():
                 table.execute(_FORGET_SETTLED, *stream.applied, *stream.applied)
-        repeated = (
-            sum(steps.values()) for at, steps in self._later.items() if at < self._bookmarked
-        )
-        if min(self._total + sum(repeated), MOST_HELD) != memo_of(stream).held:
+        if self.total_at_bookmark != memo_of(stream).held:
             raise SourceError(
                 f"the table {table.name} no longer lists the rows that were set aside, or is "
                 "another role's, so deleting one of them could remove another row's edge. Put it "
@@ -92,6 +101,17 @@ class HeldTable:
                     self._table.execute(_DELETE, *offset)
             self._unsaved += ((*offset, *edge, step) for edge, step in steps.items())
         self._count(steps)
+
+    def complete(self, held: Counter[HeldEdge]) -> None:
+        """After `load`, list those that it lacks of the edges that were held at the bookmark."""
+        listed = self.counts.copy()
+        for offset, steps in self._later.items():
+            if offset < self._bookmarked:
+                listed.update(steps)
+        lacking = held - listed
+        self._unsaved += ((*_UNLISTED, *edge, step) for edge, step in lacking.items())
+        self._count(lacking)
+        self.save()
 
     def save(self) -> None:
         if self._unsaved:

@@ -34,6 +34,7 @@ class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     xid: int = 0  # of the last that queries could not see yet, or else of that one
     compared: Compared = Compared.PASSED
     held: int = 0  # the total of `HeldTable`
+    lists_all_held: bool = False  # whether that has the rows which earlier releases set aside
 
 
 def memo_of(stream: Stream) -> SlotMemo:

@@ -30,6 +30,7 @@ from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.soft_deletes import check_published, require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
 from graphtide.connectors.postgres.tables import MappedTable, find_tables
+from graphtide.connectors.postgres.unlisted_rows import edges_ahead
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
 from graphtide.protocol.errors import InvalidInput
@@ -158,6 +159,9 @@ class PostgresSource:
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
         (held := HeldTable(catalogue.database, self._slot)).load(stream)
+        if not memo_of(stream).lists_all_held:
+            held.complete(edges_ahead(catalogue, slot, stream, self._destination))
+            remember(stream, held=held.total_at_bookmark, lists_all_held=True)
         causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
         if memo_of(stream).compared and not causes:
             causes = ["there was a migration"]
