@@ -16,3 +16,4 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     port: int  # for the admin: guests have no login here
     route_port: int  # for the other servers
     peers: tuple[Address, ...]  # host and route port of the other servers
+    record_life_s: float = 300.0  # of a shutdown record. All log nodes must have the same.

@@ -129,7 +129,7 @@ async def test_a_misnamed_node_that_is_mended_does_not_answer_a_gate_twice(tmp_p
     """The disk that waits may be an old copy, of which only the absent node would know."""
     ports, question = free_ports(3), Question(0)
     waiting = await Member.start("log-1", ports[1], ports[0], ports[2])
-    keeper = Gatekeeper(LogDisk(tmp_path), waiting.neighbours, 2, question)
+    keeper = Gatekeeper(LogDisk(tmp_path), waiting.neighbours, 2, question, 300)
     keeping = asyncio.create_task(keeper.run(lambda: waiting.presence))
     first, last = [await Member.start("log-0", ports[each], ports[1]) for each in (0, 2)]
 

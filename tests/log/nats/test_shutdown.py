@@ -3,13 +3,15 @@
 import asyncio
 import shutil
 import signal
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.server.disk import TRUST_FILE
+from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.server.quorum import Question, ShutdownRecord
 from graphtide.log.nats.server.shutdown import ShutdownRecords
+from tests.log import rig
 from tests.log.failures import run
 from tests.log.nats.raft_model import Model, Violation
 from tests.log.nats.test_holes import until_all_verified
@@ -78,6 +80,26 @@ def test_a_record_that_arrives_again_after_a_later_run_was_heard_is_not_taken():
     assert kept_after(105, 3) is None
 
 
+@pytest.mark.parametrize(("asked_s", "is_returned"), [(59, True), (60, False)])
+def test_a_records_life_counts_from_before_its_node_ended(asked_s, is_returned):
+    record, records = ShutdownRecord(Question(1), {}, keeper=101), ShutdownRecords(life_s=60)
+    for now_s, question, shutdown in (0, 1, None), (50, 1, record), (asked_s, 2, None):
+        peer = replace(OWN, node="b", question=Question(question), shutdown=shutdown)
+        records.hear(replace(OWN, heartbeat=100 + now_s), [peer], now_s)
+    assert bool(records.kept) == is_returned
+
+
+def test_trust_waits_only_for_a_keeper_that_has_not_answered(tmp_path):
+    disk = LogDisk(tmp_path)
+    assert disk.may_have_keeper(apart_from=[KEEPER])
+    disk.raise_terms({"group": 1})
+    disk.mark_keeper(KEEPER)
+    assert disk.may_have_keeper(apart_from=[AWAY])
+    assert not disk.may_have_keeper(apart_from=[KEEPER])
+    disk.forget_keepers()
+    assert not disk.may_have_keeper(apart_from=[])
+
+
 def test_the_two_that_are_left_can_be_restarted_in_turn(tmp_path):
     async def scenario(cluster, history):
         await until_all_verified(cluster)
@@ -121,8 +143,11 @@ def test_a_record_lets_no_old_or_empty_disk_vote(tmp_path, ending, disk):
     run(tmp_path, scenario)
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/record_outlives_a_trusted_start.md")
-def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(tmp_path):
+def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(rig, "ServerConfig", partial(rig.ServerConfig, record_life_s=15))
+
     async def scenario(cluster, history):
         await until_all_verified(cluster)
         cluster.kill(AWAY)

@@ -32,7 +32,9 @@ RESERVE_BYTES = 16 << 20
 ROOM_TO_START_BYTES = 8 << 20
 IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first refused
 
-_SHORT_MARK = "short."  # followed by a Raft group. The file is empty, so it needs no room.
+# These files are empty, so that they need no room.
+_SHORT_MARK = "short."  # followed by a Raft group
+_KEEPER_MARK = "keeper."  # followed by a node's name, in hexadecimal
 
 
 class LogDisk:
@@ -160,6 +162,25 @@ class LogDisk:
         if found := mark.exists():
             mark.unlink(missing_ok=True)
         return found
+
+    def mark_keeper(self, node: str) -> bool:
+        """Note that it may hold a shutdown record of this node. False if the disk is too full."""
+        try:
+            _mark(self._streams / f"{_KEEPER_MARK}{node.encode().hex()}")
+        except OSError as error:
+            if not is_out_of_room(error):
+                raise
+            return False
+        return True
+
+    def may_have_keeper(self, apart_from: Collection[str]) -> bool:
+        """A disk that was emptied cannot tell."""
+        others = {*_marks(self._streams, _KEEPER_MARK)} - {n.encode().hex() for n in apart_from}
+        return bool(others) or not self._groups.exists()
+
+    def forget_keepers(self) -> None:
+        for mark in self._streams.glob(f"{_KEEPER_MARK}*"):
+            mark.unlink()
 
     def force_check(self) -> None:
         """Drop what JetStream would believe unchecked, so that it verifies every record."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Mapping, Sequence
 
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
@@ -24,6 +25,7 @@ _LOOK_INTERVAL_S = 0.05
 _GATE_INTERVAL_S = 0.02
 _USUAL_WAIT_S = 3.0
 _COMPLAINT_INTERVAL_S = 10.0
+_CLOCK_DRIFT = 1.05  # how much faster one machine's clock may run than another's
 _NO_ANSWER: tuple[dict[str, StoredGroup], frozenset[int]] = {}, frozenset()
 
 logger = logging.getLogger(__name__)
@@ -33,7 +35,12 @@ class Gatekeeper:
     """Keeps the gate of the server's present or next run. Keep `run` running."""
 
     def __init__(
-        self, disk: LogDisk, neighbours: OtherLogNodes, peer_count: int, question: Question
+        self,
+        disk: LogDisk,
+        neighbours: OtherLogNodes,
+        peer_count: int,
+        question: Question,
+        record_life_s: float,
     ) -> None:
         self.gate = RejoinGate(peer_count, question)
         self.login = RouteLogin.proposed()  # the one to use, whenever the gate is open
@@ -42,7 +49,9 @@ class Gatekeeper:
         self.short: dict[str, str] = {}  # the streams that have lost records, by Raft group
         self.answer = _NO_ANSWER  # what its disk holds, and the heartbeats heard before it looked
         self.shutdown: ShutdownRecord | None = None  # its own
-        self.records = ShutdownRecords()  # its peers'
+        self.records = ShutdownRecords(record_life_s)  # its peers'
+        self._record_life_s = record_life_s
+        self._records_end_s = time.monotonic() + _CLOCK_DRIFT * record_life_s  # of earlier runs
         self._disk = disk
         self._neighbours = neighbours
         self._peer_count = peer_count
@@ -78,14 +87,20 @@ class Gatekeeper:
 
     async def leave_record(self, presence: Callable[[], Presence]) -> None:
         """The last server has stopped. Returns once a peer keeps the record, or none can."""
-        self.shutdown = record = ShutdownRecord(self.gate.question, self.gate.inherited)
+        record = ShutdownRecord(self.gate.question, self.gate.inherited, made_s=time.time())
+        self.shutdown = record
         while record.groups:
             own, peers = presence(), self._neighbours.present()
             self._neighbours.tell(own)
             is_kept = any(peer.kept.get(own.node) == record for peer in peers)
             if is_kept or all(peer.shutdown for peer in peers):
                 return
-            self.shutdown = record = addressed(record, own, peers)
+            record = addressed(record, own, peers)
+            if record != self.shutdown:
+                keeper = next(peer.node for peer in peers if peer.heartbeat == record.keeper)
+                if not await asyncio.to_thread(self._disk.mark_keeper, keeper):
+                    return
+                self.shutdown = record
             await asyncio.sleep(_LOOK_INTERVAL_S)
 
     async def wait_at_gate(self) -> None:
@@ -143,6 +158,11 @@ class Gatekeeper:
             self.gate.hear(own, self.gate.check_names(self._neighbours.present_by_place()))
             if not (awaited := self._awaited(own, peers)):
                 content_s = now()
+            elif await self._may_record_be_out():
+                awaited += (
+                    f". That takes effect {_CLOCK_DRIFT * self._record_life_s:.0f} s after "
+                    f"{own.node} began to wait, when the record of its last stop has expired"
+                )
             elif await asyncio.to_thread(self._disk.take_trust):
                 logger.warning("trusting this disk, as an operator has asked")
                 self.gate.trust({})
@@ -156,8 +176,19 @@ class Gatekeeper:
             await self._keep_answering(presence(), peers)
             await asyncio.sleep(_LOOK_INTERVAL_S)
 
+    async def _may_record_be_out(self) -> bool:
+        """With a peer that would not hear of this start, and could then vouch for an old disk."""
+        if self.gate.may_start or time.monotonic() >= self._records_end_s:
+            return False
+        return await asyncio.to_thread(self._disk.may_have_keeper, self.gate.answered)
+
+    def _is_recent(self, record: ShutdownRecord | None) -> bool:
+        """The keeper checks that too, but its clock stands still if its machine is frozen."""
+        return record is not None and abs(time.time() - record.made_s) < self._record_life_s
+
     async def _take_record(self, gate: RejoinGate, node: str, peers: Sequence[Presence]) -> None:
         """A disk that lacks any of it is old or damaged, and must wait for both peers."""
+        peers = [peer for peer in peers if self._is_recent(peer.kept.get(node))]
         if self._has_got_record or not (groups := gate.returned_record(node, peers)):
             return
         self._has_got_record = True
@@ -167,7 +198,8 @@ class Gatekeeper:
             gate.inherit(groups)
 
     async def _keep_answering(self, own: Presence, peers: Sequence[Presence]) -> None:
-        self.records.hear(own, self._neighbours.last_words())
+        now_s = time.clock_gettime(time.CLOCK_BOOTTIME)  # which counts during sleep
+        self.records.hear(own, self._neighbours.last_words(), now_s)
         if is_asked(peers, self.answer[1]):
             heard = self._neighbours.heartbeats()
             stored = await self._read_disk()

@@ -106,6 +106,7 @@ class ShutdownRecord(msgspec.Struct, frozen=True, array_like=True):
     question: Question  # the node's last one, or the next one once its keeper returns it
     groups: dict[str, StoredGroup]  # empty if the node cannot vouch for its disk
     keeper: int = 0  # a heartbeat of the peer that is to keep it
+    made_s: float = 0.0  # by the wall clock of the node that stops
 
 
 class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):

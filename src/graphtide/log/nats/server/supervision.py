@@ -130,7 +130,9 @@ class LogServer:
         self._answered_s = self._sampled_s = 0.0
         self._heartbeat = secrets.randbits(62)  # so that no answer to an earlier process fits
         self._inspector = Inspector(self._ask())
-        self._keeper = Gatekeeper(self._disk, neighbours, len(config.peers), self._ask())
+        self._keeper = Gatekeeper(
+            self._disk, neighbours, len(config.peers), self._ask(), config.record_life_s
+        )
         self._login = self._keeper.login  # of the server's present or last run
         self._routes = RouteWatch()
         self._steering = Steering()
@@ -296,6 +298,7 @@ class LogServer:
             logger.warning("this disk has lost records of %s", sorted(self._inspector.short))
         await self._keeper.wait_at_gate()
         await asyncio.to_thread(self._disk.raise_terms, self._keeper.gate.terms)
+        self._disk.forget_keepers()
         self._disk.force_check()
         logger.info("starting the server")
 
