@@ -27,7 +27,7 @@ from tests.cluster.test_commands import FEATURES, IDS, refusal, start, succeed
 from tests.cluster.test_table_rollout import Training, X, rewrite, train
 from tests.log.helpers import drain, running_feed
 
-REMOVED_BEFORE, REMOVED_MEANWHILE = IDS[1:2], IDS[2:3]
+REMOVED_BEFORE, REMOVED_MEANWHILE, REMOVED_AFTER = IDS[1:2], IDS[2:3], IDS[3:4]
 
 
 def row_of(training: Training) -> Updates:
@@ -47,7 +47,7 @@ class Scene:
         self.first_position = veteran.write(row_of(self.old), writer="veteran", sequence=1)
         succeed(start("backup", "--dir", self.folder, self.root / "backup"))
         veteran.remove_vertices(REMOVED_BEFORE)
-        save, fence, retire = NewTables.save, NewTables.fence, replacement._Replacement._retire
+        save, fence = NewTables.save, NewTables.fence
 
         async def remove_and_save(*arguments):
             await asyncio.to_thread(veteran.remove_vertices, REMOVED_MEANWHILE)
@@ -57,14 +57,18 @@ class Scene:
             await fence(*arguments)
             await asyncio.to_thread(self._attempt, "old row, fenced", veteran, self.old, 2)
 
-        async def write_and_retire(*arguments):
+        async def write_and_die(*_):
             await asyncio.to_thread(self._write_after_the_handover)
-            return await retire(*arguments)
+            raise InterruptedError
 
         patch.setattr(NewTables, "save", remove_and_save)
         patch.setattr(NewTables, "fence", fence_and_write)
-        patch.setattr(replacement._Replacement, "_retire", write_and_retire)
+        patch.setattr(replacement._Replacement, "_retire", write_and_die)
         wish = replacement.Wish(model=self.new.model.read_bytes(), graph=self.new.graph)
+        with pytest.raises(InterruptedError):
+            local.replace(self.folder, wish)
+        patch.undo()
+        veteran.remove_vertices(REMOVED_AFTER)
         local.replace(self.folder, wish)
 
     def rows(self, ids: np.ndarray) -> np.ndarray:
@@ -105,6 +109,9 @@ class TestOneRollout:
     def test_no_row_is_written_while_both_models_can_be_read(self, scene):
         assert len(scene.errors) == 3, scene.errors
         assert isinstance(scene.errors["old row, handed over"], InvalidInput)
+
+    def test_a_repeat_after_the_handover_only_retires_the_old_replicas(self, scene):
+        assert not scene.rows(REMOVED_AFTER).any()
 
     def test_a_client_from_before_may_write_all_but_rows(self, scene):
         veteran = scene.veteran

@@ -89,6 +89,16 @@ def test_a_removal_that_finds_nothing_counts_once_whoever_knows_its_ends(workers
     assert replica.missed() == 7
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/missed_removal_is_not_counted.md"
+)
+def test_a_removal_that_finds_nothing_counts_even_if_its_vertex_goes_next():
+    graph = Partition(3)
+    batch = check(Updates([Op.REMOVE_EDGE, Op.REMOVE_VERTEX], [1, 1], [2, 0]), graph.schema)
+    graph.apply(*route(batch, 1)[0])
+    assert graph.missed_removals == 1
+
+
 @pytest.mark.parametrize("op", Op)
 def test_only_what_admission_counts_as_an_addition_makes_a_vertex(op):
     graph, ids = Partition(3), np.arange(10)

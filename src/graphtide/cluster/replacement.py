@@ -32,6 +32,7 @@ from graphtide.metadata.topology import (
     TopologyConflict,
     change_topology,
     current_topology,
+    model_name,
     read_model,
     store_model,
 )
@@ -170,13 +171,19 @@ class _Replacement:
         self._registry = Registry(log)
         self._tables: NewTables | None = None
         self._resizes_first = False  # so the replicas that join still have the old model
+        self._old_tables: int | None = None  # as in `Layout`, of the oldest replica at the start
 
     async def run(self, wish: Wish) -> Replica:
         try:
             while (topology := await self._head_for(wish)) is None:
                 self._tell("looking again at replicas that have changed")
             if topology.in_state("joining"):
-                await self._hand_over(topology)
+                try:
+                    await self._hand_over(topology)
+                except ClusterError:  # if the replicas have been given up, that is the cause
+                    if (topology := await current_topology(self._registry)).is_abandoned:
+                        self._as_owner(topology)
+                    raise
             serving = (await self._retire()).serving[0]
         finally:
             self._drop_tables()
@@ -216,6 +223,8 @@ class _Replacement:
         seen = await current_topology(self._registry)
         if not seen.replicas:
             raise ClusterError("the cluster has not been initialised")
+        if self._has_brought_tables(wish, seen):
+            wish = wish._replace(graph=None)
         design = await self._design(wish, seen)
         if seen.in_state("retiring"):
             await self._retire()
@@ -225,6 +234,17 @@ class _Replacement:
         wanted = seen.heading_for(design).owned_by(self._progress.command)
         topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
         return topology if topology == wanted else None
+
+    def _has_brought_tables(self, wish: Wish, topology: Topology) -> bool:
+        """Whether this repeats a command that has handed over, and had not ended when this began.
+
+        To replace the rows again would undo what has been written since.
+        """
+        if self._old_tables is None:
+            self._old_tables = topology.replicas[0].layout.tables
+        serving = topology.serving[0]
+        is_served = wish.model is not None and serving.model == model_name(wish.model)
+        return is_served and serving.layout.tables != self._old_tables
 
     async def _design(self, wish: Wish, topology: Topology) -> Design:
         from graphtide.cluster.table_rollout import NewTables, TableRows
