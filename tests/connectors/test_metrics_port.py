@@ -9,13 +9,17 @@ from prometheus_client import Gauge
 from graphtide.connectors.metrics_port import serving_metrics
 from graphtide.protocol.tokens import Role, narrow, new_token
 
-WRITE = narrow(new_token(), Role.WRITE)
+ADMIN = new_token()
+WRITE = narrow(ADMIN, Role.WRITE)
 CREDENTIALS = {
     "none": ("", 401),
     "empty": ("Bearer ", 401),
     "another cluster's": (f"Bearer {narrow(new_token(), Role.READ)}", 401),
     "read": (f"Bearer {narrow(WRITE, Role.READ)}", 200),
     "write": (f"bearer {WRITE}", 200),
+    "admin": (f"Bearer {ADMIN}", 200),
+    "another cluster's admin": (f"Bearer {new_token()}", 401),
+    "not ASCII": ("Bearer admin-\xe9", 401),
 }
 
 

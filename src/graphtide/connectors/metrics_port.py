@@ -1,4 +1,4 @@
-"""The port at which a connector shows its metrics, to whoever has the cluster's read token."""
+"""The port at which a connector shows its metrics, to whoever has a token of the cluster."""
 
 import logging
 import socket
@@ -13,7 +13,7 @@ from prometheus_client.registry import Collector
 
 from graphtide.node.listener import AUTHENTICATE_WITHIN_S, Caller, Listener
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.tokens import password, role_granted
+from graphtide.protocol.tokens import is_of_same_cluster, password
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +32,7 @@ def serving_metrics(metrics: Collector, token: str, host: str, port: int) -> Ite
 
         def do_GET(self) -> None:
             scheme, _, shown = self.headers.get("Authorization", "").partition(" ")
-            if scheme.lower() != "bearer" or role_granted(shown, token) is None:
+            if scheme.lower() != "bearer" or not is_of_same_cluster(shown, token):
                 self.send_response(HTTPStatus.UNAUTHORIZED)
                 self.send_header("WWW-Authenticate", "Bearer")
                 self.end_headers()

@@ -79,6 +79,11 @@ def role_granted(shown: str, own: str) -> Role | None:
     return role if hmac.compare_digest(password(shown), password(narrow(own, role))) else None
 
 
+def is_of_same_cluster(shown: str, own: str) -> bool:
+    """Unlike `role_granted`, this also recognises a token that is stronger than `own`."""
+    return shown.isascii() and role_granted(narrow(shown, Role.READ), own) is not None
+
+
 def token_fingerprint(token: str) -> str:
     """The same for all of a cluster's tokens. It gives none of them away."""
     secret = password(narrow(token, Role.READ)).encode()
