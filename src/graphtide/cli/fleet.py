@@ -11,6 +11,7 @@ from graphtide.cli import parsing
 from graphtide.cli.options import setting
 from graphtide.cluster.settings import LOOPBACK, NodeRole, NodeSettings, find_log_node
 from graphtide.log.connection import NO_FOREIGN_SERVERS
+from graphtide.protocol.access import host_and_port
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.tokens import Role, narrow, require_strong
 
@@ -144,7 +145,7 @@ def ready(
 
 def _default_name(role: NodeRole, host: str, port: int) -> str:
     """Nodes of different roles may share a machine."""
-    name = f"{host}:{port}" if port else host
+    name = host_and_port(host, port) if port else host
     return name if role is NodeRole.WORKER else f"{role}-{name}"
 
 

@@ -11,6 +11,7 @@ from graphtide.cluster.config import Placement
 from graphtide.cluster.settings import LOOPBACK
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
+from graphtide.protocol.access import parse_address
 
 _PUBLIC_S3_OPTIONS = {
     *("access_key_id", "bucket", "bucket_name", "checksum_algorithm", "conditional_put"),
@@ -57,10 +58,10 @@ def assignment(text: str | None) -> tuple[int, int] | None:
 
 def addresses(text: str, default_port: int) -> list[tuple[str, int]]:
     """A list such as `a,b:7451`."""
-    found = [re.fullmatch(r"([^:]+)(?::(\d{1,5}))?", each.strip()) for each in text.split(",")]
+    found = [parse_address(each.strip(), default_port) for each in text.split(",")]
     if not all(found):
-        raise typer.BadParameter(f"{text!r} is not a list of HOST[:PORT]")
-    return [(each[1], int(each[2] or default_port)) for each in found if each]
+        raise typer.BadParameter(f"{text!r} is not a list of HOST[:PORT] or [IPV6][:PORT]")
+    return [each for each in found if each]
 
 
 def bucket(url: str | None, options: list[str] | None) -> Bucket | None:

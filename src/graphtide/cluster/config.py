@@ -13,7 +13,7 @@ from graphtide.cluster.encryption import require_encryption
 from graphtide.cluster.settings import LOG_NAMES, LOOPBACK, NodeRole, NodeSettings
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
-from graphtide.protocol.access import Access
+from graphtide.protocol.access import Access, host_and_port
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.files import write_private
 from graphtide.protocol.formats import (
@@ -127,12 +127,14 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     @property
     def urls(self) -> list[str]:
         """Where clients and nodes find the log."""
-        return [f"nats://{node.placement.host}:{node.port}" for node in self.log_nodes]
+        return [
+            f"nats://{host_and_port(node.placement.host, node.port)}" for node in self.log_nodes
+        ]
 
     @property
     def gateway_url(self) -> str:
         scheme = "https" if self.certificate or is_encrypted(self.token) else "http"
-        return f"{scheme}://{self.gateway.placement.host}:{self.gateway.port}"
+        return f"{scheme}://{host_and_port(self.gateway.placement.host, self.gateway.port)}"
 
     @property
     def access(self) -> Access:

@@ -28,7 +28,7 @@ from graphtide.node.sequencer.config import (
 )
 from graphtide.node.store.config import StoreConfig
 from graphtide.node.worker.config import Assignment, WorkerConfig
-from graphtide.protocol.access import is_loopback
+from graphtide.protocol.access import host_and_port, is_loopback
 from graphtide.protocol.files import write_private
 
 LONGEST_TRIM_INTERVAL_S = 5.0
@@ -151,7 +151,7 @@ def _store(node: NodeSettings, data: Path) -> StoreConfig:
         machine=node.machine,
         port=node.port_at(STORE_OFFSET),
         is_beside_log=has_server,
-        server_url=f"{node.host}:{node.port_at(SERVER_OFFSET)}" if has_server else None,
+        server_url=host_and_port(node.host, node.port_at(SERVER_OFFSET)) if has_server else None,
     )
 
 

@@ -12,6 +12,7 @@ from prometheus_client import CollectorRegistry, MetricsHandler
 from prometheus_client.registry import Collector
 
 from graphtide.node.listener import AUTHENTICATE_WITHIN_S, Caller, Listener
+from graphtide.protocol.access import host_and_port
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.tokens import is_of_same_cluster, password
 
@@ -47,9 +48,12 @@ def serving_metrics(metrics: Collector, token: str, host: str, port: int) -> Ite
     try:
         listener = Listener.at("http", host, port)
     except OSError as error:
-        raise InvalidInput(f"cannot serve metrics at {host}:{port}: {error}") from error
+        address = host_and_port(host, port)
+        raise InvalidInput(f"cannot serve metrics at {address}: {error}") from error
     with closing(listener):
         arguments = password(token), attend
         threading.Thread(target=listener.serve_in_threads, args=arguments, daemon=True).start()
-        logger.info("serving metrics at http://%s:%d/metrics", host, listener.address[1])
+        logger.info(
+            "serving metrics at http://%s/metrics", host_and_port(host, listener.address[1])
+        )
         yield listener.address[1]

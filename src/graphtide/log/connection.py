@@ -32,7 +32,7 @@ from graphtide.log.binding import Binding
 from graphtide.log.lateness import Lateness
 from graphtide.log.nats.link import HANDSHAKE_S, LONGEST_HANDSHAKE_S, Endpoint, Handler, Link
 from graphtide.log.nats.link import Message as Message
-from graphtide.protocol.access import Access, Address
+from graphtide.protocol.access import Access, Address, host_and_port
 from graphtide.protocol.errors import (
     AnotherCluster,
     ClusterError,
@@ -398,7 +398,7 @@ class Log:
 
     async def _keep_linked(self, endpoint: Endpoint) -> None:
         """Callers who all gave up equally soon would keep a server busy with those who had left."""
-        host, port, _ = endpoint
+        address = host_and_port(endpoint.host, endpoint.port)
         patience_s = HANDSHAKE_S
         while True:
             try:
@@ -410,10 +410,10 @@ class Log:
             except ClusterError as error:
                 self._note_first_contact(error)
             except ssl.SSLCertVerificationError as error:
-                logger.warning("%s:%d is not of this cluster: %s", host, port, error)
+                logger.warning("%s is not of this cluster: %s", address, error)
                 self._note_first_contact(Unauthorized(_TOKEN_REFUSED))
             except OSError as error:
-                logger.debug("no link to %s:%d: %r", host, port, error)
+                logger.debug("no link to %s: %r", address, error)
                 if isinstance(error, TimeoutError):
                     patience_s = min(4 * patience_s, LONGEST_HANDSHAKE_S)
             self._note_tried(endpoint)

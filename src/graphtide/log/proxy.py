@@ -17,7 +17,7 @@ from graphtide.log.nats.proxy.appends import Appends
 from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection
 from graphtide.log.nats.proxy.guest import Guest
 from graphtide.log.nats.proxy.parties import Parties
-from graphtide.protocol.access import Address
+from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.errors import AnotherCluster, Unauthorized
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tls import server_context
@@ -35,7 +35,7 @@ class Proxy:
         self, node: str, token: str, address: Address, server_port: int, max_guests: int
     ) -> None:
         host, port = address
-        server_url = f"{host}:{server_port}"
+        server_url = host_and_port(host, server_port)
         self.log = Log([server_url], token)
         self._token = token
         self._server = endpoint_of(server_url, token)

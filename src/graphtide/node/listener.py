@@ -22,6 +22,7 @@ from dataclasses import dataclass
 from typing import Literal, Self
 
 from graphtide.node.stalled_clients import Stalls
+from graphtide.protocol.connecting import family_of
 from graphtide.protocol.tls import as_server
 
 MAX_CLIENTS = 4096  # or half of the descriptors that the process may have
@@ -120,7 +121,7 @@ class Listener:
     @classmethod
     def at(cls, port: Port, host: str, number: int) -> Self:
         """Listen for TCP. Raises `OSError`."""
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        family = family_of(host)
         return cls(port, socket.create_server((host, number), family=family, backlog=BACKLOG))
 
     def start(self, attend: Callable[[Caller], Coroutine[None, None, None]]) -> None:

@@ -4,12 +4,13 @@ Python closes all such pools when the main thread returns, and other threads may
 """
 
 import asyncio
+import ipaddress
 import socket
 import ssl
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -34,6 +35,27 @@ def on_a_thread(call: Callable[[], T]) -> asyncio.Future[T]:
     except RuntimeError:  # the first releases of Python 3.12 start no thread then either
         run()
     return asyncio.wrap_future(answer)
+
+
+def family_of(host: str) -> socket.AddressFamily:
+    """IPv6 only for a host that has no IPv4 address. It looks a name up. Raises `OSError`."""
+    families = {each[0] for each in socket.getaddrinfo(host or None, 0, type=socket.SOCK_STREAM)}
+    return socket.AF_INET if socket.AF_INET in families else socket.AF_INET6
+
+
+async def open_socket(address: Address) -> socket.socket:
+    """A TCP connection that does not block. Raises `OSError`."""
+    host, _ = address
+    try:
+        family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
+    except ValueError:  # a name
+        family = await on_a_thread(partial(family_of, host))
+    with ExitStack() as on_failure:
+        connection = on_failure.enter_context(socket.socket(family))
+        connection.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(connection, address)
+        on_failure.pop_all()
+    return connection
 
 
 async def open_tcp(

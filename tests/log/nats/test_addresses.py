@@ -7,17 +7,10 @@ import pytest
 from graphtide.log.config import ServerConfig
 from graphtide.log.connection import address_of
 from graphtide.log.nats.server.settings import server_settings
-from graphtide.protocol.errors import InvalidInput
 from tests.log.rig import TOKEN
 
-UNBRACKETED = pytest.mark.xfail(
-    strict=True,
-    raises=InvalidInput,
-    reason="journal/bugs/ipv6_addresses_keep_log_servers_from_starting.md",
-)
 
-
-@pytest.mark.parametrize("host", ["127.0.0.2", pytest.param("::1", marks=UNBRACKETED)])
+@pytest.mark.parametrize("host", ["127.0.0.2", "::1"])
 def test_a_route_names_its_peer(host):
     config = ServerConfig(
         node="log-0", token=TOKEN, folder="", host=host, port=1, route_port=2, peers=((host, 3),)

@@ -19,7 +19,7 @@ from graphtide.client.read.link import RECONNECT_DELAY_S
 from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.recent_positions import SHARE_OF_TIMEOUT
-from graphtide.protocol.access import Address
+from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
 from graphtide.protocol.reads import ANY_PARTITION, PROMISE_S, STALE, Answer
 
@@ -248,6 +248,6 @@ class _Inquiry:
         def state(link: QuestionLink) -> str:
             reply = self._put_off.get(link)
             reason = reply.body.decode(errors="replace") if reply else "it has not answered yet"
-            return "{}:{}: {}".format(*link.address, link.trouble or reason)
+            return f"{host_and_port(*link.address)}: {link.trouble or reason}"
 
         return "; ".join(map(state, dict.fromkeys(self._links()))) or "it has no worker"

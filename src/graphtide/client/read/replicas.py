@@ -18,7 +18,7 @@ from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.probation import Probation
 from graphtide.client.read.repeats import RepeatBudget
 from graphtide.client.read.slices import Slices
-from graphtide.protocol.access import Address
+from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.reads import PROMISE_S, UNPUBLISHED
 
@@ -155,7 +155,7 @@ class Replicas:
     def explain(self, part: PartitionRead) -> str:
         """Why the part has no answer, for an error's message."""
         states = [
-            "{}:{}: {}".format(*link.address, _state(link, part)) for link in self.links.values()
+            f"{host_and_port(*link.address)}: {_state(link, part)}" for link in self.links.values()
         ]
         return f"partition {part.partition} ({'; '.join(states) or 'it has no worker'})"
 

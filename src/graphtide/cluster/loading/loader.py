@@ -70,6 +70,7 @@ from graphtide.node.tuning import return_freed_memory
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.compatibility import require_same_tables
+from graphtide.protocol.connecting import family_of
 from graphtide.protocol.conventions import merged, of_tables, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
@@ -106,7 +107,7 @@ def load_part(access: Access, part: Part, timeout_s: float) -> None:
     Raises `InvalidInput` if any loader finds the graph broken, and otherwise `ClusterError`.
     """
     try:
-        listener = socket.create_server((part.host, 0), backlog=1024)
+        listener = socket.create_server((part.host, 0), family=family_of(part.host), backlog=1024)
         with ExitStack() as files:  # which outlast the threads
             asyncio.run(_take_part(access, part, listener, files, timeout_s))
     except OSError as error:

@@ -25,7 +25,7 @@ from graphtide.cluster.loading.messages import SILENCE_S
 from graphtide.graph.vertex_cut import Ranks
 from graphtide.metadata.topology import Layout
 from graphtide.node.listener import Caller, Listener
-from graphtide.protocol.access import Address
+from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, decode, pack
@@ -121,8 +121,8 @@ def fetch(
             return _fetch(request, address, schema)
         except (OSError, ValueError, InvalidInput, StorageError) as error:
             if time.monotonic() > deadline_s:
-                raise StorageError(f"the loader at {address[0]}:{address[1]}: {error}") from error
-            logger.info("asking %s:%d again: %s", *address, error)
+                raise StorageError(f"the loader at {host_and_port(*address)}: {error}") from error
+            logger.info("asking %s again: %s", host_and_port(*address), error)
         # One that is slow to fail may be shaking hands with more builders than it has time for.
         longest_s = min(2 * (time.monotonic() - asked_s), _LONGEST_PAUSE_S)
         time.sleep(_RETRY_PAUSE_S + random.uniform(0, longest_s))

@@ -76,7 +76,10 @@ def _block(first_port: int) -> range:
 
 
 def _is_free(port: int) -> bool:
-    with socket.socket() as probe:
+    has_ipv6 = socket.has_dualstack_ipv6()
+    with socket.socket(socket.AF_INET6 if has_ipv6 else socket.AF_INET) as probe:
+        if has_ipv6:  # so that it tries both families
+            probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
             probe.bind(("", port))

@@ -23,6 +23,7 @@ from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.ray.placement import Machine
 from graphtide.cluster.settings import NodeRole, NodeSettings
 from graphtide.node.linux import bound_to_this_process
+from graphtide.protocol.access import parse_address
 from graphtide.protocol.errors import ClusterError
 
 try:
@@ -135,8 +136,8 @@ def actor_name(node: NodeSettings) -> str:
 @contextmanager
 def joined(address: str, folder: ClusterFolder, name: str) -> Iterator[RayCluster]:
     """Join Ray as a driver, in the namespace of the cluster that has this name."""
-    host, _, port = address.rpartition(":")
-    if port.isdigit() and not _accepts((host, int(port))):
+    host, port = parse_address(address, 0) or ("", 0)
+    if ":" in address and not (port and _accepts((host, port))):
         raise ClusterError(f"Ray's head does not answer at {address}")
     try:
         ray.init(address, namespace=name, log_to_driver=False, logging_level=logging.ERROR)

@@ -37,6 +37,7 @@ from graphtide.node.exchange.secure_socket import (
 from graphtide.node.listener import BACKLOG, Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.protocol.access import Address
+from graphtide.protocol.connecting import open_socket
 from graphtide.protocol.formats import PEER_FORMAT
 from graphtide.protocol.tls import is_encrypted
 
@@ -128,13 +129,11 @@ class Rendezvous:
                 await asyncio.sleep(REDIAL_S)
 
     async def _call(self, meeting: _Meeting, peer: int, address: Address) -> Connection:
-        plain = _connect_locally(address) or socket.socket()
-        plain.setblocking(False)
+        if (plain := _connect_locally(address)) is None:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                plain = await open_socket(address)
         connection: Connection = plain
         try:
-            if plain.family != socket.AF_UNIX:
-                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                    await asyncio.get_running_loop().sock_connect(plain, address)
             connection = secured(plain, self._as_client, is_client=True)
             nonce = secrets.token_bytes(GREETING_BYTES)
             challenge = nonce + await _ask(connection, nonce)

@@ -24,6 +24,7 @@ from graphtide.node.relay.config import RelayConfig
 from graphtide.node.relay.server import RelayServer
 from graphtide.node.relay.status import RelayStatus, relay_name
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
+from graphtide.protocol.access import host_and_port
 
 WITHDRAWAL_TIMEOUT_S = 0.5
 
@@ -40,7 +41,7 @@ async def _run(config: RelayConfig) -> None:
     await _follow_once(directory, server)
     port = await server.start(config.host, config.port)
     await set_relay(registry, name, (config.host, port))
-    logger.info("relaying on %s:%d", config.host, port)
+    logger.info("relaying on %s", host_and_port(config.host, port))
     tuning.exempt_from_collection()
 
     def encoded_status() -> bytes:

@@ -28,6 +28,7 @@ from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer
 from graphtide.node.store.status import STATUS_SUBJECT, StoreStatus
 from graphtide.node.store.upkeep import Superseded, Upkeep, scrub
+from graphtide.protocol.access import host_and_port
 from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
 
@@ -54,7 +55,7 @@ def run(config: StoreConfig) -> None:
     threading.Thread(target=server.serve, args=(listener,), daemon=True).start()
     threading.Thread(target=scrub, args=(folder, config.scrub_bytes_per_s), daemon=True).start()
     threading.Thread(target=_keep_holding_room, args=(folder,), daemon=True).start()
-    logger.info("serving %s on %s:%d", config.folder, *store.address)
+    logger.info("serving %s on %s", config.folder, host_and_port(*store.address))
     asyncio.run(_take_part(config, store, folder))
 
 

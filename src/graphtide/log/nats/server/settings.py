@@ -11,6 +11,7 @@ from graphtide.log.config import ServerConfig
 from graphtide.log.connection import SYSTEM_USER
 from graphtide.log.nats.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
 from graphtide.log.nats.server.accounts import ACCOUNT, streams_account
+from graphtide.protocol.access import host_and_port
 from graphtide.protocol.tokens import password
 
 SYSTEM_ACCOUNT = "SYSTEM"
@@ -63,7 +64,7 @@ def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles |
             "no_advertise": True,
             "authorization": route_login,
             "routes": [
-                "nats://{user}:{password}@".format_map(route_login) + f"{host}:{port}"
+                "nats://{user}:{password}@".format_map(route_login) + host_and_port(host, port)
                 for host, port in config.peers
             ],
             "ping_interval": "500ms",  # until a paused peer is dropped, it gets a third of reads

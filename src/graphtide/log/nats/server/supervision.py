@@ -69,6 +69,7 @@ from graphtide.log.nats.streams import STREAMS
 from graphtide.log.places import answering_place
 from graphtide.log.rpc import if_answered
 from graphtide.protocol import tls
+from graphtide.protocol.access import host_and_port
 from graphtide.protocol.certificates import host_identity, timeless_authority
 
 TICK_S = 0.1
@@ -109,7 +110,7 @@ class LogServer:
         in_child: Callable[[], None],
     ) -> None:
         self._config, self._place, self._in_child = config, place, in_child
-        self._url = f"{config.host}:{config.port}"
+        self._url = host_and_port(config.host, config.port)
         self._log = Log([self._url], config.token)
         self._neighbours = neighbours
         self._now = asyncio.get_running_loop().time

@@ -15,6 +15,7 @@ from typing import NamedTuple, Protocol
 from graphtide.node.exchange.rendezvous import loses_large_packets
 from graphtide.node.worker.stragglers.diagnosis import LinkTrouble, are_most
 from graphtide.protocol.access import Address
+from graphtide.protocol.connecting import open_socket
 
 SLOW_ROUND_TRIP_S = 0.15  # an acknowledgement may be held back for 0.04
 LOSSY_FRACTION = 0.02
@@ -135,14 +136,13 @@ async def is_out_of_reach(address: Address) -> bool:
 
 async def _connect(address: Address, token: str | None = None) -> LinkTrouble | None:
     """With a token, it also tries data."""
-    with socket.socket() as connection:
-        connection.setblocking(False)
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await asyncio.get_running_loop().sock_connect(connection, address)
-        except OSError as error:  # which timeouts are, too
-            logger.debug("%s is out of reach: %r", address, error)
-            return "cut off"
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            connection = await open_socket(address)
+    except OSError as error:  # which timeouts are, too
+        logger.debug("%s is out of reach: %r", address, error)
+        return "cut off"
+    with connection:
         counts = Counts.of(connection)
         if token is not None and await loses_large_packets(connection, token, ECHO_TIMEOUT_S):
             return "cut off"
