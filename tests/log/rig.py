@@ -19,6 +19,7 @@ from graphtide.log.connection import Log, connect
 from graphtide.log.copies import create_streams
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.sequencer.config import SequencerConfig
+from graphtide.protocol.access import host_and_port
 
 TOKEN = "a token for tests"
 NODES = ("log-0", "log-1", "log-2")
@@ -34,11 +35,17 @@ class LogCluster:
     """Three nodes, each with a log server, a proxy and, if asked for, a sequencer."""
 
     def __init__(
-        self, folder: Path, *, sequencers: bool = True, token: str = TOKEN, **sequencer_options
+        self,
+        folder: Path,
+        *,
+        sequencers: bool = True,
+        token: str = TOKEN,
+        host: str = "127.0.0.1",
+        **sequencer_options,
     ) -> None:
         ports = free_ports(len(NODES))
         self.folder, self.token = folder, token
-        self.urls = tuple(f"nats://127.0.0.1:{port}" for port in ports)
+        self.urls = tuple(f"nats://{host_and_port(host, port)}" for port in ports)
         self.processes: dict[tuple[str, str], subprocess.Popen] = {}
         self._configs: dict[str, dict[str, msgspec.Struct]] = {}
         route_ports = [port + ROUTE_OFFSET for port in ports]
@@ -48,12 +55,13 @@ class LogCluster:
                     node=node,
                     token=token,
                     folder=str(folder / node),
+                    host=host,
                     port=port + SERVER_OFFSET,
                     route_port=route_port,
-                    peers=tuple(("127.0.0.1", each) for each in route_ports if each != route_port),
+                    peers=tuple((host, each) for each in route_ports if each != route_port),
                 ),
                 "proxy": ProxyConfig(
-                    node=node, token=token, port=port, server_port=port + SERVER_OFFSET
+                    node=node, token=token, host=host, port=port, server_port=port + SERVER_OFFSET
                 ),
             }
             if sequencers:

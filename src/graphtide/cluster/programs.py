@@ -19,6 +19,7 @@ from graphtide.cluster.settings import (
 from graphtide.cluster.supervisor import SupervisorPlan
 from graphtide.gateway.config import DEFAULT_PORT, GatewayConfig
 from graphtide.log.config import ServerConfig
+from graphtide.log.inner_hosts import inner_host
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.sequencer.config import (
@@ -142,6 +143,7 @@ def _sequencer(node: NodeSettings) -> SequencerConfig:
 
 def _store(node: NodeSettings, data: Path) -> StoreConfig:
     has_server = node.role is NodeRole.LOG
+    server_url = host_and_port(inner_host(node.host), node.port_at(SERVER_OFFSET))
     return StoreConfig(
         node=node.name,
         log_urls=tuple(node.access.urls),
@@ -151,7 +153,7 @@ def _store(node: NodeSettings, data: Path) -> StoreConfig:
         machine=node.machine,
         port=node.port_at(STORE_OFFSET),
         is_beside_log=has_server,
-        server_url=host_and_port(node.host, node.port_at(SERVER_OFFSET)) if has_server else None,
+        server_url=server_url if has_server else None,
     )
 
 

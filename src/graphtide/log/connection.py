@@ -29,6 +29,7 @@ from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 from graphtide.log.binding import Binding
+from graphtide.log.inner_hosts import dialled_host
 from graphtide.log.lateness import Lateness
 from graphtide.log.nats.link import HANDSHAKE_S, LONGEST_HANDSHAKE_S, Endpoint, Handler, Link
 from graphtide.log.nats.link import Message as Message
@@ -432,7 +433,8 @@ class Log:
         link = await self._open(endpoint, patience_s)
         if self.role < Role.ADMIN or not link.server_port or link.proxy_port != endpoint.port:
             return link
-        server = self._behind[endpoint] = endpoint._replace(port=link.server_port)
+        server = Endpoint(dialled_host(endpoint.host), link.server_port, endpoint.context)
+        self._behind[endpoint] = server
         with contextlib.ExitStack() as on_leaving:
             on_leaving.callback(link.abort)
             try:

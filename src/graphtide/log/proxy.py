@@ -6,26 +6,24 @@ client has a link to each node's, and leaves a dead one as it would a dead serve
 """
 
 import asyncio
-import logging
 import secrets
 from collections.abc import Awaitable
 
 from graphtide.log.connection import SYSTEM_USER, USERS, Log, endpoint_of
+from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.link import HANDSHAKE_S, Link
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.appends import Appends
-from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection
+from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend
 from graphtide.log.nats.proxy.guest import Guest
 from graphtide.log.nats.proxy.parties import Parties
 from graphtide.protocol.access import Address, host_and_port
-from graphtide.protocol.errors import AnotherCluster, Unauthorized
+from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tls import server_context
 from graphtide.protocol.tokens import Role, password, role_granted, token_fingerprint
 
 _SHEDDING_INTERVAL_S = 0.05
-
-logger = logging.getLogger(__name__)
 
 
 class Proxy:
@@ -35,7 +33,7 @@ class Proxy:
         self, node: str, token: str, address: Address, server_port: int, max_guests: int
     ) -> None:
         host, port = address
-        server_url = host_and_port(host, server_port)
+        server_url = host_and_port(inner_host(host), server_port)
         self.log = Log([server_url], token)
         self._token = token
         self._server = endpoint_of(server_url, token)
@@ -59,18 +57,8 @@ class Proxy:
             raise AnotherCluster
 
     async def attend(self, caller: AcceptedConnection) -> None:
-        """Serve one connection to its end. Nothing that a caller sends is logged."""
-        if (connection := await Connection.accept(caller, self._tls)) is None:
-            return
-        try:
-            await self._converse(caller, connection)
-        except* wire.Violation as violations:
-            connection.send(wire.error(str(violations.exceptions[0])))
-        except* (EOFError, OSError, Unauthorized) as errors:
-            logger.debug("a connection has ended: %s", type(errors.exceptions[0]).__name__)
-        finally:
-            caller.release()
-            connection.close()
+        """Serve one connection to its end."""
+        await attend(caller, self._tls, self._converse)
 
     async def _converse(self, caller: AcceptedConnection, connection: Connection) -> None:
         if self._tls:
@@ -78,11 +66,8 @@ class Proxy:
         line = await connection.read_line()
         role = self._role_of(wire.parse_login(line))
         caller.release()  # `Parties` bounds the guests, who must not take the nodes' places
-        server = self._server
         if role is Role.ADMIN:
-            async with asyncio.timeout(HANDSHAKE_S):
-                ends = await asyncio.open_connection(server.host, server.port, ssl=server.context)
-            await connection.splice(line, *ends)
+            await connection.splice(line, self._server, HANDSHAKE_S)
         else:
             await self._serve_guest(role, caller.host, connection)
 

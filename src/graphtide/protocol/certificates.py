@@ -34,15 +34,19 @@ def timeless_authority(token: str) -> bytes:
     return _authority(token).public_bytes(serialization.Encoding.PEM)
 
 
-def host_identity(token: str, host: str) -> bytes:
+def host_identity(token: str, *hosts: str) -> bytes:
     """A certificate and its key, as PEM, for peers that insist on the name of a host."""
-    try:
-        name: x509.GeneralName = x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        name = x509.DNSName(host)
+    names = x509.SubjectAlternativeName(map(_host_name, hosts))
     draft = _draft(token, "graphtide node", is_authority=False)
-    signed = _sign(token, draft.add_extension(x509.SubjectAlternativeName([name]), critical=False))
+    signed = _sign(token, draft.add_extension(names, critical=False))
     return signed.public_bytes(serialization.Encoding.PEM) + tls.private_key(token)
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
 
 
 def _authority(token: str) -> x509.Certificate:

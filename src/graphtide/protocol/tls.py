@@ -51,8 +51,20 @@ def private_key(token: str) -> bytes:
 @functools.cache
 def client_context(token: str) -> ssl.SSLContext | None:
     """Accepts any node of the cluster, at whatever address. Raises `Unauthorized`."""
-    if not is_encrypted(token):
-        return None
+    return _trusting(token) if is_encrypted(token) else None
+
+
+@functools.cache
+def server_context(token: str) -> ssl.SSLContext | None:
+    return _accepting(certificate(token) + private_key(token)) if is_encrypted(token) else None
+
+
+def identity_contexts(token: str, identity: bytes) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+    """For accepting and for dialling, in both of which this certificate and key are shown."""
+    return _accepting(identity), _showing(identity, _trusting(token))
+
+
+def _trusting(token: str) -> ssl.SSLContext:
     context = _context(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_flags |= ANY_TIME
@@ -63,13 +75,14 @@ def client_context(token: str) -> ssl.SSLContext | None:
     return context
 
 
-@functools.cache
-def server_context(token: str) -> ssl.SSLContext | None:
-    if not is_encrypted(token):
-        return None
+def _accepting(identity: bytes) -> ssl.SSLContext:
     context = _context(ssl.PROTOCOL_TLS_SERVER)
     context.num_tickets = 0  # so nothing arrives but what the peer's program sent
-    with in_memory(certificate(token) + private_key(token)) as descriptor:
+    return _showing(identity, context)
+
+
+def _showing(identity: bytes, context: ssl.SSLContext) -> ssl.SSLContext:
+    with in_memory(identity) as descriptor:
         context.load_cert_chain(f"/dev/fd/{descriptor}")
     return context
 

@@ -11,6 +11,7 @@ import psutil
 
 from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import SYSTEM_USER, NoAnswer, connect
+from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.server.inspection import HOLE_CHECK_S
 from graphtide.log.nats.server.raft import holdings
 from graphtide.log.nats.server.verification import verified_nodes
@@ -172,7 +173,8 @@ def test_a_stranger_cannot_talk_a_node_into_discarding_its_disk(tmp_path):
 
     async def scenario(cluster, history):
         address = urlsplit(cluster.urls[0])
-        with socket.create_connection((address.hostname, address.port + SERVER_OFFSET)) as stranger:
+        server = inner_host(address.hostname), address.port + SERVER_OFFSET
+        with socket.create_connection(server) as stranger:
             stranger.sendall(b'CONNECT {"user": "[ERR] corrupt"}\r\n')
             while "corrupt" not in output.read_text():  # noqa: ASYNC110
                 await asyncio.sleep(0.05)

@@ -63,8 +63,8 @@ async def test_a_request_whose_answers_are_always_late_is_answered_in_the_end(cl
 @on_loop
 async def test_every_kind_of_client_moves_where_it_is_advised_and_stays_in_doubt(cluster, role):
     def server():
-        host, port = log.socket.getpeername()
-        proxy = host, port - SERVER_OFFSET if role is Role.ADMIN else port
+        _, port = log.socket.getpeername()
+        proxy = "127.0.0.1", port - SERVER_OFFSET if role is Role.ADMIN else port
         return NODES[[address_of(url) for url in cluster.urls].index(proxy)]
 
     async def advise(node):

@@ -5,6 +5,7 @@ import json
 
 from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import SYSTEM_USER, USERS, Log
+from graphtide.log.inner_hosts import inner_host
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role, password
 from tests.log.rig import LogCluster
@@ -14,7 +15,7 @@ SUBSCRIPTIONS = range(20_000)  # which take the server a while to end
 
 async def leave_twice(url: str, system: Log, token: str) -> None:
     port = int(url.rpartition(":")[2]) + SERVER_OFFSET
-    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    reader, writer = await asyncio.open_connection(inner_host("127.0.0.1"), port)
     info = json.loads((await reader.readline()).removeprefix(b"INFO"))
     login = json.dumps({"user": USERS[Role.ADMIN], "pass": password(token), "verbose": False})
     joining = "".join(f"SUB news {each}\r\n" for each in SUBSCRIPTIONS)

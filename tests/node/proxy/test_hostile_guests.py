@@ -13,6 +13,7 @@ import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
 from graphtide.log.connection import ADVICE_SUBJECT, SYSTEM_USER, Log, Message, address_of, connect
+from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.proxy.parties import ANSWER_BYTES_PER_S
 from graphtide.log.nats.server.raft import inspect_server
 from graphtide.log.registry import Registry
@@ -94,8 +95,10 @@ def test_no_byte_of_an_attack_reaches_a_server(cluster: LogCluster, role: Role |
 def test_a_servers_own_ports_let_no_guest_in(
     cluster: LogCluster, role: Role | None, offset: int
 ) -> None:
-    answers = asyncio.run(sweep(cluster, role, addresses(cluster, offset)))
-    assert not any(b"PONG" in each for each in answers)
+    outer = addresses(cluster, offset)
+    for targets in outer, [(inner_host(host), port) for host, port in outer]:
+        answers = asyncio.run(sweep(cluster, role, targets))
+        assert not any(b"PONG" in each for each in answers)
 
 
 async def subscriptions_on_server(system: Log) -> list[list[str]]:
@@ -166,15 +169,21 @@ def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogClus
     assert asyncio.run(read()) > 0.9 * (reads - 1) * size_bytes / ANSWER_BYTES_PER_S
 
 
+FROM_ITS_OWN_MACHINE = pytest.param(
+    inner_host("127.0.0.1"),
+    marks=pytest.mark.xfail(reason="journal/bugs/strangers_exhaust_the_log_servers.md"),
+)
+
+
 @pytest.mark.timeout(60)
-@pytest.mark.xfail(reason="journal/bugs/strangers_exhaust_the_log_servers.md")
-def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path) -> None:
+@pytest.mark.parametrize("host", ["127.0.0.1", FROM_ITS_OWN_MACHINE], ids=["outer", "inner"])
+def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path, host: str) -> None:
     with LogCluster(tmp_path, sequencers=False) as cluster, contextlib.ExitStack() as strangers:
         [server] = psutil.Process(cluster.processes[NODES[0], "logserver"].pid).children()
-        limit, address = server.num_fds() + 100, addresses(cluster, SERVER_OFFSET)[0]
+        limit, (_, port) = server.num_fds() + 100, addresses(cluster, SERVER_OFFSET)[0]
         server.rlimit(psutil.RLIMIT_NOFILE, (limit, limit))
         for _ in range(200):
-            strangers.enter_context(socket.create_connection(address, 60))
+            strangers.enter_context(socket.create_connection((host, port), 60))
         for _ in range(20):
             time.sleep(0.05)
             assert server.num_fds() < limit

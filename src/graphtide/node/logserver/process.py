@@ -2,14 +2,17 @@
 
 import asyncio
 import signal
+import threading
 from pathlib import Path
 
+import uvloop
+
 from graphtide.log.config import ServerConfig
-from graphtide.log.server import serving
+from graphtide.log.server import Forwarder, forwarders, serving
 from graphtide.node.linux import bound_to_this_process, place_of
-from graphtide.node.listener import raise_descriptor_limit
+from graphtide.node.listener import Listener, descriptor_limit, raise_descriptor_limit
 from graphtide.node.logs import log_as_json
-from graphtide.node.startup import read_config
+from graphtide.node.startup import crash_on_failed_callbacks, read_config
 
 _STOP_S = 2.0  # to stop in order; a supervisor waits longer
 
@@ -25,7 +28,21 @@ def run(config: ServerConfig) -> None:
     """Never returns. Call it on the main thread."""
     Path(config.folder).mkdir(parents=True, exist_ok=True)
     raise_descriptor_limit()  # the scrubber keeps the blocks open
+    max_admins = descriptor_limit() // 4  # each takes two
+    ports = {
+        Listener.at("log", config.host, port): forwarder
+        for port, forwarder in forwarders(config, max_admins).items()
+    }
+    # On a loop of their own, since the other is held up while the server prints.
+    threading.Thread(target=uvloop.run, args=[_forward(ports)], daemon=True).start()
     asyncio.run(_serve_until_signalled(config))
+
+
+async def _forward(ports: dict[Listener, Forwarder]) -> None:
+    crash_on_failed_callbacks()
+    for listener, forwarder in ports.items():
+        listener.start(forwarder.attend)
+    await asyncio.Event().wait()
 
 
 async def _serve_until_signalled(config: ServerConfig) -> None:

@@ -2,13 +2,19 @@
 
 import asyncio
 import contextlib
+import logging
 import ssl
+from collections.abc import Awaitable, Callable
 from typing import Protocol, Self
 
+from graphtide.log.nats.link import Endpoint
 from graphtide.log.nats.proxy import wire
+from graphtide.protocol.errors import Unauthorized
 
 _LAST_WORDS_S = 0.1
 _PIECE_BYTES = 1 << 20
+
+logger = logging.getLogger(__name__)
 
 
 class AcceptedConnection(Protocol):
@@ -75,10 +81,11 @@ class Connection:
         """Unless the caller has gone."""
         _send(self._writer, *parts)
 
-    async def splice(
-        self, first: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        """Send `first` to another connection, and then copy both ways until either ends."""
+    async def splice(self, first: bytes, server: Endpoint, patience_s: float) -> None:
+        """Connect to a server, send it `first`, and then copy both ways until either ends."""
+        host, port, context = server
+        async with asyncio.timeout(patience_s):
+            reader, writer = await asyncio.open_connection(host, port, ssl=context)
         try:
             _send(writer, first)
             async with asyncio.TaskGroup() as tasks:
@@ -90,6 +97,25 @@ class Connection:
     def close(self) -> None:
         self._reader.discard()
         _hang_up(self._writer)
+
+
+async def attend(
+    caller: AcceptedConnection,
+    tls: ssl.SSLContext | None,
+    converse: Callable[[AcceptedConnection, Connection], Awaitable[None]],
+) -> None:
+    """Serve one connection to its end. Nothing that a caller sends is logged."""
+    if (connection := await Connection.accept(caller, tls)) is None:
+        return
+    try:
+        await converse(caller, connection)
+    except* wire.Violation as violations:
+        connection.send(wire.error(str(violations.exceptions[0])))
+    except* (EOFError, OSError, Unauthorized) as errors:
+        logger.debug("a connection has ended: %s", type(errors.exceptions[0]).__name__)
+    finally:
+        caller.release()
+        connection.close()
 
 
 def _send(writer: asyncio.StreamWriter, *parts: bytes) -> None:

@@ -9,9 +9,11 @@ import msgspec
 
 from graphtide.log.config import ServerConfig
 from graphtide.log.connection import SYSTEM_USER
+from graphtide.log.inner_hosts import dialled_host, inner_host
 from graphtide.log.nats.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
 from graphtide.log.nats.server.accounts import ACCOUNT, streams_account
 from graphtide.protocol.access import host_and_port
+from graphtide.protocol.certificates import host_identity
 from graphtide.protocol.tokens import password
 
 SYSTEM_ACCOUNT = "SYSTEM"
@@ -41,13 +43,22 @@ def server_environment() -> dict[str, str]:
     return {"GOMAXPROCS": "2", "GOGC": "40"}  # it caches what it has written in the last 10 s
 
 
+def server_identity(config: ServerConfig) -> bytes:
+    """The certificate and key of a server, and of its forwarders."""
+    return host_identity(config.token, config.host, inner_host(config.host))
+
+
+def route_password(token: str) -> str:
+    return password(token).encode().hex()  # safe in a URL
+
+
 def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles | None) -> bytes:
     """A configuration file for `nats-server`."""
     secret = password(config.token)
-    route_login = {"user": route_user, "password": secret.encode().hex()}  # safe in a URL
+    route_login = {"user": route_user, "password": route_password(config.token)}
     settings: dict[str, Any] = {
         "server_name": config.node,
-        "host": config.host,
+        "host": inner_host(config.host),
         "port": config.port,
         "logtime": False,  # its parent adds the time
         "max_payload": MAX_PAYLOAD_BYTES,
@@ -59,12 +70,14 @@ def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles |
         },
         "cluster": {
             "name": CLUSTER_NAME,
-            "host": config.host,
+            "host": inner_host(config.host),
             "port": config.route_port,
-            "no_advertise": True,
+            "advertise": host_and_port(dialled_host(config.host), config.route_port),  # to servers
+            "no_advertise": True,  # to clients
             "authorization": route_login,
             "routes": [
-                "nats://{user}:{password}@".format_map(route_login) + host_and_port(host, port)
+                "nats://{user}:{password}@".format_map(route_login)
+                + host_and_port(dialled_host(host), port)
                 for host, port in config.peers
             ],
             "ping_interval": "500ms",  # until a paused peer is dropped, it gets a third of reads

@@ -20,6 +20,7 @@ from pathlib import Path
 from graphtide.log.config import ServerConfig
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.health import HealthReport, publish_report, watching_reports
+from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.key_listing import vouching_for_keys
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk, is_out_of_room
@@ -61,6 +62,7 @@ from graphtide.log.nats.server.settings import (
     TlsFiles,
     server_binary,
     server_environment,
+    server_identity,
     server_settings,
 )
 from graphtide.log.nats.server.verification import answering_verification
@@ -70,7 +72,7 @@ from graphtide.log.places import answering_place
 from graphtide.log.rpc import if_answered
 from graphtide.protocol import tls
 from graphtide.protocol.access import host_and_port
-from graphtide.protocol.certificates import host_identity, timeless_authority
+from graphtide.protocol.certificates import timeless_authority
 
 TICK_S = 0.1
 
@@ -110,7 +112,7 @@ class LogServer:
         in_child: Callable[[], None],
     ) -> None:
         self._config, self._place, self._in_child = config, place, in_child
-        self._url = host_and_port(config.host, config.port)
+        self._url = host_and_port(inner_host(config.host), config.port)
         self._log = Log([self._url], config.token)
         self._neighbours = neighbours
         self._now = asyncio.get_running_loop().time
@@ -600,7 +602,7 @@ async def _spawn(
 
         tls_files = None
         if tls.is_encrypted(config.token):
-            identity = host_identity(config.token, config.host)
+            identity = server_identity(config)
             tls_files = TlsFiles(path_of(identity), path_of(timeless_authority(config.token)))
         return await asyncio.create_subprocess_exec(
             server_binary(),
