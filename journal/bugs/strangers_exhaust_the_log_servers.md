@@ -1,4 +1,4 @@
-# Failed logins, with no token, stopped the log (fixed, with a limit)
+# Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)
 
 **How it showed.** For a minute, one loop sent wrong logins to each log server's own port, and another opened connections to its route port. Each
 server reached its limit of 20,000 descriptors and grew by 1.5 GB, one was restarted, and writes timed out for most of that minute.
@@ -16,9 +16,8 @@ Under the same flood no write failed, and the slowest took 1.6 s.
 
 **Cost.** The node's loop may be held for 10 ms at a time while its server prints.
 
-**The limit.** A server keeps each silent stranger for 2 s, and nothing bounds their number. So 10,000 new connections a second can still use up 20,000 descriptors.
-Its `max_connections` does not tell nodes from strangers, or count routes. A listener of ours in front would copy all of the log's traffic through Python.
-Only nodes need those two ports, so `docs/deployment.md` requires that they be closed to others. `test_strangers_cannot_take_all_of_a_servers_descriptors` is expected to fail.
+**Silent strangers.** A server keeps each for 2 s, and nothing bounds their number. So 10,000 new connections a second could still use up 20,000 descriptors.
+Its `max_connections` does not tell nodes from strangers, or count routes.
 
 **Tried, and undone.** With a limit of 2,000 descriptors and 1,500 silent connections a second, all three servers failed to open a file, and two were restarted.
 So a seccomp filter had the kernel ask the node before each `accept4`, and the answer waited while the server was short of descriptors. Under that flood, at either port,
@@ -36,4 +35,35 @@ It could not see a login inside TLS, so it counted a connection as unproven for 
 - Over 1,024 clients that connected at once dropped each other without end.
 - Callers that sent one byte stopped writes for 5 to 11 s, where they otherwise wait 0.3 s.
 
-A next try should let the proxy reach the inner port directly, and never drop a connection that the server has accepted.
+**Second fix, in 0.8.0: a forwarder that reads the login.** The server listens only on loopback. Its parent has a `Listener` at each of the two public ports, ends any TLS there,
+and compares the login's password with the admin token. Only then does it connect to the server. So nothing is guessed from a connection's age:
+
+- A caller is a stranger until it has logged in, whatever it has sent, and is never dropped afterwards.
+- The proxy, the store and the parent go straight to the server. Its loopback address is a hash of the node's host, with the same ports, so no message or setting names it.
+- Admins beyond a quarter of the parent's descriptors stay with the proxy. Routes are not counted with them.
+- A cluster on `127.0.0.1` dials the inner address too. Whoever can reach such a cluster can reach that address, so forwarding its traffic would protect nothing.
+
+Three log nodes and the flood shared one core, with the log in memory and 1,024 descriptors each. For 10 s, 3,000 connections a second went to their six ports. Each figure is from one run.
+
+| | before, plain | before, TLS | forwarded, plain | forwarded, TLS |
+|---|---|---|---|---|
+| slowest write among silent callers | 5.2 s | over 12 s | 0.02 s | 0.02 s |
+| among callers that send one byte | 0.05 s | 6.4 s | 0.15 s | 0.15 s |
+| restarts of servers | 4 | 9 | 0 | 0 |
+| median small write to the registry, with no flood | 0.9 ms | 1.2 ms | 3.1 ms | 2.4 ms |
+| CPU of the servers and their parents, for each MB written | 57 ms | 62 ms | 83 ms | 71 ms |
+
+| also rejected | |
+|---|---|
+| Admins use only the proxy | The route port would remain, and guests' work would delay every worker. |
+| `TCP_DEFER_ACCEPT` | One byte defeats it, and the server cannot be given the option. |
+| Only the peers' addresses may reach the route port | Translated addresses would shut out a real peer. |
+| No TLS between forwarder and server | While the server is down, another user could listen there and be shown the token. |
+
+**Its tests.** `tests/log/nats/test_forwarder.py`, and `test_strangers_cannot_take_all_of_a_servers_descriptors` in `tests/node/proxy/test_hostile_guests.py`.
+
+**Its cost.** The last two rows of the table, unless the cluster is on `127.0.0.1`. One thread of each log node copies all that workers and other servers exchange with its server. That has not been measured at the rated load.
+A server whose parent hangs takes no callers from other machines.
+
+**Still open.** A process on a log node's own machine can flood the inner ports, and that test's `inner` case is expected to fail. The server cannot listen on a Unix socket,
+and a network namespace of its own needs rights that containers lack.

@@ -31,6 +31,7 @@ For a log node's own processes:
 
 - `config`, `server`: one of the three servers
 - `proxy`: what stands between that and readers and writers
+- `inner_hosts`: where the server itself listens
 - `sequencer`: what the sequencer decides and remembers
 
 The log runs on NATS JetStream, through `graphtide.log.nats`.

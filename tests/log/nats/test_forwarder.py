@@ -17,20 +17,15 @@ from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow, password
 from tests.log.rig import NODES, LogCluster
+from tests.protocol.test_addresses import newest_loopback
 
 DESCRIPTORS = 256  # of the first server's parent: room for 16 strangers at a port, and 64 admins
-
-
-def has_ipv6() -> bool:
-    with contextlib.suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
-        return True
-    return False
 
 
 @pytest.fixture(scope="module", params=[False, True], ids=["plain", "TLS"])
 def cluster(request, tmp_path_factory: pytest.TempPathFactory) -> Iterator[LogCluster]:
     folder, token = tmp_path_factory.mktemp("log"), new_admin_token(request.param)
-    host = "::1" if request.param and has_ipv6() else "127.0.0.2"
+    host = newest_loopback() if request.param else "127.0.0.2"
     raise_descriptor_limit()
     with LogCluster(folder, sequencers=False, token=token, host=host) as cluster:
         parent_of(cluster).rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
