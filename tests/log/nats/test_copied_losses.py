@@ -10,10 +10,11 @@ from graphtide.log.connection import connect
 from graphtide.log.cuts import LOG_START_KEY
 from graphtide.log.nats.server.disk import TRUST_FILE
 from graphtide.log.nats.server.raft import hand_over_streams
-from graphtide.log.nats.streams import BARRIER_KEY, REGISTRY
+from graphtide.log.nats.streams import BARRIER_KEY, REGISTRY, SHARDS
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from tests.log.failures import History
+from tests.log.helpers import all_copies_current, read_labels
 from tests.log.nats.test_holes import records_missing, stop_cleanly, until_all_verified, until_whole
 from tests.log.nats.test_wrong_disks import until_status_says
 from tests.log.rig import NODES, LogCluster
@@ -84,6 +85,20 @@ def test_two_such_copies_wait_for_the_third_or_an_operator(tmp_path, does_return
         else:
             trust()
         await history.write(1)
+
+    run_patiently(tmp_path, scenario)
+
+
+@pytest.mark.xfail(
+    raises=TimeoutError, reason="journal/bugs/trusting_short_copies_does_not_resume_writes.md"
+)
+def test_a_reader_gets_past_batches_that_no_copy_has(tmp_path):
+    async def scenario(_cluster, history):
+        await history.write(5)
+        for shard in SHARDS:
+            await shard.trim(history.log, (await shard.health(history.log)).last_sequence + 1)
+        await all_copies_current(history.log)
+        await asyncio.wait_for(read_labels(history.log, 0, max(history.labels)), 3)
 
     run_patiently(tmp_path, scenario)
 

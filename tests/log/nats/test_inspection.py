@@ -1,6 +1,9 @@
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
+from graphtide.log.config import ServerConfig
 from graphtide.log.nats.server.inspection import (
     HOLE_CHECK_S,
     STUCK_S,
@@ -10,8 +13,20 @@ from graphtide.log.nats.server.inspection import (
     may_discard,
     may_step_out,
 )
-from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question, RaftGroup
+from graphtide.log.nats.server.presence import OtherLogNodes
+from graphtide.log.nats.server.quorum import (
+    META_GROUP,
+    NO_ENTRY,
+    Holding,
+    Presence,
+    Question,
+    RaftGroup,
+    calls_for,
+    may_lead,
+)
+from graphtide.log.nats.server.supervision import LogServer
 from graphtide.log.nats.streams import STREAMS
+from tests.log.rig import TOKEN, free_ports
 
 
 def records(last, count, first=None):
@@ -149,6 +164,34 @@ def test_a_damaged_leader_makes_way_for_whole_peers_only():
     assert heirs_of(damaged, [node("b", whole=False), node("c")]) == ["c"]
     assert not heirs_of(replace(damaged, groups={}), PEERS)
     assert not heirs_of(leader, PEERS)
+
+
+@pytest.mark.parametrize(
+    ("stream", "short", "ends", "standing"),
+    [
+        ("order", "a", [9, 8, 7], "bc"),
+        ("order", "a", [9, 8], "b"),
+        ("order", "a", [9, 8, 0], "abc"),  # an empty voter makes no majority
+        ("order", "ab", [9, 8, 8], "c"),
+        ("order", "ab", [9, 8, 7], "abc"),
+        ("order", "ab", [9, 8], ""),
+        ("order", "abc", [9, 8, 7], "abc"),
+        ("registry", "abc", [9, 8, 7], ""),
+    ],
+)
+def test_a_short_copy_stands_only_if_no_whole_one_can_win(stream, short, ends, standing):
+    nodes = [
+        replace(
+            node(name),
+            groups={"g": RaftGroup(name, "FOLLOWER", 1, end, end, pterm=1)},
+            short={"g": stream} if name in short else {},
+        )
+        for name, end in zip("abc", ends, strict=False)
+    ]
+    assert "".join(each.node for each in nodes if may_lead("g", each, nodes)) == standing
+    calls = calls_for("g", 2, nodes[0], nodes[1:])
+    called = {name for name, call in calls.items() if call.last_entry == NO_ENTRY}
+    assert called <= set(standing) or not standing
 
 
 def test_a_peer_that_starts_later_can_still_show_a_loss():
@@ -315,6 +358,28 @@ def test_suspects_step_out_one_at_a_time_and_the_last_whole_one_stays(whole, fir
     nodes = [node(name, whole=name in whole, suspect=True) for name in "abc"]
     leaving = [own.node for own in nodes if may_step_out(own, [n for n in nodes if n is not own])]
     assert leaving == [first]
+
+
+def test_a_suspect_that_could_not_be_replaced_lets_another_go_next(tmp_path):
+    async def after_a_turn():
+        [port] = free_ports(1)
+        config = ServerConfig(
+            node="a",
+            token=TOKEN,
+            folder=str(tmp_path),
+            port=port,
+            route_port=0,
+            peers=(("127.0.0.1", port),) * 2,
+        )
+        server = LogServer(config, OtherLogNodes(config), "", lambda: None)
+        server._keeper.gate.trust({})
+        server._suspect("for a test")
+        await server._prepare()
+        await server._log.close()
+        return replace(server._presence(), hears=frozenset("abc"), question=None)
+
+    other = node("b", whole=False, suspect=True)
+    assert may_step_out(other, [asyncio.run(after_a_turn()), node("c")])
 
 
 def test_a_suspect_that_was_refilled_from_another_lets_that_one_go_next():

@@ -83,7 +83,9 @@ def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
     for name in {*own, *terms}:
         (groups / name).mkdir(mode=0o700, parents=True, exist_ok=True)
         term = max(own.get(name, 0), terms.get(name, 0))
-        (groups / name / _TERM_FILE).write_bytes(_TERM.pack(term) + NOBODY)
+        (path := groups / name / _TERM_FILE).touch()
+        with path.open("r+b") as file:  # in place, since the disk may just have filled
+            file.truncate(file.write(_TERM.pack(term) + NOBODY))
 
 
 def drop_lone_peer_lists(groups: Path) -> None:

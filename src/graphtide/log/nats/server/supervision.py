@@ -296,10 +296,11 @@ class LogServer:
         elif self._is_suspect:
             self._refills += 1  # another suspect may be what holds it up, and now has its turn
         self._keeper.note_short(await asyncio.to_thread(self._disk.take_inventory))
+        await self._wait_for_room()  # again, since that may have taken long
+        await self._keeper.wait_at_gate()
         self._inspector.short = set(self._keeper.short.values())
         if self._inspector.short:
             logger.warning("this disk has lost records of %s", sorted(self._inspector.short))
-        await self._keeper.wait_at_gate()
         await asyncio.to_thread(self._disk.raise_terms, self._keeper.gate.terms)
         self._disk.forget_keepers()
         self._disk.force_check()
