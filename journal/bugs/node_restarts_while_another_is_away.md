@@ -22,6 +22,7 @@ an acknowledged write in the second. To tell them apart, something outside the d
 | what the parent last saw, kept in shared memory or by B | The server confirms without asking its parent, so *e* + 1 can come after the last look. |
 | the boot id, inodes and the mount | A copy can be put back into the same files, and ZFS rolls back while mounted. |
 | the files' times of change | Nobody knows when the server last wrote, so "too late to be its own" is a timer. A rollback restores them, too. |
+| the node's proof that its files are whole | An old copy is whole too. |
 | B saw A leave before C did | A may have been cut off from B alone, and have gone on with C. |
 
 Having B store each entry before it is acknowledged would do, but then any one slow node would stop all writes.
@@ -38,14 +39,13 @@ It then leaves a *shutdown record* in the memory of one peer, its *keeper*: each
 
 The server then starts with the record's terms and floors, so it would be safe on any disk. All the same, a disk that lacks any of the record's entries waits for both peers, as an old or empty one always has.
 
-The one exception to step 1 is `trust-this-disk`. A record is stale if an operator called its keeper gone for good, and that very process returns, having never heard the node again.
-To lose a write, the node must then also crash, have its disk put back, and find the third node away.
+The one exception to step 1 is `trust-this-disk`. So a record expires, and [such a start outwaits it](record_outlives_a_trusted_start.md).
 
 Our first draft left the record with both peers. One that was cut off would have kept it through a run that the other had allowed.
 
 **Measured.** With one node killed, we restarted the other two in turn, three times, through their supervisors. Each stop took under 0.5 s, and a write was acknowledged 3.0 to 3.9 s after the signal.
 
-**What still waits** for the absent node or an operator: a crash; stopping both remaining nodes together; a node that had not caught up when it stopped; and a keeper that is itself lost before the node returns.
+**What still waits** for the absent node or an operator: a crash; a stop of over 5 minutes; stopping both remaining nodes together; a node that had not caught up when it stopped; and a keeper that is itself lost before the node returns.
 
 **Test.** `tests/log/nats/test_shutdown.py` restarts real nodes, and gives them old and empty disks, also one that matches a spent record. Its seeded model loses writes if a keeper returns a record twice, or takes the other peer's.
 `test_a_node_starts_by_itself_without_one_that_is_gone` kills the node, and is still expected to fail.

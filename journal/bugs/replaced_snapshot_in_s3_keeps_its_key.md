@@ -48,5 +48,6 @@ So erasing would shorten the stay to minutes, on nodes that run, and not end it.
 - A key that is erased by mistake, as by a saver that was paused, loses the partition's only snapshot. Today one write replaces the snapshot and its key together.
 
 To end it, keys must never enter Raft's log. That takes a second replicated store, which catches up after a lost disk as the log does.
+Even that would only bound the stay. A current key must survive a loss of power, so it is on disks, and a node that is down when the key is replaced keeps it until it returns.
 
 The set that a reboot of all log nodes leaves in the bucket [cannot be deleted safely](../snapshots-left-in-s3.md).
