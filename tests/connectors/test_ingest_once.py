@@ -392,6 +392,17 @@ def test_the_largest_bookmark_fits() -> None:
     assert len(Bookmark(3, *fields).encoded()) <= MAX_BOOKMARK_BYTES
 
 
+def test_repeats_are_applied_if_only_vertices_were_loaded(tmp_path: Path) -> None:
+    (vertices := tmp_path / "graph/vertices").mkdir(parents=True)
+    append(vertices / "0.csv", f"id,features\n1,{' 0.5' * WIDTH}\n")
+    options = local.Options(graph=vertices.parent, workers=1, cores=1, watchdog=False)
+    with local.running(folder := tmp_path / "cluster", options), connect(folder) as client:
+        loaded = Rig(folder, client, [])
+        as_admin(loaded, append(tmp_path / "0.csv", "order,src,dst\na,1,2\nb,1,3\n"))
+        as_admin(loaded, append(tmp_path / "1.csv", "order,src,dst\nc,1,3\nd,1,2\n"))
+        assert targets(loaded, 1) == [2, 2, 3, 3]
+
+
 @pytest.mark.xfail(strict=True, reason="the graph does not keep where an edge came from")
 def test_repeats_of_what_ingest_wrote_are_applied(rig: Rig, tmp_path: Path) -> None:
     src = next(VERTICES)

@@ -18,7 +18,7 @@ from graphtide.log.messages import AddSources, Enquiry
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILES
 from graphtide.log.sequencer_client import ask_until_answered
-from graphtide.metadata.description import read_description
+from graphtide.metadata.loaded_files import began_with_edges
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import InvalidInput, Unavailable
@@ -57,7 +57,7 @@ class StoredEdges:
                     name,
                     followed,
                 )
-        elif followed or (await read_description(Registry(self._log))).is_loaded:
+        elif followed or await began_with_edges(Registry(self._log)):
             if not followed:  # with `keep`, the files of a graph have times
                 edges = [each for each in edges if NO_TIME not in each.time]
             found = [each for each in await self._look_up(name, edges) if each is not None]
