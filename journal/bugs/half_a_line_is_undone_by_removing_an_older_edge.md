@@ -28,3 +28,10 @@ A size that is a multiple of 4,096, or a recent change, is only a hint. Learning
 
 **Still open.** Half a `clear_edges` or `remove_vertex`, or features for half an id, destroys more than a bookmark can hold. A write token may not look up a `remove_edge`.
 The next run names each and fails once, as it does for half an edge that 0.6.0 applied. `test_half_a_clearing_takes_no_other_edges` is expected to fail.
+
+## In 0.8.0
+
+Nothing changed. We considered leaving an unended line if it cannot be undone. `op,src` above `remove_vertex,1` is both a finished file, which must load whole, and the start of one that removes vertex 12.
+So that rule would stop finished files, and additions would still need undoing. It could delete only the lookup before a `remove_edge`.
+
+That lookup has a gap too. If another writer removes the edge that half a line took, before the line grows, its removal finds nothing, and the edge is then put back.

@@ -11,3 +11,12 @@
 **Test.** `test_edges_without_times_are_not_those_that_were_loaded` in `tests/connectors/test_ingest_once.py`.
 
 **Still open.** Without `keep`, a file that has almost only repeats needs a `--writer`, since the graph does not keep where an edge came from. `test_repeats_of_what_ingest_wrote_are_applied` is expected to fail.
+
+## In 0.8.0
+
+**Fix.** Edges are not looked up if the loaders recorded no file of edges, and no connector has any.
+
+**Test.** `test_repeats_are_applied_if_only_vertices_were_loaded`.
+
+**Options.** Beside loaded edges, a file of repeats can have the same bytes as a part of the loaded list, so it is ambiguous, and `--writer` says which it is.
+Hashes of the loaded edges would tell those from what `ingest` wrote, and would serve a write token too. But they grow with the graph, and would let any token test for an edge.

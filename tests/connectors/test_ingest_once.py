@@ -26,6 +26,7 @@ from graphtide.connectors.prefixes import MAX_TRAIL_BYTES
 from graphtide.log.messages import MAX_BOOKMARK_BYTES, AddSources
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
+from graphtide.metadata import loaded_files
 from graphtide.model.files import stand_in
 from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.tokens import Role
@@ -392,15 +393,16 @@ def test_the_largest_bookmark_fits() -> None:
     assert len(Bookmark(3, *fields).encoded()) <= MAX_BOOKMARK_BYTES
 
 
-def test_repeats_are_applied_if_only_vertices_were_loaded(tmp_path: Path) -> None:
-    (vertices := tmp_path / "graph/vertices").mkdir(parents=True)
-    append(vertices / "0.csv", f"id,features\n1,{' 0.5' * WIDTH}\n")
-    options = local.Options(graph=vertices.parent, workers=1, cores=1, watchdog=False)
-    with local.running(folder := tmp_path / "cluster", options), connect(folder) as client:
-        loaded = Rig(folder, client, [])
-        as_admin(loaded, append(tmp_path / "0.csv", "order,src,dst\na,1,2\nb,1,3\n"))
-        as_admin(loaded, append(tmp_path / "1.csv", "order,src,dst\nc,1,3\nd,1,2\n"))
-        assert targets(loaded, 1) == [2, 2, 3, 3]
+def test_repeats_are_applied_if_only_vertices_were_loaded(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def without_files_of_edges(_):
+        yield set()
+
+    monkeypatch.setattr(loaded_files, "_records", without_files_of_edges)
+    rig.client.add_edges([src := next(VERTICES)] * 2, [1, 2])
+    as_admin(rig, append(tmp_path / "0.csv", f"src,dst\n{src},2\n{src},1\n"))
+    assert targets(rig, src) == [1, 1, 2, 2]
 
 
 @pytest.mark.xfail(strict=True, reason="the graph does not keep where an edge came from")

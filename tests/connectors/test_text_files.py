@@ -2,7 +2,9 @@
 
 import bz2
 import gzip
+import json
 import os
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
+from graphtide.connectors.replay.events import merged
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, Schema
@@ -258,6 +261,14 @@ def test_a_parquet_files_index_is_read_and_its_unused_columns_are_not(tmp_path: 
     assert read(tmp_path / "0.parquet").src.tolist() == list(index)
 
 
+@pytest.mark.xfail(strict=True, reason="pandas writes the same file for a frame in that order")
+def test_an_index_is_sorted_with_its_rows(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"x": [2, 1], "features": [[0, 0], [1, 1]]}).rename_axis("id")
+    pq.write_table(pa.table(frame).sort_by("x"), path := tmp_path / "0.parquet")
+    batch = read(path)
+    assert batch.src.tolist() == batch.features[:, 0].tolist()
+
+
 def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:
     with pytest.raises(InvalidInput, match="it is empty"):
         read(tmp_path / "0.parquet", b"")
@@ -294,6 +305,23 @@ def test_a_piped_list_is_checked_for_edges_both_ways_and_can_still_be_read() -> 
         with pytest.raises(InvalidInput, match="listed both ways"):
             refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
         assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("op", ["", "add_edge"])
+def test_replay_judges_a_pipe_together_with_its_files(tmp_path: Path, op: str) -> None:
+    def edge(src: int, dst: int) -> bytes:
+        fields = {"src": src, "dst": dst, "time": "2026-01-31"}
+        return json.dumps(fields | {"op": op} if op else fields).encode()
+
+    (path := tmp_path / "0.jsonl").write_bytes(edge(1, 2))
+    reading, writing = os.pipe()
+    os.write(writing, edge(2, 1))
+    os.close(writing)
+    schema = SCHEMA._replace(undirected_kinds=tuple(range(KINDS)))
+    events = merged([path, Path(f"/dev/fd/{reading}")], schema, ColumnChoices.of({}, [], True))
+    refusal = nullcontext() if op else pytest.raises(InvalidInput, match="listed both ways")
+    with os.fdopen(reading), refusal:
+        list(events)
 
 
 def test_piped_json_lines_that_come_at_once_are_checked_for_edges_both_ways() -> None:

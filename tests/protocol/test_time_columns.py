@@ -251,6 +251,13 @@ def test_an_empty_time_among_others_is_the_default_in_any_batch(write: Any, tmp_
         assert source.peek(1, TIMED).time.tolist() == [NO_TIME]
 
 
+@pytest.mark.parametrize("way", [as_table, as_request, as_parquet, as_csv])
+@pytest.mark.parametrize("blank", ["", " "])
+def test_blank_text_is_no_time(way: Any, blank: str, tmp_path: Path) -> None:
+    with pytest.raises(InvalidInput, match="seen holds dates or times"):
+        way(edges("time", [blank]).append_column("seen", [["2020-01-31"]]), tmp_path)
+
+
 def test_a_price_and_a_quantity_are_no_year_and_month() -> None:
     assert as_table(edges("price_cents", [1999]).append_column("quantity", [[1]])) == [NO_TIME]
 

@@ -21,6 +21,7 @@ from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices, ColumnU
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.frames import hidden_indexes, index_ranges, require_same_as_indexes
 from graphtide.protocol.parquet import open_parquet, read_rows
+from graphtide.protocol.times import NO_TIME, time_in
 from graphtide.protocol.totals import without_totals
 from graphtide.protocol.unused_columns import watched_names
 
@@ -75,7 +76,7 @@ class TableFile(ABC):
     def read(self, groups: Sequence[int], first_row: int = 0) -> Iterator[pa.Table]:
         for table in self._read(groups):
             require_same_as_indexes(table, self._hidden, first_row)
-            self.is_timed |= any(table[x].null_count < len(table) for x in self._stored("time"))
+            self.is_timed |= any(_has_a_time(table[x]) for x in self._stored("time"))
             try:
                 named = self._named(table, first_row)
             except InvalidRow as bad:
@@ -128,7 +129,7 @@ class ParquetTable(TableFile):
         needed = self._needed
         for name in self._stored("time"):
             first = islice(read_rows(self._parquet, [name], groups), 1)
-            if any(each[name].null_count < len(each) for each in first):
+            if any(_has_a_time(each[name]) for each in first):
                 needed = self._names_to_read(may_lack_time=False)
         return map(pa.table, read_rows(self._parquet, needed, groups))
 
@@ -189,6 +190,15 @@ class TextTable(TableFile):
             if not self.choices.counts_rows and all(each.null_count for each in needed):
                 rows = rows.filter(reduce(pc.or_, map(pc.is_valid, needed)))
             yield rows
+
+
+def _has_a_time(cells: pa.ChunkedArray) -> bool:
+    if cells.null_count == len(cells) or pa.types.is_temporal(cells.type):
+        return bool(cells.null_count < len(cells))
+    try:
+        return any(time_in("time", each.as_py()) != NO_TIME for each in cells)
+    except (InvalidInput, ValueError, OverflowError):  # that cell is refused in its turn
+        return True
 
 
 def _refuse_decimal_commas(name: str, cells: pa.ChunkedArray) -> None:

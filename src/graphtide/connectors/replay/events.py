@@ -6,11 +6,13 @@ is open only while its times are current, so there may be any number of them.
 
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
+from functools import reduce
 from pathlib import Path
 
 import numpy as np
 
-from graphtide.connectors.files import InputBuffer, open_input
+from graphtide.cluster.loading import mirrors
+from graphtide.connectors.files import InputBuffer, open_input, refuse_balanced
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.column_choices import ColumnChoices
@@ -24,8 +26,12 @@ _ROWS_AT_ONCE = 1 << 15
 
 
 def merged(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> Iterator[Batches]:
-    """Each event is a batch, whose clock is when it happened. Raises `InvalidInput`."""
-    files, count = [_File(path, schema, choices) for path in paths], 0
+    """Each event is a batch, whose clock is when it happened. Raises `InvalidInput`.
+
+    A pipe can be read only once, so a list that has its edges both ways is refused at its end.
+    """
+    every = [_File(path, schema, choices) for path in paths]
+    files, count = every, 0
     while files := [each for each in files if not each.is_ended]:
         last = min(files, key=lambda each: each.horizon)  # of several, the first
         if not last.held:
@@ -38,6 +44,7 @@ def merged(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> Ite
         updates = take(joined.updates, order, schema) if runs[1:] else joined.updates
         yield Batches.singly(updates, count + 1, joined.clocks[order], schema)
         count += len(order)
+    refuse_balanced(reduce(mirrors.total, (each.balances for each in every), {}), schema)
 
 
 class _File:
@@ -45,6 +52,7 @@ class _File:
 
     def __init__(self, path: Path, schema: Schema, choices: ColumnChoices) -> None:
         self.held: Batches | None = None
+        self.balances: mirrors.Balances = {}  # once it has ended
         self.horizon, self.is_ended = MIN_TIME, False
         self._unread = _runs(path, schema, choices, min(_ROWS_AT_ONCE, most_updates(schema)))
         if path.is_file():
@@ -52,10 +60,11 @@ class _File:
                 self.horizon = next((int(run.clocks[0]) for run in runs), MIN_TIME)
 
     def read(self) -> None:
-        self.held = next(self._unread, None)
-        self.is_ended = self.held is None
-        if self.held:
+        try:
+            self.held = next(self._unread)
             self.horizon = int(self.held.clocks[-1])
+        except StopIteration as end:
+            self.is_ended, self.balances = True, end.value
 
     def take(self, before: int) -> Batches | None:
         if not (held := self.held):
@@ -67,7 +76,8 @@ class _File:
 
 def _runs(
     path: Path, schema: Schema, choices: ColumnChoices, size: int
-) -> Generator[Batches, None, None]:
+) -> Generator[Batches, None, mirrors.Balances]:
+    balances: mirrors.Balances = {}
     with open_input(path, choices) as source:
         last = MIN_TIME
         while (rows := min(source.fill(size), size)) or not source.is_ended:
@@ -80,7 +90,10 @@ def _runs(
                     raise InvalidInput(f"{source.name}: {error}") from error
                 yield Batches.singly(batch, 1, at, schema)
                 last = int(at[-1])
+                if schema.undirected_kinds and not source.is_literal:
+                    balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
             source.drop(rows)
+        return {} if source.is_literal else balances
 
 
 def _moments(source: InputBuffer, are_additions: Bools, last: int) -> Int64s:
