@@ -197,14 +197,14 @@ def longest_gap_s(saved_s: list[float]) -> float:
 
 
 @pytest.mark.parametrize("clients", [1, 40])
-@pytest.mark.parametrize("failover_s", [None, 6, 36])
+@pytest.mark.parametrize("failover_s", [None, 6, 30, 36])
 def test_a_small_writer_is_not_held_up_by_an_overload(clients, failover_s) -> None:
     saved = overload(TENFOLD_S, clients, failover_s)
     assert longest_gap_s([each for each in saved.small_s if each > 3]) < 0.6
     assert longest_gap_s(saved.large_s) < 4
 
 
-@pytest.mark.parametrize("failover_s", [6, 36], ids=["stopped", "paced"])
+@pytest.mark.parametrize("failover_s", [6, 30, 36])
 def test_a_new_sequencer_does_not_admit_another_burst(failover_s) -> None:
     saved_s = overload(TENFOLD_S, failover_s=failover_s).large_s
     work_s = sum(0 < each - failover_s < 2 for each in saved_s) * (APPLY_S + TENFOLD_S)
