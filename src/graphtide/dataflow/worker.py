@@ -176,7 +176,7 @@ class Worker:
         self._failed_checks = 0  # that `_trust` takes account of
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
-        self.before_withdrawing: Callable[[], object] = bool  # a lone worker's view. It may block
+        self.before_withdrawing: Callable[[], object] = bool  # the readers' view. It may block
         self.dump_id = 0  # set it on any worker, and after the next window all have it
         self.is_compared = True  # whether another replica has digests; any thread may set it
         self.budget = tuning.budget  # likewise
@@ -466,9 +466,10 @@ class Worker:
         return False
 
     def _keeps_old_mirrors(self, rows: Rows, changing: int) -> bool:
-        """The same among peers, on any thread. They notice nothing, and the window goes on."""
+        """The same among peers, on any thread. They notice only a wait, and the window goes on."""
         with self._withdrawing:
             if self._view and not self._has_room(rows, changing):
+                self.before_withdrawing()
                 self._withdraw_view()
             return self._view is not None
 

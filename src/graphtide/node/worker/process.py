@@ -193,9 +193,8 @@ class WorkerProcess:
             feed.count_replaying = lambda: worker.replaying_readers
         dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
-        if workers == 1:
-            turns = RebuildTurns(self._log, assignment.replica, worker, driver.traffic)
-            tasks.create_task(turns.run())
+        turns = RebuildTurns(self._log, assignment.replica, worker, driver.traffic)
+        tasks.create_task(turns.run())
         driver.is_hurried = server.threads.take_hurry
         epochs = Epochs(ownership, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())
