@@ -9,7 +9,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from graphtide.node.worker import priority, process
+from graphtide.node.exchange.link import LinkBroken
+from graphtide.node.worker import driver, priority, process
 from graphtide.node.worker.priority import CpuTimes, DataflowThread, is_starved
 
 PATIENCE_S = 60
@@ -44,6 +45,32 @@ def test_normal_priority_lasts_for_as_long_as_other_programs_keep_the_cores_busy
     assert pass_a_second(0.1, 0.9)
     insists = [pass_a_second(0.5, waited) for _ in range(200)]
     assert insists == [True] * 59 + [still_insists] * 141
+
+
+@pytest.mark.parametrize(
+    ("busy_from", "insists"), [(0, [True] * 3), (2, [False, False, True]), (9, [False] * 3)]
+)
+def test_a_new_worker_joins_and_replays_at_normal_priority_on_busy_cores(
+    busy_from, insists, monkeypatch
+):
+    def pass_a_second(*_):
+        is_normal = "insisting" in threading.current_thread().name
+        ran = 1 if len(seen) < busy_from else 0.5 if is_normal else 0.1
+        seen.append(is_normal)
+        usage.append(CpuTimes(*map(sum, zip(usage[-1], (1, ran, 1 - ran, ran), strict=True))))
+        if len(seen) > len(insists):
+            raise LinkBroken
+        return iter(())
+
+    usage, seen = [CpuTimes(0, 0, 0, 0)], []
+    monkeypatch.setattr(priority, "time", Mock(monotonic=lambda: usage[-1].clock, process_time=int))
+    monkeypatch.setattr(DataflowThread, "_usage", lambda *_: usage[-1])
+    monkeypatch.setattr(priority.threads, "spin", pass_a_second)
+    monkeypatch.setattr(driver, "PhaseTimer", Mock())
+    worker = Mock(join=pass_a_second, window=pass_a_second)
+    with pytest.raises(LinkBroken):
+        asyncio.run(driver.Driver(worker, Mock(), DataflowThread(), Mock(), Mock()).run(Mock()))
+    assert seen == [True, *insists]  # the first is the trial
 
 
 def niceness():

@@ -91,10 +91,12 @@ class Driver:
 
     def _run(self, mesh: Mesh) -> NoReturn:
         try:
+            if not self._has_memory:
+                self._thread.try_cores()
             self._thread.step(partial(self._join, mesh))
             while True:
                 if self.worker.recovering:
-                    self._thread.step(partial(self._recover, mesh))
+                    self._recover(mesh)
                 self._thread.step(partial(self._advance, mesh))
         finally:
             self.timer.end_window(self.worker.position, next_phase=JOIN)
@@ -139,7 +141,7 @@ class Driver:
     def _recover(self, mesh: Mesh) -> None:
         """Replay the log, up to the window that rebuilds the derived state and publishes it."""
         began_s = time.monotonic()
-        while (cost_s := self._run_window(mesh)) is None:
+        while (cost_s := self._thread.step(partial(self._run_window, mesh))) is None:
             self.timer.begin(REST)
             if not self.worker.is_cut_short:
                 time.sleep(pacing.MIN_REST_S)  # the feed fills meanwhile, so this loses nothing
@@ -149,7 +151,7 @@ class Driver:
             time.monotonic() - began_s - cost_s,
             cost_s,
         )
-        self._audit()
+        self._thread.step(self._audit)
         self.timer.end_window(self.worker.position)
 
     def _run_window(self, mesh: Mesh) -> float | None:

@@ -4,6 +4,9 @@ It is niced so that reads and the log go first. But beside one busy program a ni
 tenth of a core, and its whole replica goes stale. A thread needs privileges to take its niceness
 back, so starved threads hand their work to a second set, which was never niced. Only one of the two
 sets ever runs. The work goes back once the niced threads would not have starved for a minute.
+
+Work moves only between steps. A new worker's first step builds its whole graph, and no earlier one
+has shown how busy the cores are. So it tries them first.
 """
 
 import logging
@@ -18,6 +21,7 @@ from graphtide.node.worker import threads
 
 LOOK_EVERY_S = 1.0
 INSIST_FOR_S = 60.0
+TRIAL_S = 0.1  # of work at normal priority, before a long step
 STARVED_RATIO = 4.0  # of waiting to running; one busy program at normal priority makes it 9
 NICED_WAITS_LONGER = 9.0  # times as long as a thread of normal priority, for the same work
 
@@ -85,6 +89,14 @@ class DataflowThread:
             self.pool.replace_helpers()
         return self._normal.submit(work).result() if self._is_insisting else work()
 
+    def try_cores(self) -> None:
+        """Before a long `step`. If that would starve, it insists until it has looked again."""
+        normal = self._normal.native_ids
+        before = self._usage(time.monotonic(), normal)
+        self._normal.submit(threads.spin, TRIAL_S).result()
+        if is_starved(before, after := self._usage(time.monotonic(), normal), is_niced=False):
+            self._insist_until_s = max(self._insist_until_s, after.clock + 2 * LOOK_EVERY_S)
+
     def _look(self, now_s: float) -> None:
         usage = self._usage(now_s)
         if is_starved(self._last, usage, is_niced=not self._is_insisting):
@@ -93,8 +105,8 @@ class DataflowThread:
             self._insist_until_s = now_s + INSIST_FOR_S
         self._last = usage
 
-    def _usage(self, now_s: float) -> CpuTimes:
-        in_use = self._normal.native_ids if self._is_insisting else self._niced_ids
+    def _usage(self, now_s: float, native_ids: list[int] | None = None) -> CpuTimes:
+        in_use = native_ids or (self._normal.native_ids if self._is_insisting else self._niced_ids)
         ran_s = sum(map(threads.cpu_s, in_use))
         waited_s = sum(map(self._run_queues.waited_s, in_use))
         return CpuTimes(now_s, ran_s, waited_s, time.process_time())

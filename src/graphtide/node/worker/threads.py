@@ -1,6 +1,7 @@
 """This process's threads by their native ids, and what Linux has counted for them and its CPUs."""
 
 import ctypes
+import hashlib
 import os
 import threading
 import time
@@ -39,6 +40,14 @@ def cpu_s(native_id: int) -> float:
 def process_cpu_s(pid: int) -> float:
     """The same of another process. Raises `OSError` if there is none."""
     return time.clock_gettime(~pid << 3 | _PROCESS_CPU_CLOCK)
+
+
+def spin(seconds: float) -> float:
+    """Keep this thread busy, and return how much of a core it got."""
+    began_s, ran_s, block = time.monotonic(), time.thread_time(), bytes(4 << 20)
+    while (passed_s := time.monotonic() - began_s) < seconds:
+        hashlib.sha256(block)  # which leaves the interpreter lock free
+    return (time.thread_time() - ran_s) / passed_s
 
 
 def is_ready(native_id: int) -> bool:

@@ -1,7 +1,6 @@
 """How much CPU time a worker gets, and how much more it was ready to use."""
 
 import asyncio
-import hashlib
 import math
 import os
 import time
@@ -106,14 +105,7 @@ class HangTest:
 
 async def cpu_on_offer() -> float:
     """How much of a core a busy thread of normal priority gets."""
-
-    def spin() -> float:
-        began_s, ran_s, block = time.monotonic(), time.thread_time(), bytes(4 << 20)
-        while (passed_s := time.monotonic() - began_s) < SPIN_S:
-            hashlib.sha256(block)  # which leaves the interpreter lock free
-        return (time.thread_time() - ran_s) / passed_s
-
-    return await asyncio.to_thread(spin)
+    return await asyncio.to_thread(threads.spin, SPIN_S)
 
 
 def _worst_of(samples: Sequence[Lags]) -> Lags:
