@@ -58,12 +58,24 @@ class Location(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size_bytes: Count
 
 
+class EdgePrice(msgspec.Struct, frozen=True, array_like=True):
+    """In additions, each of which may bring two new vertices. Edges that share ids bring fewer."""
+
+    of_edge: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
+    of_id: Annotated[float, msgspec.Meta(ge=0, le=MAX_SEQUENCE)] = 0.0  # once in each batch
+
+    @staticmethod
+    def highest(prices: Sequence["EdgePrice"]) -> "EdgePrice":
+        return EdgePrice(max(each.of_edge for each in prices), max(each.of_id for each in prices))
+
+
 class Room(msgspec.Struct, frozen=True, array_like=True):
     """How many additions a worker can take after `position`: updates that add edges or features."""
 
     position: Count
     additions: Count
     reason: str  # the limit that it is nearest to, in words
+    price: EdgePrice = EdgePrice()
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):
@@ -82,7 +94,8 @@ def least_room(reports: Sequence[Progress]) -> Room | None:
     if not rooms or len(rooms) < len(reports):
         return None
     least = min(rooms, key=lambda room: room.additions)
-    return Room(min(room.position for room in rooms), least.additions, least.reason)
+    price = EdgePrice.highest([room.price for room in rooms])
+    return Room(min(room.position for room in rooms), least.additions, least.reason, price)
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):

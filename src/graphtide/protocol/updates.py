@@ -364,6 +364,13 @@ def count_additions(record: bytes) -> int:
     return sum(map(ops.count, ADDITIONS))
 
 
+def added_ends(record: bytes) -> Int64s:
+    """[2, edges]: the ids of the edges that an encoded batch adds. It checks nothing either."""
+    ops = np.frombuffer(_ops_in(record), np.uint8)
+    ids = np.frombuffer(record[_HEADER.size : _HEADER.size + 16 * len(ops)], np.int64)
+    return ids.reshape(2, len(ops)).compress(ops == _ADD_EDGE, axis=1)
+
+
 def sets_features(record: bytes) -> bool:
     """Whether any update of an encoded batch does. It checks nothing either."""
     return Op.SET_FEATURES in _ops_in(record)

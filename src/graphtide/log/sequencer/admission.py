@@ -8,21 +8,24 @@ large as the workers can replay in reasonable time. That grows with the graph, a
 
 Additions, the updates that may grow the graph, also need room. Each worker reports how many it can
 take after some position, and all that were admitted since then count against that. While no replica
-is whole, the last report stands. Removals need no room, and have some of the backlog to themselves.
+is whole, the last report stands, and must last. So a batch then pays for each of its vertices only
+once. Removals need no room, and have some of the backlog to themselves.
 """
 
 import bisect
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
+
+import numpy as np
 
 from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
-from graphtide.log.messages import ANY_ROOM, Progress, least_room
+from graphtide.log.messages import ANY_ROOM, EdgePrice, Progress, least_room
 from graphtide.log.sequencer.pacing import Pacer
 from graphtide.log.sequencer.trickle import Trickle
-from graphtide.protocol.updates import most_additions
+from graphtide.protocol.updates import added_ends, count_additions, most_additions
 
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
 MAX_PACED_LAG_S = 4.0  # instead, while writes are paced
@@ -84,6 +87,8 @@ class Admission:
         self._size_bytes = 0
         self._additions = 0
         self._most_additions = ANY_ROOM  # that `_additions` may reach
+        self._price = EdgePrice()
+        self._has_whole_replica = False  # at the last `is_open`
         self._limit = "the workers were near a limit when they last reported"
         self._measured_additions = 0  # that had been applied when that limit was reported
         self._members: Mapping[tuple[int, int], PartitionHolder] = {}
@@ -176,6 +181,7 @@ class Admission:
     def is_open(self, stored_bytes: int, now_s: float, has_giant: bool = False) -> bool:
         """Whether to accept writes now, each when the `pacer` gives it its turn."""
         position = self._best_position(now_s)
+        self._has_whole_replica = position is not None
         waiting = None if position is None else self._first_after(position)
         if waiting is not None:
             self._applied_bytes, self._applied_additions = self._totals_before(waiting)
@@ -227,6 +233,17 @@ class Admission:
         prompt = (each for each in reached if not self._lags(each, now_s))
         return min(prompt, default=max(reached, default=None))
 
+    def charges(self, batches: Sequence[bytes]) -> list[int]:
+        """How much of the `room` each takes. Ids are dear to count, so only an outage does."""
+        is_outage = self._price.of_edge < 1 and not self._has_whole_replica
+        return list(map(self._outage_charge if is_outage else count_additions, batches))
+
+    def _outage_charge(self, batch: bytes) -> int:
+        ends = np.sort(added_ends(batch), axis=None)
+        edges, ids = len(ends) // 2, 1 + np.count_nonzero(np.diff(ends))
+        of_edges = math.ceil(self._price.of_edge * edges + self._price.of_id * ids)
+        return count_additions(batch) - max(0, edges - of_edges)
+
     def room(self, now_s: float) -> int:
         """How many additions to accept now. Call it after `is_open`, if that said yes."""
         has_reported = self._note_room(now_s)
@@ -276,6 +293,7 @@ class Admission:
             )
             self._measured_additions, self._limit = self._additions_by(least.position), least.reason
             self._most_additions = self._measured_additions + least.additions
+            self._price = EdgePrice.highest([room.price for room in rooms.values()])
         return bool(rooms)
 
     def _lags(self, position: int, now_s: float, by_s: float = MAX_LAG_S) -> bool:

@@ -76,7 +76,7 @@ from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import tables_name
-from graphtide.protocol.updates import count_additions, times_in
+from graphtide.protocol.updates import times_in
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
 
@@ -188,7 +188,7 @@ class Sequencer:
             self._tables,
         )
         # What is asked while the first cut waits for an election is then answered at once.
-        with self._listening(leader):
+        with self._listening(leader, admission):
             if await self._cut(leader):
                 await self._serve(leader, admission)
 
@@ -211,9 +211,9 @@ class Sequencer:
         logger.info("standing by after cut %d", self._state.index)
 
     @contextlib.contextmanager
-    def _listening(self, leader: Leader) -> Iterator[None]:
+    def _listening(self, leader: Leader, admission: Admission) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
-            on_stored = functools.partial(self._on_stored, leader)
+            on_stored = functools.partial(self._on_stored, leader, admission)
             stack.enter_context(watching_stored(self._log, on_stored))
             on_request = functools.partial(self._on_request, leader)
             for subject in (READERS_SUBJECT, WRITERS_SUBJECT, NODES_SUBJECT):
@@ -239,15 +239,16 @@ class Sequencer:
     def _on_alarm(self, _: str) -> None:
         self._alarm_s = self._now()
 
-    def _on_stored(self, leader: Leader, location: Location, record: bytes) -> None:
+    def _on_stored(
+        self, leader: Leader, admission: Admission, location: Location, record: bytes
+    ) -> None:
         self._log.stay()  # a move would lose the announcements and commits that are on their way
         batches, reach = unpack(record), self._outline.reach
         suspects = batches if reach(*batches) > GIANT_ARCS else []
         giants = [slot for slot, batch in enumerate(suspects) if reach(batch) > GIANT_ARCS]
         times = enumerate(map(times_in, batches))
         latest = {slot: int(each.max()) for slot, each in times if len(each)}
-        additions = list(map(count_additions, batches))
-        leader.note_stored(location, self._now(), additions, giants, latest)
+        leader.note_stored(location, self._now(), admission.charges(batches), giants, latest)
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)

@@ -26,7 +26,7 @@ from graphtide.dataflow.worker import Budget
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.widths import Widths
 from graphtide.log.feed import LogFeed, most_held_bytes
-from graphtide.log.messages import Room
+from graphtide.log.messages import EdgePrice, Room
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.node import tuning
@@ -41,6 +41,7 @@ MEASURING_SHARE = 0.01  # of a core
 
 _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
 _BOOKKEEPING_BYTES = 300  # for a new vertex: index, lists, the window's records, and their reserve
+_KNOWN_END_SHARE = 0.25  # of a new vertex's price: for an arc, its links, copies and cached totals
 _COPIES_OF_A_ROW = 2  # one is to undo, or in transit
 _UNDO_BYTES = 8  # for a row that changes, besides its old value
 _COPIES_OF_ATTRIBUTES = 12  # in two lists, as published and in links; a snapshot; the window's
@@ -68,11 +69,16 @@ def bytes_per_end(model: Model, workers: int) -> int:
     rows = [layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers]
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
     sides = min(2, workers)  # with mirrors, an end may bring two vertices
-    copies = _COPIES_OF_ATTRIBUTES * (2 if limits_of(model) else 1)  # more lists have what counts
-    of_edge = _BOOKKEEPING_BYTES * sides + copies * 4 * Widths.of(model.schema).payload
+    of_edge = _BOOKKEEPING_BYTES * sides + _attribute_bytes(model)
     of_end = of_edge + raw_bytes + _COPIES_OF_A_ROW * sides * sum(rows)
     # However many workers share the ends, new features can reach a mirror on every one.
     return max(of_end, int((rows[0] + _UNDO_BYTES) / ends_per_addition(workers)))
+
+
+def _attribute_bytes(model: Model) -> int:
+    """Of one end of an edge."""
+    copies = _COPIES_OF_ATTRIBUTES * (2 if limits_of(model) else 1)  # more lists have what counts
+    return copies * 4 * Widths.of(model.schema).payload
 
 
 def ends_per_addition(workers: int) -> float:
@@ -141,6 +147,7 @@ class Capacity:
         self._caught_up_at: float | None = None  # its fullness when it was last not recovering
         self._node = node
         self._bytes_per_end = bytes_per_end(model, workers)
+        self._attribute_bytes = _attribute_bytes(model)
         self._ends_per_addition = ends_per_addition(workers)
         self._cores = cores
         self._keeps_recent = workers > MOST_DIRECT  # few workers replay quickly from the log
@@ -195,7 +202,26 @@ class Capacity:
                 f", and at worst {additions:,} more additions would take it"
                 f" to the {refusing_at(limit):.0%} at which the graph stops growing"
             )
-        self.room = None if position is None else Room(position, additions, reason)
+        hard_ends = min((ends[name] for name in hard), default=math.inf)
+        price = self._edge_price(reserve, spare_bytes + lent_bytes, ends[limit], hard_ends)
+        self.room = None if position is None else Room(position, additions, reason, price)
+
+    def _edge_price(
+        self, reserve: Reserve, size_bytes: float, ends: float, hard_ends: float
+    ) -> EdgePrice:
+        """At which any edges fit in so many bytes, if they pay no more than so many `ends` would.
+
+        An end whose id has been paid for brings no vertex, but may still make any table double.
+        """
+        if ends < 1:
+            return EdgePrice()
+        end_bytes = self._bytes_per_end + reserve.of_hubs_per_end
+        vertex_bytes = (1 - _KNOWN_END_SHARE) * (self._bytes_per_end - self._attribute_bytes)
+        share = 1 - vertex_bytes / end_bytes
+        sooner = reserve.doublings._replace(ends=share * reserve.doublings.ends)
+        markup = ends / Prices(sooner, end_bytes).ends_for(size_bytes)
+        of_edge = min(1.0, max(markup * share, share, ends / hard_ends))
+        return EdgePrice(of_edge, max(1.0, markup) * (1 - share) / self._ends_per_addition)
 
     def _note_replay(self, position: int | None, at: float) -> None:
         if position is not None:
