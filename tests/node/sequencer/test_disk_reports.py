@@ -96,6 +96,7 @@ def test_batches_that_no_worker_has_applied_count_as_growth_until_they_are():
     assert is_open(0)
     admission.note_cut(1, size_bytes=101, now_s=0)
     assert not is_open(1000)
+    assert health.expected_growth() == dict.fromkeys(NODES, 101)
     admission.note_progress(Progress(0, 0, 1), 1000)
     assert is_open(1000)
 

@@ -187,20 +187,40 @@ def test_a_successor_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, pa
     assert disk.used() <= disk.size_bytes
 
 
-def test_room_is_held_only_on_a_nearly_full_disk_and_never_stops_writes(tmp_path, disk):
+def test_room_is_held_on_any_nearly_full_disk_that_takes_writes_and_stops_none(tmp_path, disk):
     folder, log = Folder(tmp_path, LEFT_FOR_LOG_BYTES), LogDisk(tmp_path, tmp_path)
     just_enough = log.space().needed_bytes + disk.used()
-    for disk.size_bytes, is_held in (just_enough, False), (1 << 30, True), (1 << 40, False):
-        before = log.space()
+    for disk.size_bytes, is_held in (just_enough, True), (1 << 30, True), (1 << 40, False):
         folder.hold_room()
-        assert (disk.used() > BLOB.size_bytes, log.space()) == (is_held, before)
+        assert (disk.used() > BLOB.size_bytes, log.space().is_low) == (is_held, False)
 
 
-@pytest.mark.xfail(strict=True, raises=StorageError, reason="room is held only for a successor")
-def test_a_first_snapshot_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, parts, disk):
-    folder = Folder(tmp_path, LEFT_FOR_LOG_BYTES)
+@pytest.mark.parametrize("kind", ["first", "grown", "overestimated"])
+def test_any_next_snapshot_fits_after_a_burst_has_taken_all_the_free_room(
+    tmp_path, parts, disk, kind
+):
+    folder, small = Folder(tmp_path, LEFT_FOR_LOG_BYTES), replace(BLOB, upload_id=0, size_bytes=9)
     folder.delete(replace(BLOB, upload_id=0))
+    if kind != "first":
+        (tmp_path / small.name).write_bytes(bytes(9))
+    if kind == "overestimated":
+        folder.estimates = {small: BLOB.size_bytes}
+    else:
+        folder.growth_bytes = BLOB.size_bytes
     folder.hold_room()
     disk.size_bytes = disk.used()
-    receive(folder, parts)
-    assert BLOB in folder.verified()
+    (restarted := Folder(tmp_path, LEFT_FOR_LOG_BYTES)).hold_room()
+    receive(restarted, parts)
+    assert BLOB in restarted.verified() and disk.used() <= disk.size_bytes
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_the_room_is_held_again_after_a_save_however_full_the_disk(tmp_path, parts, disk, is_saved):
+    """The log is trimmed only once the other partitions have been saved too."""
+    (folder := Folder(tmp_path, LEFT_FOR_LOG_BYTES)).hold_room()
+    disk.size_bytes, other = disk.used(), replace(BLOB, partition=1)
+    receive(folder, parts if is_saved else parts[:1])
+    folder.hold_room()
+    folder.delete(replace(BLOB, upload_id=0) if is_saved else BLOB.begun)
+    assert disk.used() == disk.size_bytes
+    folder.expect_room(other.size_bytes, folder.borrowed_bytes(other, other.size_bytes))
