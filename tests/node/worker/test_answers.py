@@ -65,7 +65,18 @@ async def test_a_stale_worker_puts_off_what_cannot_be_marked():
     assert replies == [Reply(Outcome.LATER, STALE, body=b"it is stale")]
 
 
-@pytest.mark.parametrize("other", [{"caller": 2}, {"topic": Topic.EDGES}, {"body": b""}], ids=str)
+ALIKE_AT_A_GATEWAY = pytest.param(
+    {"body": b"\1" * 8000},
+    id="alike at a gateway",
+    marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/assuming_starves_other_callers_of_a_gateway.md"
+    ),
+)
+
+
+@pytest.mark.parametrize(
+    "other", [{"caller": 2}, {"topic": Topic.EDGES}, {"body": b""}, ALIKE_AT_A_GATEWAY], ids=str
+)
 @on_loop
 async def test_a_backlog_of_dear_questions_makes_no_other_lose_its_turn(other, monkeypatch):
     monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 600)
