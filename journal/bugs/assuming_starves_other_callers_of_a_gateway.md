@@ -13,3 +13,4 @@
 **Cost.** A client has at most 192 questions of one kind open on a link, where it had 256.
 
 **The limit.** The second case stays. Those requests have the same token, address and size as the backlog's, and each has a connection of its own, so nothing tells the two callers apart.
+The case `alike at a gateway` in `tests/node/worker/test_answers.py` is expected to fail. Callers at different addresses share a lane too: telling those apart would take a new field in each question.

@@ -1,4 +1,4 @@
-# Nearly full copies all stopped answering in the same window (partly open)
+# Nearly full copies all stopped answering in the same window
 
 **How it showed.** Two whole copies were above 90% of their limit. New features for a giant made both give up their readers' view, and reads of any vertex failed until that window ended.
 
@@ -14,4 +14,6 @@
 
 **Options and wrong guesses.** Reserving for all old rows would refuse every write at full size. A lock in the registry would outlive a dead holder.
 
-**Still open.** Replicas of several workers do not take turns. Such a worker gives up its view in the middle of an exchange, where waiting would hold up its peers too. Reads of its vertices can fail in that window, if its twins are as full. `test_a_worker_with_peers_waits_for_its_turn_too` is expected to fail.
+**Replicas of several workers, in 0.8.0.** Those did not take turns. With a turn for each partition, two replicas could each hold one that the other's workers wait for.
+So a turn belongs to a replica. Its worker 0 claims it, and keeps it while any worker repeats its request. A worker that hears nothing from worker 0 for 2 s goes on without.
+`test_a_worker_with_peers_waits_for_its_turn_too` and the next test show that. The cost is that a waiting worker holds up its peers, so all the rows of its replica go stale.

@@ -45,9 +45,9 @@ def seeded(monkeypatch) -> None:
 
 
 class ModelCluster:
-    def __init__(self, tasks: asyncio.TaskGroup, idle_s: float = 0.0) -> None:
+    def __init__(self, tasks: asyncio.TaskGroup, idle_s: float = 0.0, sync_s: float = 0.0) -> None:
         """Workers that are slow by themselves take `idle_s` more for each batch."""
-        self._idle_s = idle_s
+        self._idle_s, self._sync_s = idle_s, sync_s
         self.saved = self.applied = 0  # positions
         self._sizes: list[float] = []  # of the batch at each, over that of `BATCH`
         self._now, self._tasks = asyncio.get_running_loop().time, tasks
@@ -86,12 +86,12 @@ class ModelCluster:
         self._admission.note_serving({0: 1})
         self._leader = Leader("s", self._state, self._admission, 1e9, self._now())
 
-    async def _work(self, cost_s: float) -> None:
+    async def _work(self, cost_s: float, sync_s: float = 0.0) -> None:
         self._free_s = max(self._free_s, self._now()) + cost_s
-        await asyncio.sleep(self._free_s - self._now())
+        await asyncio.sleep(self._free_s - self._now() + sync_s)
 
     async def _store(self, subject: str, record: bytes) -> bytes:
-        await self._work(STORE_S * len(record) / len(BATCH))
+        await self._work(STORE_S * len(record) / len(BATCH), self._sync_s)
         shard = [each.name for each in SHARDS].index(subject.partition(".")[0])
         location = Location(shard, next(self._numbers), checksum(record), len(record))
         self._leader.note_stored(location, self._now())
@@ -104,7 +104,7 @@ class ModelCluster:
             else:
                 self._admission.note_progress(Progress(0, 0, self.applied), self._now())
             cut, answers = self._leader.propose(self._now())
-            await self._work(0.001)
+            await self._work(0.001, self._sync_s)
             self._leader.confirm(cut, self._now())
             self.saved = cut.end
             self._sizes += [round(p.location.size_bytes / len(BATCH), 4) for p in cut.placements]
@@ -165,7 +165,9 @@ class Overload(NamedTuple):
     small_s: list[float]  # and each of a writer that sends 100 bytes every 0.1 s
 
 
-def overload(idle_s: float, clients: int = 1, failover_s: float | None = None) -> Overload:
+def overload(
+    idle_s: float, clients: int = 1, failover_s: float | None = None, sync_s: float = 0.0
+) -> Overload:
     async def keep_writing(writer: LogWriter, batch: bytes, pause_s: float, saved_s: list) -> None:
         now = asyncio.get_running_loop().time
         while now() < LONG_S:
@@ -177,7 +179,7 @@ def overload(idle_s: float, clients: int = 1, failover_s: float | None = None) -
     async def scenario() -> Overload:
         saved = Overload([], [])
         async with asyncio.TaskGroup() as tasks:
-            cluster = ModelCluster(tasks, idle_s)
+            cluster = ModelCluster(tasks, idle_s, sync_s)
             if failover_s:
                 asyncio.get_running_loop().call_at(failover_s, cluster.fail_over)
             writers = [LogWriter(cluster) for _ in range(clients)] * 8
@@ -202,6 +204,11 @@ def test_a_small_writer_is_not_held_up_by_an_overload(clients, failover_s) -> No
     saved = overload(TENFOLD_S, clients, failover_s)
     assert longest_gap_s([each for each in saved.small_s if each > 3]) < 0.6
     assert longest_gap_s(saved.large_s) < 4
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/an_overload_first_stops_all_writes.md")
+def test_nor_for_4_s_by_a_failover_on_slow_disks() -> None:
+    assert longest_gap_s(overload(TENFOLD_S, failover_s=30, sync_s=0.4).small_s) < 4
 
 
 @pytest.mark.parametrize("failover_s", [6, 30, 36])

@@ -13,7 +13,6 @@ from graphtide.protocol.updates import Op, encode
 from tests.dataflow.test_reserve import batch
 from tests.node.worker.test_capacity import MIB, reserve_of
 
-
 ROWS = 50_000
 AMONG_FEW = encode(batch(Op.ADD_EDGE, *np.random.default_rng(0).integers(20_000, size=(2, ROWS))))
 
