@@ -162,6 +162,15 @@ def test_half_a_clearing_takes_no_other_edges(rig: Rig, tmp_path: Path) -> None:
     assert targets(rig, src) == [1]
 
 
+@pytest.mark.xfail(strict=True, reason="the other writer's removal found nothing")
+def test_an_edge_that_another_writer_removed_is_not_put_back(rig: Rig, tmp_path: Path) -> None:
+    src, path = next(VERTICES), tmp_path / "0.csv"
+    as_admin(rig, append(path, f"op,src,dst\n0,{src},1\n1,{src},1"))
+    rig.client.remove_edges([src], [1])
+    as_admin(rig, append(path, "2\n"))
+    assert targets(rig, src) == []
+
+
 def test_half_a_removal_takes_no_other_edge(rig: Rig, tmp_path: Path) -> None:
     src = next(VERTICES)
     parts = [f"op,src,dst\n0,{src},1\n0,{src},123\n1,{src},1", "2", "3"]

@@ -269,6 +269,17 @@ def test_an_index_is_sorted_with_its_rows(tmp_path: Path) -> None:
     assert batch.src.tolist() == batch.features[:, 0].tolist()
 
 
+@pytest.mark.parametrize("content", [b"src,dst\n1,2\n3,4\n", LINES])
+@pytest.mark.parametrize("far", ["op=remove_edge", "op=1", "_change_type=delete", "deleted=true"])
+def test_a_plain_folder_does_not_hide_a_mark_of_deletion(
+    tmp_path: Path, far: str, content: bytes
+) -> None:
+    (folder := tmp_path / "run=7/Op=add_edge" / far / "2026/01").mkdir(parents=True)
+    with pytest.raises(InvalidInput, match=f"{(name := far.partition('=')[0])} is"):
+        read(folder / "0.txt", content)
+    assert read(folder / "0.txt", None, ColumnChoices.of({}, [name])).op.tolist() == [0, 0]
+
+
 def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:
     with pytest.raises(InvalidInput, match="it is empty"):
         read(tmp_path / "0.parquet", b"")

@@ -61,11 +61,13 @@ class FolderColumns:
 
     def __init__(self, path: Path | None, choices: ColumnChoices) -> None:
         self._folders = _folders(path) if path else []
-        names = takewhile(lambda each: "=" in each, (folder.name for folder in self._folders))
+        every = [folder.name for folder in self._folders]
+        names = list(takewhile(lambda each: "=" in each, every))
         texts: dict[str, str] = {}
         for column, text in reversed([map(unquote, each.split("=", 1)) for each in names]):
             if texts.setdefault(column, text) != text:
                 raise InvalidInput(f"its folders give {column} as both {texts[column]} and {text}")
+        texts |= _marks_of_deletion(every[len(names) :], choices)
         self._sources = choices.chosen_among(list(texts))
         spoken_for = choices.left_out(list(texts)).union(self._sources.values())
         others = [name for name in texts if name not in spoken_for]
@@ -157,6 +159,19 @@ def _folders(path: Path) -> list[Path]:
     if last_up := next((each for each in path.parents if each.name == ".."), None):
         path = last_up.resolve() / path.relative_to(last_up)
     return list(path.parents)
+
+
+def _marks_of_deletion(names: list[str], choices: ColumnChoices) -> dict[str, str]:
+    """Folders above a plain one may be outside the data set, so they give no field its value."""
+    marks = {}
+    for column, text in (map(unquote, each.split("=", 1)) for each in names if "=" in each):
+        op = OPS.get(_cell("op", text) or 0) if our_names([column]) == ["op"] else None
+        if op not in (Op.ADD_EDGE, Op.SET_FEATURES) and not choices.left_out([column]):
+            try:
+                refuse_marked({column: _cell(column, text)}, True, used=())
+            except InvalidInput:  # only a row that adds something is refused for it
+                marks[f"../{column}"] = text
+    return marks
 
 
 def _cell(column: str, text: str) -> Cell:
