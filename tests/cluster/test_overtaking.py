@@ -3,7 +3,8 @@
 import asyncio
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import AsyncMock
+from functools import partial
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -113,6 +114,28 @@ def test_replicas_that_a_later_command_has_adopted_are_left_to_it(log, is_interr
     assert [run(log, current_topology)] == adopted
 
 
+@pytest.mark.parametrize("later", [rolled_out, lambda old: old.with_successors(ROLLED_OUT)])
+def test_a_rollout_that_has_resized_first_gives_way_to_a_later_command(log, monkeypatch, later):
+    left = []
+
+    async def resize_first(command, *_):
+        assert not left, "it has gone on"
+        command._resizes_first = True
+        return FIRST
+
+    async def be_overtaken(command):
+        own = await current_topology(command._registry)
+        left.append(await change_topology(command._registry, later))
+        return own
+
+    monkeypatch.setattr(replacement._Replacement, "_design", resize_first)
+    monkeypatch.setattr(replacement._Replacement, "_retire", be_overtaken)
+    access, patience = Access(list(log.urls), TOKEN), Patience(60, report_nothing)
+    with pytest.raises(ClusterError, match="a later command"):
+        replace_replicas(access, Wish(model=b"undirected"), Spares(), patience)
+    assert [run(log, current_topology)] == left
+
+
 @pytest.fixture
 def folder(tmp_path, monkeypatch):
     """As during a rollout: it has the nodes of replicas 0 and 1, which do not run."""
@@ -137,6 +160,27 @@ def test_nodes_are_never_fitted_to_an_older_topology(folder):
             "worker-1-0"
         ]
         assert folder.data("worker-1-0").exists()
+
+
+def test_a_folder_is_not_marked_as_stopped_while_its_nodes_may_run(folder, monkeypatch):
+    """A command may be killed at any of these steps."""
+    marks = {}
+
+    def note(step, *_):
+        marks[step] = folder.start_mark.exists(), folder.stop_mark.exists()
+        return load_config(folder.config_file)
+
+    for step in "_withdraw_joining", "_start", "_stop_all":
+        monkeypatch.setattr(local, step, partial(note, step))
+    monkeypatch.setattr(local, "_create", lambda *_: Mock(loaded=False))
+    monkeypatch.setattr(local, "_read_origin", lambda _: None)
+    monkeypatch.setattr(processes, "is_running", lambda _: True)
+    folder.stop_mark.touch()
+    local._up(folder, Options(), report_nothing, 60)
+    local._shut_down(folder)
+    both = True, True
+    assert marks == {"_withdraw_joining": both, "_start": (True, False), "_stop_all": both}
+    assert (folder.start_mark.exists(), folder.stop_mark.exists()) == (False, True)
 
 
 def test_the_ports_of_a_retired_replica_are_released(folder):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 import graphtide
 from graphtide import InvalidInput, Updates
-from graphtide.cluster import backup
+from graphtide.cluster import backup, replacement
 from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.inventory import SAVED_LIST, list_files
@@ -27,11 +27,14 @@ from graphtide.graph.contents import contents_of
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.widths import Widths
+from graphtide.log.registry import Registry
+from graphtide.metadata.description import Founding, read_description
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.protocol.conventions import name_rows
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import TYPE_SHIFT, Schema, VertexType
+from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.updates import Op, check
 from graphtide_lab.checkers.oracle import Oracle
 from tests.cluster.loading.test_loading import (  # noqa: F401
@@ -149,6 +152,18 @@ def test_a_backups_model_vouches_for_the_rows_that_other_loaders_have(cluster, t
     assert contents(snapshots(log, load)) == expected
 
 
+def test_a_restored_cluster_knows_which_tables_its_writers_began_with(cluster, tmp_path):  # noqa: F811
+    async def described():
+        async with log.connected() as connection:
+            return await read_description(Registry(connection))
+
+    (log, _, load), model = cluster, train(tmp_path, 1).model.read_bytes()
+    write_backup(folder := tmp_path / "backup", model, first_tables="replaced")
+    wanted = replace(load.description, schema=load_model(model).schema, founding=Founding(1, 1))
+    load._replace(description=wanted).from_folder(folder, tmp_path)
+    assert asyncio.run(described()).first_tables == "replaced"
+
+
 def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_path):
     types = VertexType("user", 2, 1), VertexType("item", 3, 1), VertexType("shop", 1, 1)
     conventions = (
@@ -264,6 +279,21 @@ class TestOneCluster:
             local.replace(root / "cluster", Wish(model=new.model.read_bytes(), graph=new.graph))
         assert history.write_and_check() == old.name
 
+    def test_so_does_one_that_is_written_before_the_command_has_to_look_again(
+        self, root, trainings, history, monkeypatch
+    ):
+        (old, new, _), change = trainings, replacement.change_topology
+
+        async def write_and_lose_the_race(registry, _):
+            monkeypatch.setattr(replacement, "change_topology", change)
+            features = np.hstack([history.x, old.rows])[3:4]
+            await asyncio.to_thread(history.client.set_features, IDS[3:4], features)
+            return await change(registry, lambda old: old)
+
+        monkeypatch.setattr(replacement, "change_topology", write_and_lose_the_race)
+        with pytest.raises(ClusterError, match=f"vertex {IDS[3]} were set .* old model goes on"):
+            local.replace(root / "cluster", Wish(model=new.model.read_bytes(), graph=new.graph))
+
     def test_every_read_is_wholly_of_one_training_even_if_the_command_is_killed(
         self, root, trainings, history
     ):
@@ -290,6 +320,7 @@ class TestOneCluster:
         vertices = pq.read_table(saved / "vertices").sort_by("id")
         assert np.array_equal(vertices["features"].to_pylist(), np.hstack([history.x, new.rows]))
         checked_model(saved / backup.MODEL, saved, None)
+        assert backup.first_tables(saved) == tables_name(load_model(old.model.read_bytes()).schema)
         with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
             checked_model(old.model, saved, None)
         ingest = "ingest", "--dir", folder

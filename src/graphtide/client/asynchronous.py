@@ -42,7 +42,7 @@ from graphtide.protocol.errors import (
 )
 from graphtide.protocol.forks import abandon, this_process
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.table_names import KnownTables, tables_name
+from graphtide.protocol.table_names import KnownTables
 from graphtide.protocol.times import refuse_far_ahead
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Batch, encode, require_little_padding
@@ -158,7 +158,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         self._session = session
         self._closed = False
         self._tables = KnownTables(self.schema)  # a rollout does not change the rows that it holds
-        self._first_tables = KnownTables(self.schema, tables_name(description.schema))
+        self._first_tables = KnownTables(self.schema, description.first_tables)
 
     @property
     def schema(self) -> Schema:  # type: ignore[override]

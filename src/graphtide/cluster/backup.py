@@ -80,6 +80,7 @@ class BackupManifest(FileList, frozen=True, kw_only=True):
     clock: ClockMode | None = None  # if edges have times
     clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
     loaded: tuple[Beginning, ...] = ()  # of its cluster, and of those it was restored from
+    first_tables: str = ""  # as in its cluster's description
     checksum: str = ""  # of the file's bytes, with this left empty
 
     def encoded(self) -> bytes:
@@ -168,6 +169,12 @@ def loaded_before(folder: Path) -> tuple[Beginning, ...]:
     return manifest.loaded if manifest else ()
 
 
+def first_tables(folder: Path) -> str:
+    """If it is a backup, the name of the tables that its writers began with."""
+    manifest = _manifest_in(folder)
+    return manifest.first_tables if manifest else ""
+
+
 def clock_in(folder: Path, *, is_mode_chosen: bool) -> int | None:
     """If it is a backup with times, its clock. Raises `InvalidInput` if the mode is in doubt."""
     manifest = _manifest_in(folder)
@@ -238,6 +245,7 @@ async def _attempt_patiently(
             clock=description.clock if schema.has_times else None,
             clock_ms=clock,
             loaded=tuple(sorted(loaded)),
+            first_tables=description.first_tables,
             **msgspec.structs.asdict(files),
         )
     raise ClusterError(

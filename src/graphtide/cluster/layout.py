@@ -115,7 +115,7 @@ class ClusterFolder:
 
     @property
     def start_mark(self) -> Path:
-        """Exists from `up` until `down`. A folder with both marks is one copy made over another."""
+        """Exists from before `up` starts any node until `down` has stopped them all."""
         return self.path / "started"
 
     @property

@@ -171,12 +171,14 @@ class _Replacement:
         self._registry = Registry(log)
         self._tables: NewTables | None = None
         self._resizes_first = False  # so the replicas that join still have the old model
-        self._old_tables: int | None = None  # as in `Layout`, of the oldest replica at the start
+        self._first_seen: Topology | None = None
+        self._next_replica: int | None = None  # as in `Topology`, once this has added its own
 
     async def run(self, wish: Wish) -> Replica:
         try:
             while (topology := await self._head_for(wish)) is None:
                 self._tell("looking again at replicas that have changed")
+            self._next_replica = topology.next_replica
             if topology.in_state("joining"):
                 try:
                     await self._hand_over(topology)
@@ -223,9 +225,7 @@ class _Replacement:
         seen = await current_topology(self._registry)
         if not seen.replicas:
             raise ClusterError("the cluster has not been initialised")
-        if self._has_brought_tables(wish, seen):
-            wish = wish._replace(graph=None)
-        design = await self._design(wish, seen)
+        design = await self._design(self._left_of(wish, seen), seen)
         if seen.in_state("retiring"):
             await self._retire()
             return None
@@ -235,22 +235,28 @@ class _Replacement:
         topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
         return topology if topology == wanted else None
 
-    def _has_brought_tables(self, wish: Wish, topology: Topology) -> bool:
-        """Whether this repeats a command that has handed over, and had not ended when this began.
+    def _left_of(self, wish: Wish, topology: Topology) -> Wish:
+        """Raises `ClusterError` if a later command has done something else meanwhile.
 
-        To replace the rows again would undo what has been written since.
+        This may repeat a command that has handed over, and had not ended when this began. To
+        replace the tables' rows again would then undo what has been written since.
         """
-        if self._old_tables is None:
-            self._old_tables = topology.replicas[0].layout.tables
-        serving = topology.serving[0]
-        is_served = wish.model is not None and serving.model == model_name(wish.model)
-        return is_served and serving.layout.tables != self._old_tables
+        first = self._first_seen = self._first_seen or topology
+        if wish.model is None:
+            return wish
+        serving, wished = topology.serving[0], model_name(wish.model)
+        is_overtaken = self._next_replica not in (None, topology.next_replica)
+        if is_overtaken or serving.model not in (first.serving[0].model, wished):
+            raise ClusterError("a later command has changed the replicas, so this one gives way")
+        has_new_tables = serving.layout.tables != first.replicas[0].layout.tables
+        return wish._replace(graph=None) if serving.model == wished and has_new_tables else wish
 
     async def _design(self, wish: Wish, topology: Topology) -> Design:
         from graphtide.cluster.table_rollout import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
-        self._drop_tables()
+        if wish.graph is None:  # or else they go on noting what is written
+            self._drop_tables()
         self._resizes_first = False
         serving = Design.of(topology.serving)
         design = serving._replace(
@@ -273,12 +279,13 @@ class _Replacement:
         # The description names the tables that were loaded, which a rollout may have replaced.
         loaded = schema.conventions if topology.serving[0].number == 0 else ()
         held = merged(loaded, old.schema.conventions)
-        tables, needed = NewTables(self._log, self._token, description), model.schema.conventions
+        tables = self._tables or NewTables(self._log, self._token, description)
+        needed = model.schema.conventions
         if wish.graph is None:
             require_same_tables(needed, held, _OTHER_TABLES)
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
-        else:
+        elif self._tables is None:
             await tables.read(
                 partial(TableRows, wish.graph, model.schema, held, is_checked=wish.is_checked)
             )

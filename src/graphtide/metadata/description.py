@@ -36,6 +36,7 @@ from graphtide.protocol.formats import (
 )
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import ClockMode, Schema, undirected_kinds
+from graphtide.protocol.table_names import NO_TABLES, tables_name
 
 DESCRIPTION_KEY = "description"
 
@@ -67,6 +68,7 @@ class Founding(msgspec.Struct, frozen=True):
     is_restored: bool = False  # whether it was a backup
     used_tokens: tuple[str, ...] = ()  # if so, as `BackupManifest.tokens`
     loaded: Loaded | None = None  # None if it had no graph, or an earlier release loaded it
+    first_tables: str = ""  # as `BackupManifest.first_tables`, if it is restored
 
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):
@@ -86,6 +88,12 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     former_identities: tuple[str, ...] = ()  # if its folder is a copy, those of its originals
     clock: ClockMode = "real"  # if the schema has times
     start_clock: int = 0  # at position 0, in milliseconds since 1970
+
+    @property
+    def first_tables(self) -> str:
+        """Those that a writer knows if it names none. It may be older than a restored cluster."""
+        loaded, earlier = tables_name(self.schema), self.founding and self.founding.first_tables
+        return earlier if earlier and loaded != NO_TABLES else loaded
 
     @property
     def is_loaded(self) -> bool:

@@ -395,7 +395,7 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
 
 
 def write_backup(
-    folder: Path, model: bytes | None = None, **origin: tuple[str, ...]
+    folder: Path, model: bytes | None = None, **origin: object
 ) -> tuple[dict[int, list[float]], Counter]:
     """Its files have no marks, like those of `7adf3aaf`."""
     expected, model = write_graph(folder, seed=4), model or stand_in()

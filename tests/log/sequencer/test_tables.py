@@ -38,7 +38,7 @@ class Sequencers:
 
     def cut(self, topology, claims, fence=0):
         self.state, guard = decode_state(encode_state(self.state)), TableGuard()
-        guard.served = topology and served_tables(topology, SCHEMA)
+        guard.served = topology and served_tables(topology, SCHEMA, tables_name(SCHEMA))
         leader = Leader("s", self.state, Admission(1 << 40), 5.0, 0.0, tables=guard)
         location = Location(0, self.state.index + 1, 1, 100)
         leader.note_stored(location, 0.0, [1] * len(claims))

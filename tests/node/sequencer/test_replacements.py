@@ -7,6 +7,7 @@ from graphtide.log.sequencer.tables import TableGuard
 from graphtide.metadata.topology import Design, TopologyConflict
 from graphtide.node.sequencer.process import served_tables
 from graphtide.node.sequencer.replacements import ReplacementWatch
+from graphtide.protocol.table_names import tables_name
 from graphtide.snapshots.holds import Hold, replica_reader
 from tests.log.sequencer.test_tables import BEFORE, JOINING, NEW, OLD, RETIRING, SCHEMA
 
@@ -59,9 +60,9 @@ def test_replicas_that_were_given_up_can_never_serve():
 )
 def test_rows_of_the_serving_tables_are_taken_again(topology, serving, other, oldest):
     guard = TableGuard()
-    guard.served = served_tables(topology, SCHEMA)
+    guard.served = served_tables(topology, SCHEMA, tables_name(SCHEMA))
     assert guard.judge(serving, fence=1).verdict == Verdict.SWITCHING
-    guard.served = served_tables(topology.abandoned(), SCHEMA)
+    guard.served = served_tables(topology.abandoned(), SCHEMA, tables_name(SCHEMA))
     assert guard.judge(serving, fence=1) is None
     assert guard.judge(other, fence=1).verdict == Verdict.OTHER_TABLES
     assert guard.oldest_tables == oldest  # replicas with earlier ones stop before such rows

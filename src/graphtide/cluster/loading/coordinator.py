@@ -101,7 +101,10 @@ class LoaderStates:
         founding, is_backup = wanted.founding, any(each.is_backup for each in bulletins)
         if founding and is_backup:
             used = sorted({token for each in bulletins for token in each.used_tokens})
-            founding = replace(founding, used_tokens=tuple(used), is_restored=True)
+            first = max(each.first_tables for each in bulletins)
+            founding = replace(
+                founding, used_tokens=tuple(used), is_restored=True, first_tables=first
+            )
         if founding:
             founding = replace(founding, loaded=self._loaded())
         schema = as_loaded(wanted.schema, recorded, is_backup=is_backup)

@@ -328,6 +328,7 @@ class _Loader:
             self._writers = read_writers(folder)
             self._loaded_before = backup.loaded_before(folder)
         self._bulletin.used_tokens = backup.used_tokens(folder, self._token, self._log.urls)
+        self._bulletin.first_tables = backup.first_tables(folder)
 
     def _require_own_rows(self, pieces: list[FilePiece], orders: Orders) -> None:
         """Another loader may have a backup's model for its files, so the coordinator judges."""

@@ -42,6 +42,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     is_backup: bool = False  # whether its folder is
     backup_clock: int | None = None  # if so, and if that has times
     used_tokens: tuple[str, ...] = ()  # if its folder is a backup, as `BackupManifest.tokens`
+    first_tables: str = ""  # likewise
     conventions: Conventions = ()  # that its files record, or its backup's model
     foreign_rows: str | None = None  # why its files do not show that their tables are the model's
     done: float = 0.0  # from 0 to 1

@@ -257,9 +257,12 @@ def _up(
         check_free(node.port for node in config.nodes if not config.ray)
     if config.format < FOLDER_FORMAT:  # from here on, older releases refuse the folder
         save_config(msgspec.structs.replace(config, format=FOLDER_FORMAT), folder.config_file)
+    with suppress(OSError):  # a full disk must not keep it from starting
+        folder.start_mark.touch(0o600)
     try:
         if folder.stop_mark.exists():
             config = _withdraw_joining(folder, config, patience)
+            folder.stop_mark.unlink()
         _start(folder, config, origin, expected_model, options.unchecked, patience)
         if origin.loaded and options.graph:
             bootstrap.require_graph(config.access, options.graph, patience)
@@ -272,9 +275,6 @@ def _up(
         else:
             _stop(folder, missing)
         raise
-    with suppress(OSError):  # a full disk must not keep it from starting
-        folder.start_mark.touch(0o600)
-    folder.stop_mark.unlink(missing_ok=True)
 
 
 def _require_tls(folder: ClusterFolder, options: Options) -> None:
@@ -508,9 +508,10 @@ def _look_at_processes(node: NodeStatus, folder: ClusterFolder) -> None:
 def _shut_down(folder: ClusterFolder) -> None:
     """On purpose, so that a resize or rollout that is running fails."""
     with suppress(OSError):  # a full disk must not keep the cluster from stopping
-        folder.start_mark.unlink(missing_ok=True)
         folder.stop_mark.touch(0o600)
     _stop_all(folder)
+    with suppress(OSError):
+        folder.start_mark.unlink()
 
 
 def _stop_all(folder: ClusterFolder) -> None:

@@ -39,7 +39,7 @@ def require_separable(folder: ClusterFolder) -> None:
                 f"{path} is a link out of the folder, so the original may use the same data: "
                 "copy what it leads to, as `cp -aL` does"
             )
-    if not folder.stop_mark.exists():  # it had crashed, or else its files may be torn
+    if _was_running(folder):  # it had crashed, or else its files may be torn
         try:
             check_free(config.ports)
         except ClusterError as error:
@@ -48,8 +48,7 @@ def require_separable(folder: ClusterFolder) -> None:
 
 def require_stopped_first(folder: ClusterFolder) -> None:
     """A cluster acknowledges writes while its files are copied. A moved disk has them all."""
-    was_running = folder.start_mark.exists() or not folder.stop_mark.exists()
-    if is_copy(folder.path, or_image=False) and was_running:
+    if is_copy(folder.path, or_image=False) and _was_running(folder):
         raise ClusterError(
             f"the files in {folder.path} were copied from a cluster that `down` had not stopped, "
             "so they lack any writes that it acknowledged meanwhile. If you have the original, "
@@ -79,3 +78,8 @@ def leave_original_its_address(folder: ClusterFolder) -> None:
             gateway=moved(config.gateway),
         )
         save_config(own, folder.config_file)
+
+
+def _was_running(folder: ClusterFolder) -> bool:
+    """It has both marks if a command was killed, or one copy was made over another."""
+    return folder.start_mark.exists() or not folder.stop_mark.exists()

@@ -133,9 +133,11 @@ class Sequencer:
 
     async def _watch_tables(self) -> None:
         """Also as a standby, so that no write waits for the topology after a takeover."""
-        schema = (await wait_for_description(Registry(self._log))).schema
+        description = await wait_for_description(Registry(self._log))
         async for topology in watch_topology(Registry(self._log)):
-            self._tables.served = served_tables(topology, schema)
+            self._tables.served = served_tables(
+                topology, description.schema, description.first_tables
+            )
 
     async def _alternate(self) -> None:
         with (
@@ -367,13 +369,13 @@ class Sequencer:
             admission.note_members(membership.members)
 
 
-def served_tables(topology: Topology, described: Schema) -> ServedTables:
+def served_tables(topology: Topology, described: Schema, first: str) -> ServedTables:
     replicas = topology.serving if topology.is_abandoned else topology.replicas
     layouts = {each.state: each.layout for each in replicas}
     names = {state: tables_name(each.schema_of(described)) for state, each in layouts.items()}
     newest = topology.newest[0].layout
     return ServedTables(
-        first=tables_name(described),
+        first=first,
         serving=names["serving"],
         retiring=names.get("retiring"),
         joining_layout=None if newest == layouts["serving"] else newest.number,
