@@ -56,6 +56,21 @@ class RunFolder:
         return self.path / "children.lock"
 
     @property
+    def hosted(self) -> Path:
+        """On Ray, what the node runs as. It exists until the node is stopped."""
+        return self.path / "hosted.json"
+
+    @property
+    def last_hosted(self) -> Path:
+        """What that file is called once the node is stopped."""
+        return self.path / "last-hosted.json"
+
+    @property
+    def hosting_lock(self) -> Path:
+        """On Ray, held by whoever is starting or stopping the node."""
+        return self.path / "hosting.lock"
+
+    @property
     def failure(self) -> Path:
         """Exists while one of the node's programs keeps exiting."""
         return self.path / "failure"

@@ -28,12 +28,14 @@ from tests.log.rig import free_ports
 
 HEAD, *MACHINES = [f"127.0.79.{index}" for index in range(1, 8)]
 PATIENCE_S = 180
+A_YEAR_S = 31536000
+MACHINE_VARIABLE = "TEST_MACHINE"
 
 
 class Ray:
     """Started with the settings of `docs/deployment.md`, but for how long it waits for a head."""
 
-    def __init__(self, root: Path, head_patience_s: int) -> None:
+    def __init__(self, root: Path, head_patience_s: int = A_YEAR_S) -> None:
         self._root, self._head_patience_s = root, head_patience_s
         [self._port] = free_ports(1)
         self.address = f"{HEAD}:{self._port}"
@@ -44,12 +46,17 @@ class Ray:
             self._start(host)
 
     def kill(self, host: str) -> None:
-        victims = self._processes(host)
         self.signal(host, signal.SIGSTOP)
-        for process in victims:
-            with suppress(psutil.NoSuchProcess):
-                process.kill()
+        self.signal(host, signal.SIGKILL)
         self._machines.pop(host).wait()
+
+    def has_ended(self, host: str) -> bool:
+        """Whether Ray has given up on this machine."""
+        return self._machines[host].poll() is not None
+
+    def forget(self) -> None:
+        """As a dead head does by default."""
+        shutil.rmtree(self._root / "gcs")
 
     def signal(self, host: str, number: signal.Signals) -> None:
         for process in self._processes(host):
@@ -64,10 +71,19 @@ class Ray:
             self.kill(host)
 
     def _processes(self, host: str) -> list[psutil.Process]:
-        if self._machines[host].returncode is not None:
-            return []
-        first = psutil.Process(self._machines[host].pid)
-        return [first, *first.children(recursive=True)]
+        """All of a machine's. Nodes are no children of Ray, but inherit its environment."""
+        found = {
+            each
+            for each in psutil.process_iter(["environ"])
+            if (each.info["environ"] or {}).get(MACHINE_VARIABLE) == str(self._root / host)
+        }
+        if self._machines[host].returncode is None:
+            found.add(psutil.Process(self._machines[host].pid))
+        for parent in list(found):
+            with suppress(psutil.NoSuchProcess):
+                if parent.parent() not in found:
+                    found.update(parent.children(recursive=True))
+        return list(found)
 
     def _start(self, host: str) -> None:
         environment = os.environ | {
@@ -81,6 +97,7 @@ class Ray:
             "RAY_agent_register_timeout_ms": str(1000 * PATIENCE_S),  # for a busy machine
             "RAY_raylet_start_wait_time_s": str(PATIENCE_S),
             "PYTHONUNBUFFERED": "1",
+            MACHINE_VARIABLE: str(self._root / host),
         }
         if host == HEAD:  # without this file it asks each cloud's metadata service where it is
             environment["HOME"] = str(self._root)
@@ -105,7 +122,7 @@ class Ray:
 
 
 @contextmanager
-def running_ray(*hosts: str, head_patience_s: int = 31536000) -> Iterator[Ray]:
+def running_ray(*hosts: str, head_patience_s: int = A_YEAR_S) -> Iterator[Ray]:
     root = Path(tempfile.mkdtemp(prefix="ray"))  # short, since it holds Unix sockets
     ray = Ray(root, head_patience_s)
     try:

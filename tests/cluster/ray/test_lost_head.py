@@ -2,42 +2,56 @@
 
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-import pytest
-
-from tests.cluster.ray.test_cluster import HEAD, MACHINES, running_ray
+from graphtide.cluster.layout import ClusterFolder
+from graphtide.cluster.locks import claimant
+from graphtide.protocol.tokens import new_token
+from tests.cluster.ray.test_cluster import HEAD, MACHINES, PATIENCE_S, running_ray
 from tests.cluster.waiting import eventually, processes_naming
 from tests.log.rig import free_ports
 
-START_A_NODE = """
-import sys, time
+DRIVER = """
+import sys
 from pathlib import Path
+import ray
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.ray.actors import joined
+from graphtide.cluster.ray.actors import _actor, _count_late, joined
 from graphtide.cluster.settings import NodeRole, NodeSettings
 from graphtide.protocol.access import Access
-from graphtide.protocol.certificates import new_admin_token
 
-folder, access = ClusterFolder(Path(sys.argv[2])), Access((sys.argv[3],), new_admin_token(False))
-with joined(sys.argv[1], folder, "headless") as cluster:
-    node = NodeSettings(role=NodeRole.RELAY, name="relay-0", access=access)
-    cluster.start(node, cluster.machines()[0])
-    while not folder.run(node.name).output.exists():
-        time.sleep(0.1)
+address, folder, log, token, command = sys.argv[1:]
+with joined(address, ClusterFolder(Path(folder)), "headless") as cluster:
+    [machine] = cluster.machines()
+    if command == "down":
+        cluster.kill("relay-0", machine.ray_id)  # so that only a sweep can find the node
+        cluster.stop_all()
+    else:
+        access = Access([log], token)
+        node = NodeSettings(role=NodeRole.RELAY, name="relay-0", access=access, host=machine.host)
+        cluster.start(node, machine)
+        ray.get(_actor(node.name, machine.ray_id).__ray_ready__.remote())
+        assert not _count_late([cluster.sweep(machine.ray_id).wait.remote()], 180)
 """
 
 
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(reason="journal/bugs/known_k31_ray_kills_nodes_without_its_head.md")
 def test_a_node_outlives_the_head_of_a_ray_that_does_not_wait_for_it(tmp_path: Path) -> None:
     folder, absent_log = tmp_path / "cluster", f"nats://127.0.0.1:{free_ports(1)[0]}"
+    claim, token = ClusterFolder(folder).run("relay-0").claim, new_token()
+
+    def drive(command: str) -> None:
+        words = ray.address, folder, absent_log, token, command
+        subprocess.run([sys.executable, "-c", DRIVER, *words], check=True)
+
     with running_ray(MACHINES[0], head_patience_s=3) as ray:
-        command = [sys.executable, "-c", START_A_NODE, ray.address, folder, absent_log]
-        subprocess.run(command, check=True)
-        eventually(lambda: processes_naming(folder))
+        drive("up")
+        supervisor = eventually(lambda: claimant(claim))
         ray.kill(HEAD)
-        for _ in range(25):
-            time.sleep(1)
-            assert processes_naming(folder), "the node has died"
+        eventually(lambda: ray.has_ended(MACHINES[0]), PATIENCE_S)
+        assert claimant(claim) == supervisor, "the node has died"
+        ray.forget()
+        ray.start(HEAD, MACHINES[0])
+        drive("up")
+        assert claimant(claim) == supervisor, "the next Ray has not adopted the node"
+        drive("down")
+        eventually(lambda: not processes_naming(folder))

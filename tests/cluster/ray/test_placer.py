@@ -11,7 +11,7 @@ from graphtide.cluster import programs
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.ray import placement
-from graphtide.cluster.ray.actors import actor_name
+from graphtide.cluster.ray.hosting import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import HEARTBEAT_S, Placer, _Heard
 from graphtide.log.connection import address_of
@@ -32,6 +32,7 @@ def ray_of(running, *hosts):
         actors=lambda: dict.fromkeys(running, "id"),
         start=lambda node, _: running.update({actor_name(node): node}),
         kill=lambda name, _: running.pop(name),
+        sweep=lambda _: None,
     )
 
 

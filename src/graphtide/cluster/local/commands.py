@@ -519,7 +519,7 @@ def _stop_all(folder: ClusterFolder) -> None:
     _stop(folder, _names(config))
     remove_strays(folder, config)
     if config.ray:
-        launch.stop_nodes(config.ray, folder, config.name)
+        launch.stop_nodes(config.ray, folder, config)
 
 
 def _stop(folder: ClusterFolder, names: list[str]) -> None:

@@ -56,7 +56,7 @@ def is_paused(run: RunFolder) -> bool:
 def launch(folder: ClusterFolder, config: ClusterConfig, names: list[str]) -> None:
     """Start those of the nodes that are down, and return once each can be found."""
     launched = {
-        name: _spawn(folder.run(name), _command(folder, config, name))
+        name: spawn(folder.run(name), _command(folder, config, name))
         for name in names
         if not is_running(folder.run(name))
     }
@@ -76,7 +76,7 @@ def ensure_running(folder: ClusterFolder, config: ClusterConfig, names: list[str
 def stop(runs: list[RunFolder]) -> None:
     """End every process of these nodes, even paused ones, and return once all are gone."""
     deadline = time.monotonic() + LAUNCH_TIMEOUT_S
-    while runs := list(filter(_has_processes, runs)):
+    while runs := list(filter(has_processes, runs)):
         if time.monotonic() > deadline:
             raise ClusterError(f"a process of {runs[0].name} will not stop")
         processes = [process for run in runs for process in node_processes(run)]
@@ -94,7 +94,7 @@ def send_signal(processes: list[psutil.Process], number: signal.Signals) -> None
             process.send_signal(number)
 
 
-def _has_processes(run: RunFolder) -> bool:
+def has_processes(run: RunFolder) -> bool:
     return is_held(run.launch_lock) or is_running(run) or is_held(run.children_lock)
 
 
@@ -117,7 +117,7 @@ def _command(folder: ClusterFolder, config: ClusterConfig, name: str) -> list[st
     return [*node.placement.prefix, *supervisor]
 
 
-def _spawn(run: RunFolder, command: list[str]) -> subprocess.Popen[bytes]:
+def spawn(run: RunFolder, command: list[str]) -> subprocess.Popen[bytes]:
     """Start a process that outlives this one, its terminal and its working directory.
 
     It gets no session of its own: Linux may share a core equally between sessions, and then one

@@ -1,28 +1,25 @@
 """All that is asked of Ray: its machines, and one detached actor for each node.
 
-An actor does nothing but keep its node's supervisor running, and the node dies with it. Ray's own
-opinion of which machines are alive is not trusted, since it must be told to be endlessly patient
-(see `docs/deployment.md`).
+An actor does nothing but keep its node's supervisor running. The node outlives it, so killing an
+actor must be followed by a sweep of its machine. Ray's own opinion of which machines are alive is
+not trusted, since it may have been told to be endlessly patient (see `docs/deployment.md`).
 """
 
 import logging
 import socket
-import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from graphtide.cluster import programs
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.local.processes import server_environment
+from graphtide.cluster.ray.hosting import HostedNode, actor_name, stop_unwanted
 from graphtide.cluster.ray.placement import Machine
 from graphtide.cluster.settings import NodeRole, NodeSettings
-from graphtide.node.linux import bound_to_this_process
 from graphtide.protocol.access import parse_address
 from graphtide.protocol.errors import ClusterError
 
@@ -36,22 +33,19 @@ _KNOCK_TIMEOUT_S = 2.0
 _KNOCKS_AT_ONCE = 64
 _RESTART_PAUSE_S = 1.0
 _STOP_TIMEOUT_S = 20.0
+_SWEEP_TIMEOUT_S = 60.0  # Ray must first start a process
 _HEAD_RESOURCE = "node:__internal_head__"
 
 logger = logging.getLogger(__name__)
 
 
 class NodeActor:
-    """Runs on the node's machine, with the node's files where `up` would keep them on its own."""
+    """Runs on the node's machine."""
 
     def __init__(self, settings: bytes, path: str, cluster_name: str) -> None:
         node = msgspec.json.decode(settings, type=NodeSettings)
-        folder = ClusterFolder(Path(path))
-        folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._run = folder.run(node.name)
-        # An earlier cluster in the same folder may have left its data on this machine.
-        data = folder.data(node.name) / cluster_name
-        self._command = programs.prepare(node, self._run, data)
+        self._node = HostedNode(node, ClusterFolder(Path(path)), cluster_name)
+        self._node.tend()
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._keep_running, daemon=True)
         self._thread.start()
@@ -59,22 +53,32 @@ class NodeActor:
     def stop(self) -> None:
         self._stopping.set()
         self._thread.join()
+        self._node.stop()
 
     def _keep_running(self) -> None:
-        while not self._stopping.is_set():
-            with self._run.output.open("ab") as output:
-                supervisor = subprocess.Popen(
-                    self._command,
-                    stdout=output,
-                    stderr=output,
-                    env=server_environment(),
-                    preexec_fn=bound_to_this_process(),
-                )
-            while not self._stopping.wait(_RESTART_PAUSE_S) and supervisor.poll() is None:
-                pass
-            supervisor.terminate()
-            supervisor.wait()
-            self._run.limit_output()  # of a supervisor that keeps failing before it can do that
+        while not self._stopping.wait(_RESTART_PAUSE_S):
+            self._node.tend()
+
+
+class Sweeper:
+    """Stops the nodes on its machine that have no actor there by the head's account, and ends.
+
+    Unlike a task, a detached actor waits for a machine that is away even once its maker has gone.
+    """
+
+    def __init__(self, path: str, cluster_name: str) -> None:
+        context = ray.get_runtime_context()
+        host = _hosts()[context.get_node_id()]
+
+        def actors() -> set[str]:
+            named, hosts = _named_actors(), _hosts()
+            return {name for name, ray_id in named if hosts.get(ray_id) == host}
+
+        stop_unwanted(ClusterFolder(Path(path)), cluster_name, host, actors)
+        ray.kill(context.current_actor)
+
+    def wait(self) -> None:
+        """A call fails once the sweep is over."""
 
 
 class RayCluster:
@@ -97,7 +101,7 @@ class RayCluster:
 
     def actors(self) -> dict[str, str]:
         """Each `actor_name` in use, with the id of the machine that the actor is on."""
-        return dict(name.split("@") for name in ray.util.list_named_actors())
+        return dict(_named_actors())
 
     def start(self, node: NodeSettings, machine: Machine) -> None:
         """Does not wait. Ray restarts the actor if it dies, but never moves it."""
@@ -115,22 +119,31 @@ class RayCluster:
         if actor := _actor(name, ray_id):
             ray.kill(actor)
 
+    def sweep(self, ray_id: str) -> Any:
+        """Does not wait. Returns the `Sweeper`."""
+        return (
+            ray.remote(Sweeper)
+            .options(
+                lifetime="detached",
+                num_cpus=0,
+                scheduling_strategy=NodeAffinitySchedulingStrategy(ray_id, soft=False),
+            )
+            .remote(str(self._folder.path), self._name)
+        )
+
     def stop_all(self) -> None:
         """Returns once every node has stopped, but for those on machines that are gone."""
         reachable = {machine.ray_id for machine in self.machines()}
         actors = self.actors()
         handles = [_actor(name, ray_id) for name, ray_id in actors.items() if ray_id in reachable]
         stopping = [actor.stop.remote() for actor in handles if actor]
-        _, late = ray.wait(stopping, num_returns=len(stopping), timeout=_STOP_TIMEOUT_S)
-        if late:
-            logger.warning("%d nodes did not stop in time; Ray is told to kill them", len(late))
+        _count_late(stopping, _STOP_TIMEOUT_S)
         for name, ray_id in actors.items():
             self.kill(name, ray_id)
-
-
-def actor_name(node: NodeSettings) -> str:
-    """A worker's actor gives way to another when only its store is to run."""
-    return f"{node.name}-store" if node.is_store_only else node.name
+        sweepers = {ray_id: self.sweep(ray_id) for ray_id in reachable | set(actors.values())}
+        sweeps = [sweepers[ray_id].wait.remote() for ray_id in reachable]
+        if late := _count_late(sweeps, _SWEEP_TIMEOUT_S):
+            logger.warning("%d machines are still stopping their nodes", late)
 
 
 @contextmanager
@@ -147,6 +160,24 @@ def joined(address: str, folder: ClusterFolder, name: str) -> Iterator[RayCluste
         yield RayCluster(folder, name)
     finally:
         ray.shutdown()
+
+
+def _hosts() -> dict[str, str]:
+    """By the ids of Ray's machines."""
+    return {each["NodeID"]: each["NodeManagerAddress"] for each in ray.nodes()}
+
+
+def _named_actors() -> list[tuple[str, str]]:
+    return [name.partition("@")[::2] for name in ray.util.list_named_actors()]
+
+
+def _count_late(calls: list[Any], timeout_s: float) -> int:
+    """Wait until these calls have ended, or their actors have."""
+    ended, late = ray.wait(calls, num_returns=len(calls), timeout=timeout_s)
+    for call in ended:
+        with suppress(ray.exceptions.RayError):  # or Ray would print it
+            ray.get(call)
+    return len(late)
 
 
 def _machine(node: dict[str, Any]) -> Machine:

@@ -1,14 +1,18 @@
 """What `up` and `down` ask of Ray themselves. Ray is imported only when they do."""
 
+import logging
 from dataclasses import replace
 
-from graphtide.cluster.config import Placement
+from graphtide.cluster.config import ClusterConfig, Placement
 from graphtide.cluster.cores import affordable_cores
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.ray.placement import fit_copies, fit_cores, place_log
+from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.protocol.errors import ClusterError
+
+logger = logging.getLogger(__name__)
 
 
 def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
@@ -36,9 +40,14 @@ def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
     return replace(options, cores=cores, placements=given | placed)
 
 
-def stop_nodes(address: str, folder: ClusterFolder, name: str) -> None:
+def stop_nodes(address: str, folder: ClusterFolder, config: ClusterConfig) -> None:
     """The placer must have stopped first, or it would start them again."""
     from graphtide.cluster.ray.actors import joined
 
-    with joined(address, folder, name) as ray:
+    with joined(address, folder, config.name) as ray:
         ray.stop_all()
+        reached = {machine.host for machine in ray.machines()}
+    hosts = {node.placement.host for node in config.log_nodes}
+    hosts |= {worker.host for worker in load_pool(folder).workers}
+    if missed := ", ".join(sorted(hosts - reached)):
+        logger.warning("nodes may still run on %s: start Ray there, and run `down` again", missed)

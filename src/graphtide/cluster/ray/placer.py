@@ -16,7 +16,8 @@ from typing import NamedTuple
 
 from graphtide.cluster.config import ClusterConfig, Node, Placement, load_config
 from graphtide.cluster.layout import PLACER, ClusterFolder
-from graphtide.cluster.ray.actors import RayCluster, actor_name, joined
+from graphtide.cluster.ray.actors import RayCluster, joined
+from graphtide.cluster.ray.hosting import actor_name
 from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Size, place_relays
 from graphtide.cluster.ray.pool_file import load_pool, save_pool
 from graphtide.cluster.ray.spares import RaySpares
@@ -62,6 +63,8 @@ class Placer:
         self._shunned_until: dict[str, float] = {}
         self._lost = deque[str](maxlen=REMEMBERED_LOSSES)
         self._sizes: dict[int, Size] = {}  # of the replicas
+        self._swept: set[str] = set()  # the ids of machines
+        self._is_all_on_ray = False  # or else some node's machine has yet to join it again
 
     async def run(self) -> None:
         """Never returns."""
@@ -90,6 +93,7 @@ class Placer:
             is_whole = (
                 len(log_nodes) == len(config.log_nodes)
                 and relaying >= set(config.shape.relay_names())
+                and self._is_all_on_ray
                 and not has_dismissed
                 and not self._spares.are_wanted(self._pool)
                 and self._pool.workers == before
@@ -161,15 +165,22 @@ class Placer:
             nodes += self._relays(list(machines.values()), actors, [node.host for node in nodes])
         nodes += [replace(self._worker(each), is_store_only=True) for each in self._pool.dismissed]
         wanted = {actor_name(node): node for node in nodes}
+        to_sweep = {each.ray_id for each in machines.values()} - self._swept  # of an earlier Ray's
         for name in actors.keys() - wanted.keys():
             self._ray.kill(name, actors[name])
+            to_sweep.add(actors[name])
         for name, node in wanted.items():
             machine = machines.get(node.host)
             if machine and actors.get(name) != machine.ray_id:
                 if name in actors:  # Ray has been restarted on that host, or the host replaced
                     self._ray.kill(name, actors[name])
+                    to_sweep.add(actors[name])
                 logger.info("starting %s on %s", name, node.host)
                 self._ray.start(node, machine)
+        for ray_id in to_sweep:  # only now does every node that is wanted have its actor
+            self._ray.sweep(ray_id)
+        self._swept |= to_sweep
+        self._is_all_on_ray = all(node.host in machines for node in nodes)
 
     def _fill(self, machines: list[Machine]) -> None:
         log_hosts = [node.placement.host for node in self._config.log_nodes]
