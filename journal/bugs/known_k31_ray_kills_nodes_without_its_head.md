@@ -10,6 +10,9 @@
 Killing an actor therefore stops nothing, so a sweep follows: a short-lived actor that stops the nodes on its machine for which the head has no actor. It can do nothing without the head.
 The placer also sweeps each machine that is new to it, and `down` sweeps all.
 
+A trial with a whole cluster showed that the placer never joined the next Ray: with all nodes well, it asked nothing of the dead one. It now calls the head every 10 s, and restarts if that fails.
+Ray's automatic start is turned off, since that call, made as the placer exited, started a new Ray.
+
 | rejected | |
 |---|---|
 | `up` refuses such a Ray | It would break those who share theirs with others. |

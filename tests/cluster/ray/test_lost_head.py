@@ -26,6 +26,9 @@ with joined(address, ClusterFolder(Path(folder)), "headless") as cluster:
     if command == "down":
         cluster.kill("relay-0", machine.ray_id)  # so that only a sweep can find the node
         cluster.stop_all()
+    elif command == "watch":
+        print("joined", flush=True)
+        cluster.watch_head()
     else:
         access = Access([log], token)
         node = NodeSettings(role=NodeRole.RELAY, name="relay-0", access=access, host=machine.host)
@@ -39,14 +42,22 @@ def test_a_node_outlives_the_head_of_a_ray_that_does_not_wait_for_it(tmp_path: P
     folder, absent_log = tmp_path / "cluster", f"nats://127.0.0.1:{free_ports(1)[0]}"
     claim, token = ClusterFolder(folder).run("relay-0").claim, new_token()
 
+    def driver(command: str) -> list[str]:
+        return [sys.executable, "-c", DRIVER, ray.address, str(folder), absent_log, token, command]
+
     def drive(command: str) -> None:
-        words = ray.address, folder, absent_log, token, command
-        subprocess.run([sys.executable, "-c", DRIVER, *words], check=True)
+        subprocess.run(driver(command), check=True)
 
     with running_ray(MACHINES[0], head_patience_s=3) as ray:
         drive("up")
         supervisor = eventually(lambda: claimant(claim))
-        ray.kill(HEAD)
+        with subprocess.Popen(driver("watch"), stdout=subprocess.PIPE) as placer:
+            try:
+                assert placer.stdout.readline()
+                ray.kill(HEAD)
+                assert placer.wait(PATIENCE_S), "it must end, or it would never join the next Ray"
+            finally:
+                placer.kill()
         eventually(lambda: ray.has_ended(MACHINES[0]), PATIENCE_S)
         assert claimant(claim) == supervisor, "the node has died"
         ray.forget()

@@ -6,8 +6,10 @@ not trusted, since it may have been told to be endlessly patient (see `docs/depl
 """
 
 import logging
+import os
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -23,12 +25,15 @@ from graphtide.cluster.settings import NodeRole, NodeSettings
 from graphtide.protocol.access import parse_address
 from graphtide.protocol.errors import ClusterError
 
+# Or a thread that still calls Ray as the placer exits would start a new Ray on this machine.
+os.environ["RAY_ENABLE_AUTO_CONNECT"] = "0"
 try:
     import ray
     from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 except ImportError as error:
     raise ClusterError("this needs Ray: pip install 'graphtide[ray]'") from error
 
+_HEAD_INTERVAL_S = 10.0
 _KNOCK_TIMEOUT_S = 2.0
 _KNOCKS_AT_ONCE = 64
 _RESTART_PAUSE_S = 1.0
@@ -102,6 +107,12 @@ class RayCluster:
     def actors(self) -> dict[str, str]:
         """Each `actor_name` in use, with the id of the machine that the actor is on."""
         return dict(_named_actors())
+
+    def watch_head(self) -> None:
+        """Raises once the Ray that was joined is over, unless Ray has ended this process first."""
+        while True:
+            _named_actors()
+            time.sleep(_HEAD_INTERVAL_S)
 
     def start(self, node: NodeSettings, machine: Machine) -> None:
         """Does not wait. Ray restarts the actor if it dies, but never moves it."""

@@ -2,13 +2,14 @@
 
 It runs where `up` did, and the cluster serves without it. It gives each replica of the topology its
 workers, and replaces those that stop answering over the log, or straggle (`spares`). While all are
-well, it asks nothing of Ray. Workers find their assignments by themselves, so a mistake here costs
+well, it never waits for Ray. Workers find their assignments by themselves, so a mistake here costs
 a recovery and no more. It stops a worker's store only once no snapshot needs it.
 """
 
 import asyncio
 import logging
 import sys
+import threading
 import time
 from collections import deque
 from dataclasses import replace
@@ -29,6 +30,7 @@ from graphtide.log.rpc import if_answered
 from graphtide.metadata.topology import Topology, current_topology
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.status import gather_relay_status
+from graphtide.node.startup import crash
 from graphtide.node.worker.status import WorkerStatus, gather_status
 from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from graphtide.snapshots.retirement import try_to_release
@@ -232,6 +234,9 @@ def main() -> None:
     config = load_config(folder.config_file)
     assert config.ray is not None
     with joined(config.ray, folder, config.name) as ray:
+        # Its supervisor then starts it again, and so it joins the next Ray.
+        threading.excepthook = lambda failure: crash("a thread failed", failure.exc_value)
+        threading.Thread(target=ray.watch_head, daemon=True).start()
         asyncio.run(Placer(folder, config, ray).run())
 
 
