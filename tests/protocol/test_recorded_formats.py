@@ -43,6 +43,7 @@ OTHER_STRUCTS = {
     *("ServerConfig", "RelayConfig", "SequencerConfig", "StoreConfig", "WorkerConfig"),
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
     *("ProxyConfig", "Login", "Greeter", "_Get", "_Scan", "_Latest"),
+    "_Hosted",  # in a run folder, like the programs' configurations
     *("_Settings", "_JetStream", "_SettingsReport"),
     *("_Segment", "Rates", "LogLocation", "_Envelope", "_Source", "_KeySchema", "_Field"),
     *("Change", "Transaction", "TransactionCommit"),
