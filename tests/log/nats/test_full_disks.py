@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from graphtide.cluster.status import survey
+from graphtide.log.copies import SHARD_NAMES, stream_health
 from graphtide.log.health import REPORT_LIFE_S, DiskSpace, HealthReport, LogHealth, gather_reports
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.nats.server.inspection import would_fit_afresh
@@ -51,6 +52,11 @@ async def write_until_saved(history, label) -> None:
         with contextlib.suppress(Overloaded):
             position = await history.writer.write(record(label, 20_000), "w", label, 90)
             history.labels[position] = label
+
+
+async def shards_bytes(log) -> float:
+    health = await stream_health(log)
+    return sum(health[name].size_bytes if health[name] else float("inf") for name in SHARD_NAMES)
 
 
 async def until_reported_low(log, nodes) -> None:
@@ -102,6 +108,10 @@ def test_a_disk_full_of_records_that_the_others_have_trimmed_is_refilled(tmp_pat
             ):
                 await History(log).writer.write(record(0, 200_000), None, None, 60)
             await trim_behind(log, await probe_patiently(log))
+            while await shards_bytes(log) > 16 * MIB:  # an unused record holds trims up for 15 s
+                await asyncio.sleep(0.5)
+                await History(log).writer.write(record(0), None, None, 60)
+                await trim_behind(log, await probe_patiently(log))
             await until_all_verified(cluster)
 
     (tmp_path / "disk").mkdir()
