@@ -13,6 +13,7 @@ from contextlib import (
     contextmanager,
 )
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
@@ -23,12 +24,14 @@ from prometheus_client.registry import Collector
 from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.ingest import with_served_tables
-from graphtide.connectors.mapping import Mapping, check_mapping
+from graphtide.connectors.mapping import Mapping, check_mapping, may_come_to_lack_times
 from graphtide.connectors.metrics_port import serving_metrics
 from graphtide.connectors.streams import Destination, SourceError
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
+from graphtide.metadata.topology import read_topology
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import KnownTables, tables_name
 
 RETRY_PAUSE_S = 0.5
@@ -66,7 +69,10 @@ def follow(
     """Ends only by raising. Whatever ends it, the next call goes on from the right place."""
     with ExitStack() as stack:
         destination = stack.enter_context(open_destination(connection, options))
+        destination.schema = _with_served_keep(destination)
         check_mapping(mapping, destination.schema)
+        if may_come_to_lack_times(mapping, destination.schema):
+            destination.check_model = partial(_check_rollout, mapping, destination)
         connector = _connector(mapping, destination, options.state)
         if options.metrics:
             metrics = _Metrics(connector, destination)
@@ -112,6 +118,25 @@ def open_destination(
         finally:
             asyncio.run_coroutine_threadsafe(connected.aclose(), loop).result()
             loop.call_soon_threadsafe(loop.stop)
+
+
+def _with_served_keep(destination: Destination) -> Schema:
+    """A rollout may give a `latest` to a type of edge that had none."""
+
+    async def read(registry: Registry) -> Schema:
+        keep = (await read_topology(registry)).serving[0].keep
+        return destination.schema._replace(
+            keep=keep or (await read_description(registry)).schema.keep
+        )
+
+    return destination.submit(read(Registry(destination.sender.log))).result()
+
+
+def _check_rollout(mapping: Mapping, destination: Destination) -> None:
+    if (schema := _with_served_keep(destination)) != destination.schema:
+        check_mapping(mapping, schema)
+        destination.schema = schema
+        raise Overtaken("a rollout has changed the model's `keep`")
 
 
 def _connector(mapping: Mapping, destination: Destination, state: Path) -> Connector:

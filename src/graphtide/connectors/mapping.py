@@ -164,6 +164,12 @@ def lacks_time(entry: MappingEntry, schema: Schema) -> bool:
     return bool(set(rules) - {KeepRule()})
 
 
+def may_come_to_lack_times(mapping: Mapping, schema: Schema) -> bool:
+    """Whether a rollout could make `lacks_time` true of another entry. It cannot add `keep`."""
+    edges = (x for entries in mapping.sources.values() for x in entries if isinstance(x, Edges))
+    return schema.has_times and any(not x.time and not lacks_time(x, schema) for x in edges)
+
+
 def check_mapping(mapping: Mapping, schema: Schema) -> None:
     """Raises `InvalidInput` unless it fits the graph, before every record can be found bad."""
     for source, entries in mapping.sources.items():

@@ -102,6 +102,7 @@ class Destination:
     dead_letters: DeadLetters | None
     is_loaded: bool = False  # whether the cluster began with a graph, or may have
     identity: str = ""  # tells the cluster from any other
+    check_model: Callable[[], None] = lambda: None  # before each batch. It raises `Overtaken`.
     updates: int = 0
     bad_records: int = 0
 
@@ -334,6 +335,7 @@ class Stream:
             raise RuntimeError("one record has more updates than a batch may have")
         record = self.out.take(length)
         self._destination.sync_dead_letters()
+        self._destination.check_model()
         self.check_source()
         self.wait()
         memo, limit = self.finish_memo(memo), self._pending_limit()

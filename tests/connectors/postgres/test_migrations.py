@@ -381,6 +381,29 @@ def test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row(shop: S
     assert shop.graph() == expected
 
 
+def test_a_later_bad_row_does_not_stand_in_for_a_deleted_one(shop: Shop) -> None:
+    shop.kill(shop.follow())
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    expected = shop.tables()
+    shop.run("INSERT INTO users VALUES (1, v(1), NULL)")
+    assert "--dead-letter" in shop.refusal()
+    assert shop.graph() == expected
+
+
+def test_a_row_that_outlives_its_vertex_takes_no_other_rows_edge(shop: Shop) -> None:
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    shop.run("DELETE FROM users WHERE id IN (v(1), v(3))")
+    shop.run(views(1) + views(2) + "DELETE FROM views WHERE n = 2")  # 1 to 10 are the older rows
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    connector, expected = shop.follow(entries=EDGES + REMOVING), shop.graph()
+    shop.run("UPDATE views SET n = -n; DELETE FROM views WHERE n = -13")
+    assert shop.catches_up(connector), connector.output()
+    del expected.edges[shop.ids[1], shop.ids[3], 0]
+    assert shop.graph() == expected
+    shop.run("UPDATE views SET b = v(9) WHERE n = -4; DELETE FROM views WHERE n > -11 AND b < v(9)")
+    shop.assert_in_step(connector)
+
+
 def test_what_precedes_a_survey_is_not_given_up_for_it(shop: Shop) -> None:
     """Or with one survey after another, nothing would be applied."""
     shop.kill(shop.follow(entries=EDGES + REMOVING))

@@ -26,6 +26,7 @@ from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, may_hold_rows
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember
+from graphtide.connectors.postgres.orphans import may_have_orphans
 from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.soft_deletes import (
@@ -163,8 +164,9 @@ class FirstCopy:
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
-            self._held.begin(any(map(may_hold_rows, self._catalogue.tables)))
-            for table in self._catalogue.tables:
+            tables = self._catalogue.tables
+            self._held.begin(any(map(may_hold_rows, tables)) or may_have_orphans(tables))
+            for table in tables:
                 for batch, checksums, letters in self._batches(table, most):
                     self._insert(digests, lsn, batch)
                     if letters:

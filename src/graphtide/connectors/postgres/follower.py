@@ -21,6 +21,7 @@ from graphtide.connectors.postgres.held_rows import HeldRows, Steps
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
+from graphtide.connectors.postgres.orphans import Orphans
 from graphtide.connectors.postgres.pgoutput import (
     Change,
     Decoder,
@@ -31,7 +32,7 @@ from graphtide.connectors.postgres.pgoutput import (
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
-from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
+from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyNeeded
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
@@ -66,6 +67,7 @@ class SlotFollower:
         """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
         self.vertex_tables = vertex_tables(catalogue.tables, stream.out.schema)
         self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
+        self.orphans = Orphans(catalogue, stream.out.schema)
         self.asked_lsn = 0  # of the last `PartitionUnknown`. Up to there, none is raised again.
         self.summed_lsn = compared_lsn  # until which the changes are known to add up to the tables
         self.unequal_lanes: Collection[int] = ()  # but for these, whose sums were found to differ
@@ -170,7 +172,7 @@ class SlotFollower:
             reason = "it lacks the old row: give the table and its partitions REPLICA IDENTITY FULL"
             self._reject(change.offset, table, reason, table.as_record(old, new, key=old or ()))
         else:
-            self._map(change.offset, table, mapper, old, new)
+            self._hold(change.offset, self._map(change.offset, table, mapper, old, new))
 
     def _take_commit(self, commit: TransactionCommit) -> None:
         if self._net_rows:
@@ -192,7 +194,11 @@ class SlotFollower:
         first = commit.changes + (_REDONE if transaction.commit_lsn in self._redone else 0)
         for number, (source, old, new) in enumerate(changes, first):
             if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
-                self._map(offset, source.table, source.mapper, old, new)
+                steps = self._map(offset, source.table, source.mapper, old, new)
+                if old and source.entry.on_delete == "remove_vertex":
+                    vertex = SurveyedVertex(source.type, old[source.entry.id])
+                    steps |= self._held_rows.removal(self.orphans.of(transaction, vertex))
+                self._hold(offset, steps)
 
     def _losses(
         self, net: NetRows, nets: list[NetRows], transaction: Transaction
@@ -204,7 +210,11 @@ class SlotFollower:
         ids, others = [vertex for vertex in lost if vertex not in moved], {}
         if ids and not self._has_no_other_row(loser, transaction):
             database, sources = self._catalogue.database, self._by_type[loser.type]
-            others = other_rows(database, transaction, self.survey, sources, loser, ids)
+            schema = self._stream.out.schema
+            others = other_rows(database, transaction, self.survey, sources, loser, ids, schema)
+        if loser.entry.on_delete == "remove_vertex":
+            removed = {SurveyedVertex(loser.type, each) for each in ids if each not in others}
+            self.orphans.require_known(transaction, removed)
         for vertex, row in lost.items():
             if vertex in others:
                 yield others[vertex][0], None, others[vertex][1]
@@ -331,11 +341,11 @@ class SlotFollower:
         mapper: RowMapper,
         old: Row | None,
         new: Row | None,
-    ) -> None:
+    ) -> Steps:
         steps, problem = self._held_rows.change(mapper, old, new, self._stream.out)
         if problem:
             self._reject(offset, table, str(problem), table.as_record(old, new))
-        self._hold(offset, steps)
+        return steps
 
     def _hold(self, offset: Offset, steps: Steps) -> None:
         self._held.add(offset, steps)

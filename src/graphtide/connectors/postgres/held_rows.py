@@ -1,12 +1,14 @@
 """Valid rows whose edges were held back, so that their next changes take no other row's. No I/O.
 
 Any other bad row is as bad when it is deleted, and needs no record. But a time that is too far
-ahead becomes allowed.
+ahead becomes allowed, and an *orphan*, whose edge went with a vertex, was always valid.
 
 Rows with equal edges need not be told apart: whichever changes first stands for the held one.
+But an orphan's edge must stay removed, so orphans go by their primary key, if they have one.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Collection
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -15,7 +17,7 @@ import xxhash
 
 from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.tables import MappedTable
-from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead
+from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead, is_unchanged
 from graphtide.protocol.errors import InvalidInput
 
 
@@ -33,11 +35,7 @@ class HeldRows:
 
     def __init__(self, tables: list[MappedTable], counts: Counter[HeldEdge]) -> None:
         self._counts = counts
-        self._parts = {  # each table as one entry reads it
-            id(entry): replace(table, mapper=RowMapper([entry]))
-            for table in tables
-            for entry in table.mapper.entries
-        }
+        self._parts = {id(part.mapper.entries[0]): part for part in parts_of(tables)}
 
     def change(
         self, mapper: RowMapper, old: Row | None, new: Row | None, out: BatchBuilder
@@ -47,9 +45,16 @@ class HeldRows:
         problem = None
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
-            is_listable = self._counts and isinstance(entry, Edges)
-            if is_listable and old and (held := _edge_of(part, old)) in self._counts:
-                steps[held], removed = steps[held] - 1, None
+            if self._counts and old and isinstance(entry, Edges):
+                key = self._orphans_key(part, old)
+                if key is not None:
+                    steps[orphan_of(part, old, key)] -= 1
+                    if new and is_unchanged(entry, old, new):
+                        steps[orphan_of(part, new, key)] += 1
+                        continue
+                    removed = None
+                if (held := _edge_of(part, old)) in self._counts:
+                    steps[held], removed = steps[held] - 1, None
             try:
                 part.mapper.change(removed, new, out)
             except InvalidInput as error:
@@ -58,18 +63,36 @@ class HeldRows:
                     steps[_edge_of(part, new)] += 1
         return steps, problem
 
+    def removal(self, orphans: Counter[HeldEdge]) -> Steps:
+        """Of a vertex, given all the rows that it leaves. Some may be listed already."""
+        return {edge: max(0, count - self._counts[edge]) for edge, count in orphans.items()}
+
     def truncation(self, tables: tuple[MappedTable, ...]) -> Steps:
         oids = {table.oid for table in tables}
         return {edge: -count for edge, count in self._counts.items() if edge.table in oids}
+
+    def _orphans_key(self, part: MappedTable, row: Row) -> Collection[str] | None:
+        """The columns under which it is listed as an orphan, if it is."""
+        keys = part.primary_key, ()
+        return next((key for key in keys if orphan_of(part, row, key) in self._counts), None)
+
+
+def parts_of(tables: list[MappedTable]) -> list[MappedTable]:
+    """Each table as each of its entries reads it."""
+    return [replace(x, mapper=RowMapper([entry])) for x in tables for entry in x.mapper.entries]
+
+
+def orphan_of(part: MappedTable, row: Row, key: Collection[str]) -> HeldEdge:
+    return _edge_of(part, row, [row.get(name) for name in key])
 
 
 def may_hold_rows(table: MappedTable) -> bool:
     return any(isinstance(each, Edges) and each.time for each in table.mapper.entries)
 
 
-def _edge_of(part: MappedTable, row: Row) -> HeldEdge:
+def _edge_of(part: MappedTable, row: Row, *more: object) -> HeldEdge:
     """It is stored, so it must not change."""
     [entry] = part.mapper.entries
     assert isinstance(entry, Edges)
-    meaning = msgspec.json.encode([entry.columns, entry.kind, entry.time_unit, part.checksum(row)])
-    return HeldEdge(part.oid, xxhash.xxh3_64_digest(meaning))
+    meaning = [entry.columns, entry.kind, entry.time_unit, part.checksum(row), *more]
+    return HeldEdge(part.oid, xxhash.xxh3_64_digest(msgspec.json.encode(meaning)))

@@ -123,6 +123,7 @@ class PostgresSource:
             if self._survey_lsn >= stream.applied[0]:
                 sources, first_lsn = follower.vertex_tables.values(), stream.applied[0]
                 follower.survey = take_survey(catalogue, sources, slot, first_lsn, self._survey_lsn)
+                follower.orphans.survey(slot, follower.survey)
             slot.start(stream.applied[0])
             self._has_streamed = True
             self._receive(slot, follower, stream)

@@ -23,6 +23,7 @@ from graphtide.connectors.rows import Row
 from graphtide.protocol.errors import Error
 
 MOST_VERTICES = 100_000  # beyond those that are needed at once
+_LAST_ROW = "only the slot can tell whether a vertex has lost its last row"
 
 FoundRow = tuple[VertexTable, Row]
 
@@ -40,11 +41,12 @@ class Survey(NamedTuple):
     rows_left: dict[
         tuple[int, SurveyedVertex], FoundRow
     ]  # by transaction, for vertices that it changed
+    vertices: Collection[SurveyedVertex] = ()  # that lose a row in those transactions
 
 
 class SurveyNeeded(Error):
-    def __init__(self, commit_lsn: int) -> None:
-        super().__init__("only the slot can tell whether a vertex has lost its last row")
+    def __init__(self, commit_lsn: int, reason: str = _LAST_ROW) -> None:
+        super().__init__(reason)
         self.commit_lsn = commit_lsn
 
 
@@ -69,7 +71,7 @@ def take_survey(
         for vertex, history in histories.items()
         for xid, row in _rows_left(rows[vertex], history, snapshot).items()
     }
-    return Survey(end_lsn, rows_left)
+    return Survey(end_lsn, rows_left, vertices)
 
 
 def _losers(

@@ -191,16 +191,25 @@ def read_rows(
     database.execute("CLOSE copied")
 
 
-def find_rows(database: Database, table: MappedTable, column: str, ids: list[bytes]) -> list[Row]:
+def find_rows(
+    database: Database,
+    table: MappedTable,
+    column: str,
+    ids: list[bytes],
+    more_columns: Collection[str] = (),
+) -> list[Row]:
     """Those that have one of these ids. Another table's may be too large for the column."""
     bits = table.bits.get(column, 63)
     digits = (each for each in ids if each.isdigit() and len(each) < 20)
     listed = b",".join(each for each in digits if not int(each) >> bits).decode()
+    if not listed:
+        return []
+    names = [*table.mapper.columns, *more_columns]
     query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
-    select = _select(table, table.mapper.columns)
+    select = _select(table, names)
     cursor = database.execute(query.format(select, sql.Identifier(column), f"{{{listed}}}"))
     cursor.nextset()
-    return _rows(table.mapper.columns, cursor.pgresult)
+    return _rows(names, cursor.pgresult)
 
 
 def _rounded(cell: bytes | None) -> bytes | None:
