@@ -6,10 +6,8 @@
 
 **Cause.** To see whether a vertex has another row, the connector looks at the tables as they are now. It took a later row for harmless, since its features would only be set early. A bad row sets nothing.
 
-**Fix.** That shortcut is taken only for valid rows. Otherwise [a survey](postgres_lagging_connector_removes_a_living_vertex.md) finds the rows as of the delete.
+**Fix.** That shortcut is gone. The tables count [only if the id's rows have not changed since](postgres_lagging_connector_removes_a_moved_vertex_early.md).
 
-**Test.** `test_a_later_bad_row_does_not_stand_in_for_a_deleted_one` in `tests/connectors/postgres/test_migrations.py`.
+**Test.** `test_later_changes_do_not_decide_whether_a_vertex_is_deleted` in `tests/connectors/postgres/test_migrations.py`.
 
-**Cost.** One survey for a backlog that has such a row.
-
-**Options.** A survey whenever any row is found would pause the connector each time that a row moves between tables in two transactions.
+**Wrong guess.** Taking the shortcut only for valid rows mended this case, and left the other one.

@@ -381,11 +381,14 @@ def test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row(shop: S
     assert shop.graph() == expected
 
 
-def test_a_later_bad_row_does_not_stand_in_for_a_deleted_one(shop: Shop) -> None:
+def test_later_changes_do_not_decide_whether_a_vertex_is_deleted(shop: Shop) -> None:
     shop.kill(shop.follow())
-    shop.run("DELETE FROM users WHERE id = v(1)")
+    shop.run("INSERT INTO users VALUES (2, v(2), x(9))")
+    for number in 2, 1:
+        shop.run(f"DELETE FROM east WHERE id = v({number})")
     expected = shop.tables()
     shop.run("INSERT INTO users VALUES (1, v(1), NULL)")
+    shop.run("DELETE FROM west")
     assert "--dead-letter" in shop.refusal()
     assert shop.graph() == expected
 
@@ -410,6 +413,7 @@ def test_what_precedes_a_survey_is_not_given_up_for_it(shop: Shop) -> None:
     shop.run("INSERT INTO west SELECT 2, v(g), x(g) FROM generate_series(1, 500) g")
     expected = shop.tables()
     shop.run("DELETE FROM east")
+    shop.run("UPDATE west SET x = x WHERE id = v(1)")  # so the tables alone cannot tell
     with shop.server.connect() as migration, migration.transaction():
         migration.execute("LOCK month_1")  # which holds up the survey
         connector = shop.connectors.start(shop.mapping(EDGES + REMOVING))

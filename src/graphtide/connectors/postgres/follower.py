@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import chain
 
 from msgspec import convert
@@ -19,6 +20,7 @@ from graphtide.connectors.postgres.catalogue import (
 )
 from graphtide.connectors.postgres.held_rows import HeldRows, Steps
 from graphtide.connectors.postgres.held_table import HeldTable
+from graphtide.connectors.postgres.lookahead import are_unchanged
 from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.orphans import Orphans
@@ -29,6 +31,7 @@ from graphtide.connectors.postgres.pgoutput import (
     TransactionCommit,
     lsn_text,
 )
+from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
@@ -62,7 +65,7 @@ class SlotFollower:
         held: HeldTable,
         shape: TableShape,
         compared_lsn: int,
-        oldest_xid: int | None,
+        slot: Slot,
     ) -> None:
         """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
         self.vertex_tables = vertex_tables(catalogue.tables, stream.out.schema)
@@ -84,7 +87,8 @@ class SlotFollower:
         self._mappers: dict[tuple[int, ...], RowMapper] = {}  # by table, and the entries kept
         self._keyed_since = {(key.table, key.column): key.since_xid for key in shape.keys}
         self._keyed_lsn = current_snapshot(catalogue.database).lsn  # by which they all were made
-        self._oldest_xid = oldest_xid  # of the slot
+        self._oldest_xid = slot.oldest_xid()
+        self._are_unchanged = partial(are_unchanged, catalogue.database, slot, self._decoder)
         self._by_type = defaultdict[int, list[VertexTable]](list)
         for source in self.vertex_tables.values():
             self._by_type[source.type].append(source)
@@ -210,11 +214,12 @@ class SlotFollower:
         ids, others = [vertex for vertex in lost if vertex not in moved], {}
         if ids and not self._has_no_other_row(loser, transaction):
             database, sources = self._catalogue.database, self._by_type[loser.type]
-            schema = self._stream.out.schema
-            others = other_rows(database, transaction, self.survey, sources, loser, ids, schema)
+            others = other_rows(
+                database, transaction, self.survey, sources, loser, ids, self._are_unchanged
+            )
         if loser.entry.on_delete == "remove_vertex":
             removed = {SurveyedVertex(loser.type, each) for each in ids if each not in others}
-            self.orphans.require_known(transaction, removed)
+            self.orphans.look_up(transaction, removed, self._are_unchanged)
         for vertex, row in lost.items():
             if vertex in others:
                 yield others[vertex][0], None, others[vertex][1]

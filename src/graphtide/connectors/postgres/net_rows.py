@@ -5,18 +5,16 @@ another row takes its id. So the rows of each vertex are netted, and it is delet
 none left.
 """
 
-from collections.abc import Collection, Iterable, Iterator
-from contextlib import nullcontext
+from collections.abc import Collection, Iterator
 
 from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.lookahead import AreUnchanged
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.snapshots import await_visibility
 from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyedVertex, SurveyNeeded
-from graphtide.connectors.postgres.tables import find_rows, reading
+from graphtide.connectors.postgres.tables import find_rows
 from graphtide.connectors.postgres.vertex_tables import VertexTable
-from graphtide.connectors.rows import BatchBuilder, Row, is_unchanged
-from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
+from graphtide.connectors.rows import Row, is_unchanged
 
 _Cells = tuple[bytes | None, ...]
 
@@ -75,38 +73,22 @@ def other_rows(
     sources: Collection[VertexTable],
     loser: VertexTable,
     ids: list[bytes],
-    schema: Schema,
+    are_unchanged: AreUnchanged,
 ) -> dict[bytes, FoundRow]:
     """Those that were inserted earlier, in any of the `sources`, for ids that `loser` has lost.
 
-    The tables may also give a later row. If it is valid, its features are merely set early, but
-    edges that were due to be removed would stay. Or a row may have gone since, from a table that
-    would have kept them. Raises `SurveyNeeded`.
+    Raises `SurveyNeeded`.
     """
     if transaction.commit_lsn < survey.end_lsn:
         keys = {each: (transaction.xid, SurveyedVertex(loser.type, each)) for each in ids}
         left = survey.rows_left
         return {vertex: left[key] for vertex, key in keys.items() if key in left}
     if await_visibility(database, transaction.xid):
-        tables = [each.table for each in sources]
-        with reading(database, tables) if len(tables) > 1 else nullcontext():  # rows may move
-            rows = {
-                row[each.entry.id]: (each, row)
-                for each in sources
-                for row in find_rows(database, each.table, each.entry.id, ids)
-            }
-        all_remove = all(each.entry.on_delete == "remove_vertex" for each in sources)
-        keeps_edges = loser.entry.on_delete != "remove_vertex"
-        if (all_remove and not rows) or (keeps_edges and _are_valid(rows.values(), schema)):
+        rows = {
+            row[each.entry.id]: (each, row)
+            for each in sources
+            for row in find_rows(database, each.table, each.entry.id, ids)
+        }
+        if are_unchanged([(each.table.oid, each.entry.id) for each in sources], set(ids)):
             return rows
     raise SurveyNeeded(transaction.commit_lsn)
-
-
-def _are_valid(rows: Iterable[FoundRow], schema: Schema) -> bool:
-    discarded = BatchBuilder(schema)
-    try:
-        for source, row in rows:
-            source.mapper.change(None, row, discarded)
-    except InvalidInput:
-        return False
-    return True

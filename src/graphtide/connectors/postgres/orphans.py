@@ -10,6 +10,7 @@ from contextlib import suppress
 from graphtide.connectors.mapping import Edges, Vertices
 from graphtide.connectors.postgres.catalogue import TableCatalogue
 from graphtide.connectors.postgres.held_rows import HeldEdge, orphan_of, parts_of
+from graphtide.connectors.postgres.lookahead import AreUnchanged
 from graphtide.connectors.postgres.pgoutput import Transaction
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import await_flush, await_visibility, current_snapshot
@@ -44,40 +45,45 @@ class Orphans:
         database, self._end_lsn = self._catalogue.database, survey.end_lsn
         if not (vertices and self._parts):
             return
-
-        def count(part: MappedTable, row: Row, lsn: int, step: int) -> None:
-            for vertex in vertices.intersection(self._ends(part, row)):
-                self._histories[vertex].append((lsn, orphan_of(part, row, _key(part)), step))
-
         with reading(database, self._parts):
             snapshot = current_snapshot(database)
             for part, present in self._present_rows(vertices):
-                count(part, present, 0, 1)
+                self._count(vertices, part, present, 0, 1)
         await_flush(database, snapshot.lsn)
         for change in slot.peek(self._catalogue.tables, snapshot.lsn):
             for part in self._parts:
                 for row, step in (change.old, -1), (change.new, 1):
                     if row and part.oid == change.table.oid and not change.lacks_old_row:
-                        count(part, row, change.transaction.commit_lsn, step)
+                        self._count(vertices, part, row, change.transaction.commit_lsn, step)
                         if snapshot.sees(change.transaction.xid):
-                            count(part, row, 0, -step)
+                            self._count(vertices, part, row, 0, -step)
 
-    def require_known(self, transaction: Transaction, vertices: set[SurveyedVertex]) -> None:
-        """Before it removes them. Raises `SurveyNeeded`.
-
-        If they have no rows now, each orphan has gone since, and so has any row with an equal edge.
-        """
+    def look_up(
+        self, transaction: Transaction, vertices: set[SurveyedVertex], are_unchanged: AreUnchanged
+    ) -> None:
+        """Before it removes them. Raises `SurveyNeeded`."""
         if transaction.commit_lsn < self._end_lsn or not (vertices and self._parts):
             return
-        is_seen = await_visibility(self._catalogue.database, transaction.xid)
-        if not is_seen or any(self._present_rows(vertices)):
-            raise SurveyNeeded(transaction.commit_lsn, "rows of edges may outlive their vertex")
+        self._histories.clear()
+        if await_visibility(self._catalogue.database, transaction.xid):
+            for part, row in self._present_rows(vertices):
+                self._count(vertices, part, row, 0, 1)
+            ends = [(x.oid, end) for x in self._parts for end in (_entry(x).src, _entry(x).dst)]
+            if are_unchanged(ends, {each.id for each in vertices}):
+                return
+        raise SurveyNeeded(transaction.commit_lsn, "rows of edges may outlive their vertex")
 
     def of(self, transaction: Transaction, vertex: SurveyedVertex) -> Counter[HeldEdge]:
         rows = Counter[HeldEdge]()
         for lsn, row, step in self._histories.get(vertex, ()):
             rows[row] += step * (lsn <= transaction.commit_lsn)
         return rows
+
+    def _count(
+        self, vertices: set[SurveyedVertex], part: MappedTable, row: Row, lsn: int, step: int
+    ) -> None:
+        for vertex in vertices.intersection(self._ends(part, row)):
+            self._histories[vertex].append((lsn, orphan_of(part, row, _key(part)), step))
 
     def _present_rows(self, vertices: set[SurveyedVertex]) -> Iterator[tuple[MappedTable, Row]]:
         """Each once, even if both of its ends are among them."""

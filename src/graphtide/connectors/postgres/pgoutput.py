@@ -10,6 +10,7 @@ been, the surer that is, and a new connection begins with none.
 """
 
 import struct
+from copy import deepcopy
 from typing import NamedTuple
 
 import msgspec
@@ -81,6 +82,10 @@ class Decoder:
         # By table, the keys of those of its partitions that send no more than that.
         self._keys: dict[int, dict[int, _Key]] = {oid: {} for oid in self._tables}
         self._partitions: dict[int, set[int]] = {oid: set() for oid in self._tables}  # announced
+
+    def fork(self) -> "Decoder":
+        """One that goes on from here by itself."""
+        return deepcopy(self, {id(self._tables): self._tables})
 
     def take(self, message: bytes) -> Change | TransactionCommit | None:
         kind = message[0]

@@ -26,7 +26,7 @@ from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollowe
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
-from graphtide.connectors.postgres.slot import Slot
+from graphtide.connectors.postgres.slot import DATA, DATA_HEADER_BYTES, KEEPALIVE, Slot
 from graphtide.connectors.postgres.soft_deletes import check_published, require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
 from graphtide.connectors.postgres.tables import MappedTable, find_tables
@@ -37,9 +37,6 @@ from graphtide.protocol.errors import InvalidInput
 
 POLL_S = 0.05
 CONFIRM_S = 0.5
-
-_DATA, _KEEPALIVE = b"wk"
-_DATA_HEADER_BYTES = 25
 
 logger = logging.getLogger(__name__)
 
@@ -167,12 +164,12 @@ class PostgresSource:
         if memo_of(stream).compared and not causes:
             causes = ["there was a migration"]
         if not (cause := self._doubt or "; ".join(causes)):
-            return SlotFollower(catalogue, stream, held, shape, 0, slot.oldest_xid())
+            return SlotFollower(catalogue, stream, held, shape, 0, slot)
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
             raise ShapeChanged(shape.difference(found.shape))
         self._doubt, self._unequal_lanes = "", {}
-        return SlotFollower(catalogue, stream, held, found.shape, found.lsn, slot.oldest_xid())
+        return SlotFollower(catalogue, stream, held, found.shape, found.lsn, slot)
 
     def _answer(
         self, follower: SlotFollower, catalogue: TableCatalogue, slot: Slot, stream: Stream
@@ -193,9 +190,9 @@ class PostgresSource:
                 follower.check_shape()  # a commit can be sent a moment before it can be seen
                 slot.confirm(stream.applied[0])
             for message in slot.receive(most_messages, POLL_S):
-                if message[0] == _DATA:
-                    follower.take(message[_DATA_HEADER_BYTES:])
-                elif message[0] == _KEEPALIVE:
+                if message[0] == DATA:
+                    follower.take(message[DATA_HEADER_BYTES:])
+                elif message[0] == KEEPALIVE:
                     follower.note_sent(int.from_bytes(message[1:9]))
             stream.flush()
 

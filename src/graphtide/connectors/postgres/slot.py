@@ -3,6 +3,7 @@
 import logging
 import struct
 import time
+from collections import deque
 from collections.abc import Iterator
 
 import psycopg
@@ -15,6 +16,9 @@ from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
 from graphtide.protocol.polling import readable
+
+DATA, KEEPALIVE = b"wk"
+DATA_HEADER_BYTES = 25
 
 _STATUS = struct.Struct(">cQQQQ?")  # received, saved and applied LSNs, time, whether to answer
 _POSTGRES_EPOCH_S = 946_684_800
@@ -30,6 +34,7 @@ class Slot:
         self._database = database
         self._replication = replication
         self._lock = checksum(name.encode())
+        self._previewed = deque[bytes]()
 
     def take_turn(self) -> bool:
         """False while another process prepares to receive, under this lock, or receives."""
@@ -99,11 +104,23 @@ class Slot:
     def receive(self, most: int, timeout_s: float) -> Iterator[bytes]:
         """The messages that have arrived. It waits only for the first."""
         connection = self._replication.pgconn
-        readable([connection.socket], timeout_s)
+        previewed = self._previewed
+        readable([connection.socket], 0 if previewed else timeout_s)
         for _ in range(most):
-            if not (message := _next_message(connection)):
+            if not (message := previewed.popleft() if previewed else _next_message(connection)):
                 return
             yield message
+
+    def preview(self, timeout_s: float) -> Iterator[bytes]:
+        """The messages that `receive` will give next, as far as they arrive in that time."""
+        connection, deadline_s = self._replication.pgconn, time.monotonic() + timeout_s
+        yield from self._previewed
+        while (left_s := deadline_s - time.monotonic()) > 0:
+            if message := _next_message(connection):
+                self._previewed.append(message)
+                yield message
+            else:
+                readable([connection.socket], left_s)
 
     def confirm(self, lsn: int) -> None:
         now_us = int((time.time() - _POSTGRES_EPOCH_S) * 1e6)
