@@ -7,10 +7,10 @@
 **Cause.** Such an `x` is not in the row, so only the old row tells the category, and the cluster does not have the old table.
 
 **Fix.** The same vertices must share rows in the cluster and in the folder, field by field. If they do not, either may be the newer, so the rollout is refused. `--unchecked` takes the folder's.
-Where no two of the folder's vertices share a row, `x` is an id and no category, and rows are replaced as before.
+Where no two of the example's vertices share a row, `x` is an id and no category, and rows are replaced as before.
 
 **What is left.** If every vertex of a category was given one and the same other row, which no other vertex has, the same vertices still share rows. A vertex that is alone in its category is the likeliest case.
-The stored rows are then those of a cluster whose old table had that row for the first category, so no rule on the rows can tell.
+The stored rows are then those of a cluster whose old table had that row for the first category, so no rule on the rows can tell. Nor is a backup compared, if its model is from 0.7.0 or earlier.
 
 **Tests.** In `tests/pyg/test_integer_features.py`: `test_a_rollout_stops_if_categories_that_are_not_stored_differ`, `test_each_field_that_is_not_stored_is_compared_by_itself`, and an expected failure for what is left.
 

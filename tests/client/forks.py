@@ -72,6 +72,16 @@ def asynchronous(folder, new_loop=asyncio.new_event_loop):
             os._exit("fork" not in str(error))
         os._exit(1)
 
+    async def fork_in_a_coroutine():
+        if pid := os.fork():
+            return pid
+        try:
+            await client.read([1])
+        except Exception as error:  # noqa: BLE001
+            os._exit("fork" not in str(error))
+        os._exit(1)
+
+    assert os.waitpid(run(fork_in_a_coroutine()), 0)[1] == 0
     positions = [run(client.remove_vertices([1]))]
     positions += [in_child(lambda: asyncio.run(work())), run(client.remove_vertices([1]))]
     in_child(lambda: asyncio.run(client.close()))

@@ -136,6 +136,13 @@ def test_a_rollout_that_has_resized_first_gives_way_to_a_later_command(log, monk
     assert [run(log, current_topology)] == left
 
 
+def test_a_rollout_goes_on_if_an_earlier_one_hands_over_while_it_prepares():
+    command, wish = replacement._Replacement(Mock(), TOKEN, Spares(), Mock()), Wish(model=b"later")
+    first = Topology().with_load_begun().with_first_replicas(FIRST, 0)
+    for topology in first.with_successors(ROLLED_OUT), rolled_out(first):
+        assert command._left_of(wish, topology) == wish
+
+
 @pytest.fixture
 def folder(tmp_path, monkeypatch):
     """As during a rollout: it has the nodes of replicas 0 and 1, which do not run."""

@@ -309,6 +309,21 @@ def test_each_field_that_is_not_stored_is_compared_by_itself():
         rolled_out(new, old, stored)
 
 
+@pytest.mark.parametrize("is_the_file_old", [False, True])
+def test_ids_that_share_a_written_row_in_a_backup_are_no_category(is_the_file_old, monkeypatch):
+    model, data = Model(lambda m, x: [m.table(x[:, 0])]), example()
+    data.x[:, 0] = torch.arange(COUNT)
+    schema, saved = exported(model, data), model.rows[[0, 0, *IDS[2:]]]
+    Path("graph").rename("other")
+    batch = check(Updates(Op.SET_FEATURES, IDS, features=saved), schema)
+    write_batch(Path("graph"), "00000", batch, schema)
+    monkeypatch.setattr(backup, "is_backup", lambda _: True)
+    if is_the_file_old:
+        record = tuple(x for x in schema.conventions if x[0] != "lookups")
+        schema = schema._replace(conventions=record)
+    assert np.array_equal(rolled_out(schema, schema, model.rows), saved)
+
+
 def test_a_row_that_x_does_not_choose_alone_is_not_taken_from_another_vertex():
     def rows(model, x):
         return model.table(x[:, 0] + torch.arange(COUNT) % 2 * 5)

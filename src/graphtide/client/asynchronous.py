@@ -337,11 +337,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         if self._closed:
             raise Unavailable(CLOSED)
         session = self._session
-        is_same_loop = session.loop is asyncio.get_running_loop()
+        running = asyncio._get_running_loop()  # None in a child that a coroutine has forked
         if session.process == this_process():
-            if not is_same_loop:
+            if running is not session.loop:
                 raise InvalidInput("this client belongs to another event loop")
-        elif is_same_loop:
+        elif running in (None, session.loop):
             raise InvalidInput(
                 "this event loop was inherited through a fork, and is shared with the parent: "
                 "use the client on a new one, such as asyncio.run makes"

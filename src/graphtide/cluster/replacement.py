@@ -246,7 +246,7 @@ class _Replacement:
             return wish
         serving, wished = topology.serving[0], model_name(wish.model)
         is_overtaken = self._next_replica not in (None, topology.next_replica)
-        if is_overtaken or serving.model not in (first.serving[0].model, wished):
+        if is_overtaken or serving.model not in (wished, *(each.model for each in first.replicas)):
             raise ClusterError("a later command has changed the replicas, so this one gives way")
         has_new_tables = serving.layout.tables != first.replicas[0].layout.tables
         return wish._replace(graph=None) if serving.model == wished and has_new_tables else wish

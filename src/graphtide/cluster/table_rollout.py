@@ -199,12 +199,16 @@ class TableRows:
                 )
 
     def _chosen_columns(self, type: int) -> list[slice]:
-        """By each category. A file from 0.7.0 or earlier does not say, so each table may be one."""
+        """By each category. A file from 0.7.0 or earlier does not say, so each table may be one.
+
+        That is told by rows that its vertices share, which in a backup may have been written so.
+        """
         record, name = self._schema.conventions, self._schema.type_names[type]
         if topic(LOOKUPS, name) in dict(record):
             return [slice(each.start, each.stop) for each in lookups_of(record, name)]
         widths, is_trained = table_widths(record, name), self._columns[type]
-        if not is_trained[(first := len(is_trained) - sum(widths)) :].all():  # x is among them
+        hides_x = not is_trained[(first := len(is_trained) - sum(widths)) :].all()
+        if hides_x or backup.is_backup(self._folder):
             return []
         return [slice(*each) for each in pairwise(accumulate(widths, initial=first))]
 

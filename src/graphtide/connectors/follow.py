@@ -32,7 +32,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.table_names import KnownTables, tables_name
+from graphtide.protocol.table_names import KnownTables
 
 RETRY_PAUSE_S = 0.5
 STATE = "graphtide-state"
@@ -97,7 +97,7 @@ def open_destination(
         log = await connected.enter_async_context(connection)
         description = await read_description(Registry(log))
         # Not those that serve: a connector is restarted unattended, and its source keeps old rows.
-        name = options.tables or tables_name(description.schema)
+        name = options.tables or description.first_tables
         tables = KnownTables(await with_served_tables(log, description.schema), name)
         sender = Sender(log, tables, options.batch_rows, options.rows_per_s)
         return Destination(
