@@ -52,6 +52,30 @@ async def test_waiting_questions_take_turns_and_their_unread_replies_are_bounded
     assert 0 < sum(caller.buffered_bytes for caller in callers) < 1.25 * desk.MAX_HELD_BYTES
 
 
+@on_loop
+async def test_one_callers_open_questions_leave_room_for_anothers(monkeypatch):
+    monkeypatch.setattr(desk, "MAX_HELD_BYTES", 1 << 20)
+    table, question = desk.QuestionDesk(), Question(Topic.ASSUMING, 0, 0, bytes(60_000))
+    held = []
+
+    def taken_of(caller, count):
+        before = len(held)
+        caller.data_received(b"".join(map(question.encode, range(count))))
+        while caller.take_question():
+            pass
+        return len(held) - before
+
+    greedy, other = (
+        desk.QuestionConnection(table, lambda _, reply: held.append(reply), bool) for _ in range(2)
+    )
+    for caller in greedy, other:
+        caller.begin(deaf_wire())
+    assert (taken_of(greedy, 30), taken_of(other, 2)) == (8, 2)
+    for reply in held:
+        reply(Reply(Outcome.DONE))
+    assert taken_of(greedy, 30) == 8
+
+
 def features_question():
     return Question(Topic.FEATURES, 0, 0, encode_body(np.array([1]), admin_proof(TOKEN)))
 

@@ -1,7 +1,8 @@
 """The connections on which a worker or a relay takes questions. They are served on its event loop.
 
 Connections take turns, one question at a time, and together get at most half of the loop's time.
-Memory is bounded too, for each connection and for all together.
+Memory is bounded too, for each connection and for all together. A connection's open questions
+hold about as much as is still free, at most, so that none takes the room of all others.
 """
 
 import asyncio
@@ -99,7 +100,7 @@ class QuestionConnection(asyncio.Protocol):
         self._wire: Wire | None = None
         self._received, self._unsent = bytearray(), list[bytes]()
         self._loop = asyncio.get_running_loop()
-        self._open = self._arriving_bytes = 0
+        self._open_bytes = self._arriving_bytes = 0
         self._is_reading = True
 
     @property
@@ -151,10 +152,12 @@ class QuestionConnection(asyncio.Protocol):
         )
         del received[: HEADER.size + size]
         self._expect(0)
-        self._open += 1
-        desk.open_bytes += size + _BYTES_FOR_A_QUESTION
-        reply = partial(self._reply, ticket, size)
-        if desk.open_bytes > MAX_HELD_BYTES:
+        held_bytes = size + _BYTES_FOR_A_QUESTION
+        self._open_bytes += held_bytes
+        is_too_much = self._open_bytes > MAX_HELD_BYTES - desk.open_bytes
+        desk.open_bytes += held_bytes
+        reply = partial(self._reply, ticket, held_bytes)
+        if is_too_much:
             reply(Reply.failure(Outcome.LATER, "it has too many questions"))
         else:
             self._handle(question, reply)
@@ -175,15 +178,15 @@ class QuestionConnection(asyncio.Protocol):
             self._is_reading = has_room
             (self._wire.resume_reading if has_room else self._wire.pause_reading)()
 
-    def _reply(self, ticket: int, size_bytes: int, reply: Reply) -> None:
-        self._open -= 1
-        self._desk.open_bytes -= size_bytes + _BYTES_FOR_A_QUESTION
+    def _reply(self, ticket: int, held_bytes: int, reply: Reply) -> None:
+        self._open_bytes -= held_bytes
+        self._desk.open_bytes -= held_bytes
         self._send(Answer.REPLY, ticket, reply.encode())
 
     def _beat(self) -> None:
         if self._wire:
             self._loop.call_later(BEAT_S, self._beat)
-            if (self._open or self._received) and not self.buffered_bytes:
+            if (self._open_bytes or self._received) and not self.buffered_bytes:
                 self._send(Answer.STATUS)
 
     def _send(self, kind: Answer, ticket: int = 0, body: bytes = b"") -> None:
