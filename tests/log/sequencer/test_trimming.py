@@ -112,6 +112,29 @@ def test_a_trimmed_log_keeps_what_follows_and_remembers_its_writers(tmp_path):
     run(tmp_path, scenario)
 
 
+def test_a_record_that_no_active_sequencer_heard_of_is_trimmed_from_an_idle_log(
+    tmp_path, monkeypatch
+):
+    async def scenario():
+        async with cluster.connected() as log:
+            await Uploader(log).store(record(0))
+            config = SequencerConfig(node=NODES[0], log_urls=cluster.urls, token=cluster.token)
+            sequencer = process.Sequencer(log, config, state := await load_state(log))
+            async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+                running, kept_bytes = tasks.create_task(sequencer.run()), 1
+                while kept_bytes:
+                    await asyncio.sleep(0.2)
+                    with contextlib.suppress(NoAnswer):
+                        if state.index:
+                            await trim(log, state, 0)
+                        kept_bytes = sum([(await each.health(log)).size_bytes for each in SHARDS])
+                running.cancel()
+
+    monkeypatch.setattr(process, "STORED_LIFE_S", 0.1, raising=False)
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        asyncio.run(asyncio.wait_for(scenario(), 240))
+
+
 def test_a_long_stretch_is_trimmed_in_steps():
     ends = []
 

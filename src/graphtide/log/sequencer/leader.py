@@ -113,6 +113,9 @@ class _Uncommitted:
             self._record_batches[offset] = stored
             self._next_offset, self.announced_s = offset + 1, stored.stored_s
 
+    def expect_none_before(self, offset: int) -> None:
+        self._next_offset = max(self._next_offset, offset)
+
     def may_yet_come(self, location: Location) -> bool:
         return location.offset >= self._next_offset
 
@@ -254,6 +257,10 @@ class Leader:
         stored = _Stored(location, now_s, additions, giants, latest_times or {})
         self._shards[location.shard].add(stored)
         self._stored_bytes += location.size_bytes
+
+    def give_up_unannounced(self, shard: int, last_offset: int) -> None:
+        """The shard has stored so far. What has not been announced of that is never committed."""
+        self._shards[shard].expect_none_before(last_offset + 1)
 
     def receive(self, reply: ReplyTo, request: Request, now_s: float) -> None:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""

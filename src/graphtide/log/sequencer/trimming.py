@@ -17,6 +17,7 @@ from graphtide.log.connection import Log
 from graphtide.log.cuts import LOG_START_KEY, LogStart, as_log_start, locate
 from graphtide.log.nats.streams import ORDER, SHARDS, NatsStream
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer.checkpoints import save_state
 from graphtide.log.sequencer.state import SequencerState
 
@@ -43,6 +44,16 @@ class GracePeriod:
                 break
             released, _ = self._waiting.popleft()
         return released
+
+
+async def last_offsets(log: Log) -> dict[int, int]:
+    """By shard, of those that have stored anything and whose leaders answer."""
+    found = await asyncio.gather(*(if_answered(shard.health(log)) for shard in SHARDS))
+    return {
+        shard: health.last_sequence
+        for shard, health in enumerate(found)
+        if health and health.last_sequence
+    }
 
 
 async def trim(log: Log, state: SequencerState, safe_position: int) -> LogStart:

@@ -57,12 +57,12 @@ from graphtide.log.rpc import is_inbox
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.giants import GIANT_ARCS
-from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.leader import STORED_LIFE_S, Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
 from graphtide.log.sequencer.takeover import TAKEOVER_S, Patience
 from graphtide.log.sequencer.timekeeping import Timekeeper
-from graphtide.log.sequencer.trimming import GracePeriod, trim
+from graphtide.log.sequencer.trimming import GracePeriod, last_offsets, trim
 from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
 from graphtide.metadata.description import end_with_cluster, upgrade_format, wait_for_description
 from graphtide.metadata.garbage import GarbageCollector
@@ -203,6 +203,7 @@ class Sequencer:
         async with asyncio.TaskGroup() as tasks:
             chores = [
                 tasks.create_task(self._keep_trimmed(admission)),
+                tasks.create_task(self._give_up_unannounced(leader)),
                 tasks.create_task(self._keep_room()),
                 tasks.create_task(self._keep_growth_held()),
                 tasks.create_task(self._count_workers(admission)),
@@ -339,6 +340,14 @@ class Sequencer:
                 logger.info("trimming is put off: %s", error)
             else:
                 admission.trimmed_bytes = log_start.stored_bytes
+
+    async def _give_up_unannounced(self, leader: Leader) -> None:
+        """Or a record that only an earlier sequencer heard of stays until its shard stores more."""
+        while True:
+            offsets = await last_offsets(self._log)
+            await asyncio.sleep(STORED_LIFE_S)
+            for shard, offset in offsets.items():
+                leader.give_up_unannounced(shard, offset)
 
     async def _keep_room(self) -> None:
         """While the disks are filling, ask for the snapshots that would free half of the log."""
