@@ -21,7 +21,7 @@ class EdgesResult(NamedTuple):
     src, dst     int64 [n]
     kind         uint8 [n]; in a graph with types, each is a triple (src type, name, dst type)
     attributes   float32 [n, width]; or a list of rows, if their types differ in width
-    time         datetime64[ms] [n], which never rises; NaT without `keep`
+    time         datetime64[ms] [n], which never rises; NaT without `keep`, where no write takes it
     position     at which the vertex has just these edges
     count        of all its copies, of which these may be only some
     """
