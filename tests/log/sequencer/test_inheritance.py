@@ -1,5 +1,7 @@
 """A backup's writers, in the sequencer of the restored cluster."""
 
+import pytest
+
 from graphtide.log.messages import Forget, Identity, Inherit, MoveBookmark, Verdict, Withdraw
 from graphtide.log.sequencer import inheritance
 from graphtide.log.sequencer.inheritance import pieces_of
@@ -62,3 +64,10 @@ def test_a_later_load_drops_them_and_a_late_piece_does_not_bring_them_back():
     for writer, sequence in ("client", 10), ("gone", 11):
         assert recalled(cuts, writer, sequence)[0] is Verdict.WITHDRAWN
     assert state_after(cuts).names == 0
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/restored_cluster_refuses_sessions_begun_after_its_backup.md"
+)
+def test_a_session_that_began_after_the_backup_is_new():
+    assert recalled(after_loads((0, old_pieces())), "~600000-abc", 0)[0] is Verdict.WITHDRAWN

@@ -1,6 +1,7 @@
 """Writes that grow the graph are admitted only while the workers have room for them."""
 
 import numpy as np
+import pytest
 
 from graphtide.log.messages import Enquiry, Probe, Progress, Room, Verdict
 from graphtide.log.sequencer.admission import (
@@ -134,6 +135,16 @@ def test_a_crash_loop_is_named_and_stops_growth_until_some_replica_has_caught_up
     assert (cluster.write(1), cluster.answer().crash_looping) == ([DONE], ("w1",))
     cluster.report(3, 100, 100)
     assert cluster.answer().crash_looping == ()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/new_sequencer_forgets_a_crash_loop.md")
+def test_a_crash_loop_outlives_the_sequencer():
+    cluster = Cluster()
+    cluster.restart(CRASH_LOOP_RESTARTS)
+    assert cluster.answer().crash_looping == ("w1",)
+    cluster.take_over()
+    cluster.restart(0)  # it only learns who the members are
+    assert cluster.answer().crash_looping == ("w1",)
 
 
 def test_a_worker_that_catches_up_between_its_deaths_is_named_and_stops_no_write():
