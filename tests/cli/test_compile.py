@@ -19,10 +19,11 @@ def test_it_compiles_what_the_cache_lacks(tmp_path):
     (tmp_path / "graphtide").mkdir(0o700)
     (own := tmp_path / "graphtide" / cache_folder().name).mkdir()
     for each in cache_folder().glob("*.kernel"):
-        if ".crew." not in each.name:
+        if ".crew." not in each.name and ".add_expiries-" not in each.name:
             (own / each.name).symlink_to(each)
     assert str(own) in compile("--model", model, XDG_CACHE_HOME=str(tmp_path)).stdout
     assert len(list(own.glob("*.crew._serve-*"))) == 1
+    assert len(list(own.glob("*.add_expiries-*"))) == 1  # which only `replay` uses
 
 
 def test_a_file_that_is_no_model_is_named(tmp_path):

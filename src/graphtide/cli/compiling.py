@@ -34,6 +34,7 @@ def compile(
         content,
         limit_for(read_program(content), feature_limit),
         is_for_all_models=model is None,
+        is_for_replay=True,
         is_background=True,
     )
     with progress_bar("compiling kernels"), Compiler().running(request):

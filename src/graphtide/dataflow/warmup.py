@@ -9,10 +9,12 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.overlays.assuming import Assumer
+from graphtide.dataflow.overlays.overlay import EVENT, empty_overlay
+from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
-from graphtide.graph.arcs import Arcs
+from graphtide.graph.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
 from graphtide.graph.edge_pieces import sum_of_edges
 from graphtide.graph.loading import Source, load
@@ -26,6 +28,7 @@ from graphtide.graph.times import FOR_EVER
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in
+from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
@@ -112,6 +115,19 @@ def compile_questions(model: Model) -> None:
         assert base is not None
         Assumer(model).compile(base, ids, _batch(Op.ADD_EDGE, ids, ids, model.schema))
         stored_edges(base, worker.graph, 0, 1)
+
+
+def compile_replay(model: Model) -> None:
+    """The kernels that `replay` needs for this model, besides a worker's."""
+    worker, overlay = Worker(model, 0, 1, None), empty_overlay(len(model.layers), 1, 1)
+    ends, times = np.zeros(0, np.int64), np.zeros((0, 2), np.int64)
+    payloads, undirected = np.zeros((0, 0), np.float32), np.zeros(0, np.bool_)
+    nothing = Removals(np.zeros(0, EVENT), payloads, ends, times, undirected, 0)
+    run_together([worker.window(EmptyFeed())])
+    with worker.publication.visit() as base:
+        assert base is not None
+        add_removals(base.graph, limits_of(model), overlay, nothing)
+        add_expiries(base.graph, overlay, NO_ARCS, ends)
 
 
 def compile_for(model: Model) -> None:

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from graphtide.connectors.replay.history import History
-from graphtide.dataflow.overlays.removals import LONGEST_RANKED
+from graphtide.dataflow.overlays.removals import LONGEST_RANKED, add_expiries, add_removals
+from graphtide.dataflow.warmup import compile_replay
 from graphtide.kernels.threads import Pool
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.updates import Op, Updates, check, take
@@ -28,7 +29,10 @@ def test_each_query_sees_just_the_events_before_it(name, vertices, seed=0):
     ids[::2] = random.choice(updates.dst, len(ids[::2]))
     runs = (events.between(first, first + 90) for first in range(0, len(at), 90))
     history = History(model, None, START, runs, Pool(2), SMALL_HUBS)
+    compile_replay(model)
+    compiled = add_removals.signatures, add_expiries.signatures
     found = np.concatenate(list(history.answer(ids, times)))
+    assert (add_removals.signatures, add_expiries.signatures) == compiled
 
     lone, applied = Lone(model), 0
     for query, time in enumerate(times.tolist()):

@@ -28,6 +28,13 @@ def _fulfil(request: Request) -> None:
 
         for model in (None, *models[1:]):  # for whatever the list lacks
             compile_all(model)
+    if request.is_for_replay:
+        from graphtide.dataflow.warmup import compile_replay
+        from graphtide.protocol.keep import Keep
+
+        compile_replay(models[-1])
+        if request.is_for_all_models:  # only `latest` changes those kernels' types
+            compile_replay(load_model(stand_in(keep=Keep(latest=1))))
 
 
 def main() -> None:

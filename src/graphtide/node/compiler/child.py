@@ -30,6 +30,7 @@ class Request(msgspec.Struct, frozen=True):
     model_file: bytes = b""
     feature_limit: float = DEFAULT_FEATURE_LIMIT
     is_for_all_models: bool = False
+    is_for_replay: bool = False  # as well
     only_traits: frozenset[str] = frozenset()  # instead, only what is listed for these
     is_background: bool = False  # it may run beside workers that serve
 
