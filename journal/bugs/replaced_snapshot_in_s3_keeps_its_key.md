@@ -47,6 +47,17 @@ So erasing would shorten the stay to minutes, on nodes that run, and not end it.
 - It erases a whole record, and a key shares its record with the manifest, which must never be absent. So each key needs a record of its own, with a migration, and every reader of a snapshot a second read that can race with the erasure.
 - A key that is erased by mistake, as by a saver that was paused, loses the partition's only snapshot. Today one write replaces the snapshot and its key together.
 
+The stay has no bound in time. The registry's files are blocks of 4 MiB, and NATS never compacts the newest. We replaced a value on a cluster of one worker, once for each case:
+
+| what followed in the registry | the old value in its files |
+|---|---|
+| an idle cluster's own writes, 11 kB a minute | on all three nodes after 240 s, when the run ended. At that rate a block fills in about six hours |
+| one key, overwritten until the block was full | gone at once |
+| values that stay, as a model's parts do, until the block was full | on all three nodes after 300 s |
+
+Raft's log dropped it within 120 s each time. So filling the block after each snapshot would usually shorten the stay to minutes.
+That was not adopted either: it writes up to 4 MiB through the registry for each key, and does not help where most of the block is still in use.
+
 To end it, keys must never enter Raft's log. That takes a second replicated store, which catches up after a lost disk as the log does.
 Even that would only bound the stay. A current key must survive a loss of power, so it is on disks, and a node that is down when the key is replaced keeps it until it returns.
 
