@@ -33,14 +33,14 @@ The room is held only within about 8 GiB of a full disk, so that others do not p
 
 | which | now |
 |---|---|
-| A store's first, or one that had grown by over an eighth | Twice a second, the sequencer tells the log's stores the growth that workers report, plus its backlog. They hold that too. |
+| A store's first, or one that had grown by over an eighth | Twice a second, the sequencer tells two of the log's stores the growth that workers report, plus its backlog of additions. They hold that too. |
 | One whose upload asks for more than it will take | A store goes by what the last upload asked for. |
-| One on a disk that never had three times its size to spare | A store takes the room whenever the log keeps its 96 MiB. A log node no longer needs free room as well for what its store holds. |
+| One on a disk that never had three times its size to spare | Those two take the room whenever the log keeps its 96 MiB. A log node no longer needs free room as well for what its store holds. |
 | Another partition's, after one save had used the room | A store takes back what it lent, out of the copy that it deletes, however full the disk is. |
 
-The last three tests of `tests/snapshots/stores/test_intake.py` show these. On real processes, two partitions grew from nothing to 20 MiB each, and a file then took all but 10 MiB of each disk.
+The last tests of `tests/snapshots/stores/test_intake.py` show these. On real processes, two partitions grew from nothing to 20 MiB each, and a file then took all but 10 MiB of each disk.
 With 0.7.0 neither was saved in 100 s. Now both were, and the log was trimmed.
 
-**Its cost.** Within about 8 GiB of a full disk, growth and backlog are counted once more for each copy on it, so writes stop sooner. Log nodes on one disk need 2.25 snapshots free, where they needed 2. On its own disk, one needs 1.125.
+**Its cost.** Within about 8 GiB of a full disk, growth and a backlog of additions are counted once more for each of two copies, so [writes stop sooner](held_room_cuts_the_backlog_of_an_outage.md). Log nodes on one disk need 2.25 snapshots free, where they needed 2. On its own disk, one needs 1.125.
 
-**The limit.** Growth is held about a second after it is accepted. Until then it has to fit in the spare eighth, or 2 MiB. A burst that goes on while a replaced copy is being deleted can take some of that copy's room.
+**The limit.** Growth is held about a second after it is accepted. Until then it has to fit in the spare eighth, or 2 MiB. `test_a_snapshot_fits_after_a_burst_that_came_before_its_growth_was_held` is the expected failure. A burst that goes on while a replaced copy is being deleted can take some of that copy's room.

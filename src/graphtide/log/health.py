@@ -124,9 +124,11 @@ class LogHealth:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
         self.backlog_bytes = 0  # of batches whose growth no worker has reported yet
+        self.growing_bytes = 0  # of those, in cuts that do more than remove
         self.log_bytes = 0  # of batches that have not been trimmed
         self._spare_bytes = math.inf  # that a quorum of disks have beyond their needs
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
+        self._by_preference: list[str] = []  # the nodes of the last verdict, low disks last
         self._growth: dict[tuple[int, int], tuple[Growth, float]] = {}
 
     def note_growth(self, growth: Growth, now_s: float) -> None:
@@ -147,15 +149,21 @@ class LogHealth:
             self.is_known, self.refusal = True, _refusal(recent)
             spare = sorted(disk.free_bytes - disk.needed_bytes for disk in recent.values())
             self._spare_bytes = spare[-_QUORUM]
+            self._by_preference = sorted(recent, key=lambda node: (recent[node].is_low, node))
 
     def wants_snapshots(self, log_bytes: int) -> bool:
         """Once the log has a third of its room. The rest is for what comes while they are saved."""
         return log_bytes >= max(LEAST_WORTH_TRIMMING_BYTES, self._spare_bytes / 2)
 
     def expected_growth(self) -> dict[str, int] | None:
-        """Of each log node's snapshots, once the backlog is applied. None if no worker has said."""
-        sizes = {node: self._growth_on(node) for node in self._disks}
-        expected = {node: sum(each) + self.backlog_bytes for node, each in sizes.items() if each}
+        """Once the backlog is applied, by node that must hold room. None if no worker has said.
+
+        Two copies make a snapshot count. Room for a third may be what the others need for writes.
+        """
+        nodes = set[str]()
+        for growth, _ in self._growth.values():
+            nodes.update([node for node in self._by_preference if node in growth.stores][:_QUORUM])
+        expected = {node: sum(self._growth_on(node)) + self.growing_bytes for node in nodes}
         return expected if self._growth else None
 
     def _growth_on(self, node: str) -> list[int]:

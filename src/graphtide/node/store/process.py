@@ -53,6 +53,7 @@ def run(config: StoreConfig) -> None:
     threading.excepthook = lambda failure: crash("a thread failed", failure.exc_value)
     folder = Folder(Path(config.folder), config.reserve_bytes)
     folder.growth_bytes = None if config.is_beside_log else 0
+    folder.is_relied_on = False
     listener = Listener.at("store", config.host, config.port)
     address, kernel = (config.host, listener.address[1]), boot_id()
     store = Store(config.node, address, config.is_beside_log, machine=config.machine, kernel=kernel)
@@ -71,11 +72,12 @@ def _keep_holding_room(folder: Folder) -> None:
 
 
 def _following_growth(log: Log, store: Store, folder: Folder) -> AbstractContextManager[None]:
-    recent = deque[int](maxlen=_REQUESTS_KEPT)
+    recent = deque[dict[str, int]](maxlen=_REQUESTS_KEPT)
 
     def note(growth: dict[str, int]) -> None:
-        recent.append(growth.get(store.name, 0))
-        folder.growth_bytes = max(recent)
+        recent.append(growth)
+        asked = [each[store.name] for each in recent if store.name in each]
+        folder.growth_bytes, folder.is_relied_on = max(asked, default=0), bool(asked)
 
     return hearing_room_requests(log, note) if store.is_beside_log else nullcontext()
 

@@ -68,6 +68,7 @@ class Folder:
     def __init__(self, path: Path, reserve_bytes: int) -> None:
         self.is_overflow: Callable[[Blob, int], bool] = lambda blob, size_bytes: False
         self.growth_bytes: int | None = 0  # that the next snapshots here will add, if that is known
+        self.is_relied_on = True  # whether the log needs this store's next copies, to be trimmed
         self.estimates: Mapping[Blob, int] = {}  # the room that each copy's upload asked for
         self._path = path
         self._reserve_bytes = reserve_bytes
@@ -208,7 +209,10 @@ class Folder:
             wanted_bytes = self._wanted_bytes() - self._lent_bytes
             if self.growth_bytes is None:
                 wanted_bytes = max(wanted_bytes, held_bytes(self._path))
-            if self.free_bytes - wanted_bytes >= LEAST_FREE_BYTES + (self.growth_bytes or 0):
+            left_bytes = LEAST_FREE_BYTES + (self.growth_bytes or 0)
+            if not self.is_relied_on and wanted_bytes > held_bytes(self._path):
+                left_bytes = 2 * (wanted_bytes + LEFT_FOR_LOG_BYTES)  # for others on this disk
+            if self.free_bytes - wanted_bytes >= left_bytes:
                 self._hold(wanted_bytes)
 
     def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
