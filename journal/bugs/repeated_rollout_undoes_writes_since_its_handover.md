@@ -10,4 +10,4 @@
 
 **Test.** `test_a_repeat_after_the_handover_only_retires_the_old_replicas` in `tests/cluster/test_table_writers.py`.
 
-**Options.** Every rollout of the serving model could do nothing. But the changelog gives such a rollout as the way to mend rows, so one that begins after the old replicas are gone still replaces them.
+**Options.** Every rollout of the serving model could do nothing. But the changelog gives such a rollout as the way to mend rows, so one that begins after [the last step](rollout_killed_in_its_last_step_is_repeated_in_full.md) still replaces them.

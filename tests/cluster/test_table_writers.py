@@ -6,6 +6,7 @@ import json
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -69,6 +70,10 @@ class Scene:
             local.replace(self.folder, wish)
         patch.undo()
         veteran.remove_vertices(REMOVED_AFTER)
+        patch.setattr(replacement, "sweep_dropped_layouts", Mock(side_effect=InterruptedError))
+        with pytest.raises(InterruptedError):  # in its last step
+            local.replace(self.folder, wish)
+        patch.undo()
         local.replace(self.folder, wish)
 
     def rows(self, ids: np.ndarray) -> np.ndarray:

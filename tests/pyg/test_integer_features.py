@@ -316,7 +316,7 @@ def test_ids_that_share_a_written_row_in_a_backup_are_no_category(is_the_file_ol
     schema, saved = exported(model, data), model.rows[[0, 0, *IDS[2:]]]
     Path("graph").rename("other")
     batch = check(Updates(Op.SET_FEATURES, IDS, features=saved), schema)
-    write_batch(Path("graph"), "00000", batch, schema)
+    write_batch(Path("graph"), "0", batch, schema)
     monkeypatch.setattr(backup, "is_backup", lambda _: True)
     if is_the_file_old:
         record = tuple(x for x in schema.conventions if x[0] != "lookups")

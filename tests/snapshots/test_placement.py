@@ -265,6 +265,7 @@ def test_the_placer_runs_a_lost_workers_store_until_no_snapshot_needs_it(rig, tm
         actors=lambda: dict.fromkeys(running, "id"),
         start=lambda node, _: running.update({actor_name(node): node}),
         kill=lambda name, _: running.pop(name),
+        sweep=lambda _: None,
     )
     options = Options(workers=1, cores=1)
     placer = Placer(ClusterFolder.at(tmp_path), options.lay_out(range(options.node_count)), ray)

@@ -18,6 +18,8 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
+import msgspec
+
 from graphtide.cluster.bootstrap import Patience
 from graphtide.log.connection import Log, connected
 from graphtide.log.registry import Registry
@@ -248,7 +250,9 @@ class _Replacement:
         is_overtaken = self._next_replica not in (None, topology.next_replica)
         if is_overtaken or serving.model not in (wished, *(each.model for each in first.replicas)):
             raise ClusterError("a later command has changed the replicas, so this one gives way")
-        has_new_tables = serving.layout.tables != first.replicas[0].layout.tables
+        has_new_tables = (
+            first.is_rolling_out or serving.layout.tables != first.replicas[0].layout.tables
+        )
         return wish._replace(graph=None) if serving.model == wished and has_new_tables else wish
 
     async def _design(self, wish: Wish, topology: Topology) -> Design:
@@ -346,6 +350,9 @@ class _Replacement:
         description = await read_description(self._registry)
         storage = open_storage(self._registry, description.storage, self._token)
         await sweep_dropped_layouts(storage, topology)
+        if topology.is_rolling_out and not topology.in_state("retiring"):
+            ended = msgspec.structs.replace(topology, is_rolling_out=False)
+            await change_topology(self._registry, lambda old: ended if old == topology else old)
         return topology
 
     async def _vacate(self, replicas: list[Replica], topology: Topology) -> None:

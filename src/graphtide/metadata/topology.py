@@ -101,6 +101,7 @@ class Topology(msgspec.Struct, frozen=True):
     next_layout: int = 0
     command: str = ""  # the only one that may hand over to the joining replicas, or give them up
     is_abandoned: bool = False  # so nobody needs the retiring replicas' answers
+    is_rolling_out: bool = False  # from a handover to other tables, until a command has cleared up
 
     @property
     def serving(self) -> list[Replica]:
@@ -186,7 +187,8 @@ class Topology(msgspec.Struct, frozen=True):
             raise TopologyConflict("the new replicas have been withdrawn")
         following: dict[State, State] = {"joining": "serving", "serving": "retiring"}
         replicas = (replace(each, state=following[each.state]) for each in self.replicas)
-        return replace(self, replicas=tuple(replicas), command="")
+        is_rolling_out = successors[0].layout.tables != self.serving[0].layout.tables
+        return replace(self, replicas=tuple(replicas), command="", is_rolling_out=is_rolling_out)
 
     def abandoned(self) -> Self:
         """Retire any joining replicas, which have never served."""
