@@ -270,6 +270,7 @@ class Scene:
         self.destination.dead_letters = SimpleNamespace(
             add=lambda source, offset, reason, record: letters.append((offset, reason)),
             sync=lambda: None,
+            too_far_ahead=lambda source: {},  # as if each process had a file of its own
         )
         return letters
 

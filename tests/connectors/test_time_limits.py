@@ -2,10 +2,12 @@
 
 from contextlib import closing
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import pytest
 
+from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.memo import PartitionMemo
 from graphtide.connectors.kafka.samples import RecordSample
@@ -42,6 +44,27 @@ def test_a_dead_letter_stays_one_when_the_clock_catches_up(make: Make, first_rea
     refused = {times[int(offset.split()[1])] for offset, _ in letters}
     assert refused == {15, 25, 26} & {*times[:first_reads]}
     assert dsts(scene) == sorted({*times} - refused)
+
+
+IS_FORGOTTEN = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/restore_applies_a_dead_letter_after_all.md"
+)
+
+
+@pytest.mark.parametrize("later_file", ["first", pytest.param("another", marks=IS_FORGOTTEN)])
+def test_a_dead_letter_stays_one_in_a_cluster_from_before_it(
+    make: Make, tmp_path: Path, later_file: str
+) -> None:
+    (tmp_path / "first").write_text('{"reason": "half a line is over a day ahead of the clock')
+    for name, latest_time in ("first", 10), (later_file, 20):
+        scene, _ = scene_with(make, 5, 15)
+        scene.cluster.latest_time = latest_time
+        with closing(DeadLetters(tmp_path / name)) as scene.destination.dead_letters:
+            scene.follow()
+            scene.cluster.latest_time = 20
+            scene.topic.publish(None, {"a": 1, "b": 15, "at": 15})  # it is sent again
+            scene.follow()
+        assert dsts(scene) == [5, 15]
 
 
 def test_a_zombie_writes_no_letter_for_a_record_that_was_applied(make: Make) -> None:

@@ -6,15 +6,23 @@ import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from typing import TypedDict
 
 import msgspec
 
 from graphtide.protocol.errors import Error
 from graphtide.protocol.files import sync
+from graphtide.protocol.times import TOO_FAR_AHEAD
 
 
 class DeadLetterError(Error):
     """The file cannot be written, so the connector must not go past the record."""
+
+
+class _Letter(TypedDict):
+    source: str
+    offset: str
+    reason: str
 
 
 class DeadLetters:
@@ -27,6 +35,20 @@ class DeadLetters:
             self._file = path.open("a+b" if self._is_regular else "ab", buffering=0)
             if self._is_regular:
                 sync(path.resolve().parent)
+
+    def too_far_ahead(self, source: str) -> dict[str, str]:
+        """The reason of each such letter, by its offset. A restore does not put the file back."""
+        found = dict[str, str]()
+        if not self._is_regular:
+            return found
+        with self._writing(), contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            for line in file:
+                if TOO_FAR_AHEAD.encode() in line:
+                    with contextlib.suppress(msgspec.DecodeError, UnicodeError):  # half a line
+                        letter = msgspec.json.decode(line, type=_Letter)
+                        if letter["source"] == source:
+                            found[letter["offset"]] = letter["reason"]
+        return found
 
     def add(self, source: str, offset: str, reason: str, record: bytes) -> None:
         letter = {"source": source, "offset": offset, "reason": reason}

@@ -407,6 +407,61 @@ def test_a_row_that_outlives_its_vertex_takes_no_other_rows_edge(shop: Shop) -> 
     shop.assert_in_step(connector)
 
 
+NO_KEY = "ALTER TABLE views DROP CONSTRAINT views_pkey;"
+OTHER_KEY = "ALTER TABLE views ADD PRIMARY KEY (n, month, a)"
+IS_MISTAKEN = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/postgres_orphan_is_mistaken_for_an_equal_row.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (f"{NO_KEY} {OTHER_KEY} DEFERRABLE;", "ALTER TABLE views ADD note text"),
+        ("", NO_KEY + OTHER_KEY),
+        ("", "ALTER TABLE views ADD note text DEFAULT ''"),
+        pytest.param(NO_KEY, "ALTER TABLE views ADD note text DEFAULT ''", marks=IS_MISTAKEN),
+    ],
+    ids=["deferrable key", "new key", "new column", "new column and no key"],
+)
+def test_an_orphan_is_told_from_a_row_with_an_equal_edge(
+    shop: Shop, before: str, after: str
+) -> None:
+    shop.run(f"{before} DELETE FROM views WHERE n <> 2")
+    connector = shop.follow(entries=EDGES + REMOVING)
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    assert shop.catches_up(connector), connector.output()
+    shop.kill(connector)
+    shop.run(after)
+    connector, expected = shop.follow(entries=EDGES + REMOVING), shop.graph()
+    again = "INSERT INTO views VALUES (11, 1, v(1), v(2));"
+    shop.run(again + "DELETE FROM views WHERE n = 11")
+    assert shop.catches_up(connector), connector.output()
+    assert shop.graph() == expected
+    shop.run(again + "DELETE FROM views WHERE n = 2")
+    shop.assert_in_step(connector)
+
+
+def test_a_vertex_is_removed_just_after_a_key_of_edges_is_renamed(shop: Shop) -> None:
+    shop.run("INSERT INTO users VALUES (1, v(9), x(9))")
+    connector = shop.follow(entries=EDGES + REMOVING)
+    shop.run("ALTER TABLE views RENAME n TO m; DELETE FROM users WHERE id = v(9)")
+    shop.assert_in_step(connector)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/postgres_deleted_vertices_make_the_connector_lag.md", strict=False
+)
+def test_a_backlog_of_deleted_vertices_shares_its_scans_of_the_edges(shop: Shop) -> None:
+    shop.run("INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(10, 39) g")
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    for number in range(10, 40):
+        shop.run(f"DELETE FROM users WHERE id = v({number})")
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    [(scans,)] = shop.run("SELECT seq_scan FROM pg_stat_user_tables WHERE relname = 'month_1'")
+    assert scans < 30
+
+
 def test_what_precedes_a_survey_is_not_given_up_for_it(shop: Shop) -> None:
     """Or with one survey after another, nothing would be applied."""
     shop.kill(shop.follow(entries=EDGES + REMOVING))

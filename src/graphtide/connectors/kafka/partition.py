@@ -35,6 +35,7 @@ from graphtide.connectors.streams import (
     bookmark_of,
 )
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.times import time_text
 
 _BY_HAND = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
 _COMPACTED = "compaction has removed records before they were read"
@@ -62,6 +63,7 @@ class KafkaPartition:
                 self._state = KeyedState(group.state / group.sources[topic] / f"{number}.sqlite")
                 failure.callback(self._state.close)
             self.stream = self._open_stream()
+            self._uphold_dead_letters()
             saved = self.stream.saved
             self._has_begun = bool(saved and saved.has_begun)
             self._first, self._sequence = self._choose_start()
@@ -148,6 +150,18 @@ class KafkaPartition:
                 return stream
             with suppress(Abandoned):
                 stream.abandon_repeat()
+
+    def _uphold_dead_letters(self) -> None:
+        """Refuse the times that they list again, since a restored bookmark may be older."""
+        file, out = self._group.destination.dead_letters, self.stream.out
+        reasons, accepts = file.too_far_ahead(self._name) if file else {}, out.accepts_time
+
+        def accepts_unless_listed(time: int) -> bool:
+            reason = reasons.get(f"offset {self._next}")
+            return not (reason and time_text(time) in reason) and accepts(time)
+
+        if reasons:
+            out.accepts_time = accepts_unless_listed
 
     def _bookmark_memo(self) -> None:
         """Before any record has been read."""

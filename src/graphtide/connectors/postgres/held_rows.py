@@ -4,11 +4,11 @@ Any other bad row is as bad when it is deleted, and needs no record. But a time 
 ahead becomes allowed, and an *orphan*, whose edge went with a vertex, was always valid.
 
 Rows with equal edges need not be told apart: whichever changes first stands for the held one.
-But an orphan's edge must stay removed, so orphans go by their primary key, if they have one.
+But an orphan's edge must stay removed, so it is listed by its whole row, and again by any primary
+key. Either listing identifies it: a migration of the columns or of the key leaves the other.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections import Counter
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -41,16 +41,15 @@ class HeldRows:
         self, mapper: RowMapper, old: Row | None, new: Row | None, out: BatchBuilder
     ) -> tuple[Steps, InvalidInput | None]:
         """As `RowMapper.change`, but it returns what that would raise."""
-        steps: Steps = defaultdict(int)
+        steps = Counter[HeldEdge]()
         problem = None
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
             if self._counts and old and isinstance(entry, Edges):
-                key = self._orphans_key(part, old)
-                if key is not None:
-                    steps[orphan_of(part, old, key)] -= 1
+                if listed := [x for x in orphan_listings(part, old) if x in self._counts]:
+                    steps.subtract(listed)
                     if new and is_unchanged(entry, old, new):
-                        steps[orphan_of(part, new, key)] += 1
+                        steps.update(orphan_listings(part, new))
                         continue
                     removed = None
                 if (held := _edge_of(part, old)) in self._counts:
@@ -61,7 +60,7 @@ class HeldRows:
                 problem = error
                 if new and isinstance(error, TooFarAhead):
                     steps[_edge_of(part, new)] += 1
-        return steps, problem
+        return dict(steps), problem
 
     def removal(self, orphans: Counter[HeldEdge]) -> Steps:
         """Of a vertex, given all the rows that it leaves. Some may be listed already."""
@@ -71,19 +70,19 @@ class HeldRows:
         oids = {table.oid for table in tables}
         return {edge: -count for edge, count in self._counts.items() if edge.table in oids}
 
-    def _orphans_key(self, part: MappedTable, row: Row) -> Collection[str] | None:
-        """The columns under which it is listed as an orphan, if it is."""
-        keys = part.primary_key, ()
-        return next((key for key in keys if orphan_of(part, row, key) in self._counts), None)
-
 
 def parts_of(tables: list[MappedTable]) -> list[MappedTable]:
     """Each table as each of its entries reads it."""
     return [replace(x, mapper=RowMapper([entry])) for x in tables for entry in x.mapper.entries]
 
 
-def orphan_of(part: MappedTable, row: Row, key: Collection[str]) -> HeldEdge:
-    return _edge_of(part, row, [row.get(name) for name in key])
+def orphan_listings(part: MappedTable, row: Row) -> list[HeldEdge]:
+    """Nulls are left out, so that a new column without a default changes nothing."""
+    cells = {name: row[name] for name in part.readable if row.get(name) is not None}
+    listings = [_edge_of(part, row, cells)]
+    if part.primary_key and all(name in cells for name in part.primary_key):
+        listings.append(_edge_of(part, row, [cells[name] for name in part.primary_key]))
+    return listings
 
 
 def may_hold_rows(table: MappedTable) -> bool:

@@ -4,12 +4,14 @@ The removal takes their edges, so they are listed as held, and their own deletes
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
+from psycopg.errors import UndefinedColumn
+
 from graphtide.connectors.mapping import Edges, Vertices
-from graphtide.connectors.postgres.catalogue import TableCatalogue
-from graphtide.connectors.postgres.held_rows import HeldEdge, orphan_of, parts_of
+from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
+from graphtide.connectors.postgres.held_rows import HeldEdge, orphan_listings, parts_of
 from graphtide.connectors.postgres.lookahead import AreUnchanged
 from graphtide.connectors.postgres.pgoutput import Transaction
 from graphtide.connectors.postgres.slot import Slot
@@ -83,7 +85,7 @@ class Orphans:
         self, vertices: set[SurveyedVertex], part: MappedTable, row: Row, lsn: int, step: int
     ) -> None:
         for vertex in vertices.intersection(self._ends(part, row)):
-            self._histories[vertex].append((lsn, orphan_of(part, row, _key(part)), step))
+            self._histories[vertex] += ((lsn, each, step) for each in orphan_listings(part, row))
 
     def _present_rows(self, vertices: set[SurveyedVertex]) -> Iterator[tuple[MappedTable, Row]]:
         """Each once, even if both of its ends are among them."""
@@ -92,7 +94,11 @@ class Orphans:
             types = (None, None) if entry.kind_column else self._end_types(entry.kind)
             for end, column in enumerate([entry.src, entry.dst]):
                 ids = [each.id for each in vertices if types[end] in (None, each.type)]
-                for row in find_rows(self._catalogue.database, part, column, ids, _key(part)):
+                try:
+                    rows = find_rows(self._catalogue.database, part, column, ids, part.readable)
+                except UndefinedColumn as error:
+                    raise ShapeChanged(f"a column of {part.name} was renamed or dropped") from error
+                for row in rows:
                     are_among = [each in vertices for each in self._ends(part, row)]
                     if True in are_among and are_among.index(True) == end:
                         yield part, row
@@ -125,7 +131,3 @@ def _entry(part: MappedTable) -> Edges:
     [entry] = part.mapper.entries
     assert isinstance(entry, Edges)
     return entry
-
-
-def _key(part: MappedTable) -> Collection[str]:
-    return part.primary_key if part.unreadable.isdisjoint(part.primary_key) else ()

@@ -62,6 +62,11 @@ class MappedTable:
     primary_key: tuple[str, ...] = ()
     unreadable: frozenset[str] = frozenset()  # columns that the role may not select
 
+    @cached_property
+    def readable(self) -> list[str]:
+        """The columns that are sent, and that the role may select."""
+        return sorted(self.unmapped.union(self.mapper.columns) - self.unreadable)
+
     def checksum(self, row: Row | None) -> int:
         """Of the mapped columns. No row has 0.
 
