@@ -1,6 +1,6 @@
 # Held room cut the backlog that an outage may have
 
-Fixed for removals, and open for additions.
+No release had it. [The change that caused it](refused_writes_fill_the_logs_disks_for_good.md) has been undone, and with it the mend and the tests below.
 
 **How it showed.** A local cluster had a disk of 800 MiB, and its worker was paused. Removals were refused after 88 MiB, where 0.7.0 accepted 149 MiB. Each store held 98 MiB, for a snapshot of under 1 MiB.
 

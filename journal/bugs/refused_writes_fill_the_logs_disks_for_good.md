@@ -29,18 +29,10 @@ The room is held only within about 8 GiB of a full disk, so that others do not p
 
 **Its cost.** Where nodes share a disk, one's held room is not free for another, so writes stop that much sooner. Each store looks at its folder twice a second.
 
-**Third fix, in 0.8.0.** A burst still stopped a snapshot that had no room held.
+**Still open.** A burst that takes all the free room still stops a snapshot that has no room held: a store's first, one that has grown by over an eighth and 1 MiB, or one whose disk never had three times its size to spare.
+`test_a_first_snapshot_fits_after_a_burst_has_taken_all_the_free_room` is expected to fail.
 
-| which | now |
-|---|---|
-| A store's first, or one that had grown by over an eighth | Twice a second, the sequencer tells two of the log's stores the growth that workers report, plus its backlog of additions. They hold that too. |
-| One whose upload asks for more than it will take | A store goes by what the last upload asked for. |
-| One on a disk that never had three times its size to spare | Those two take the room whenever the log keeps its 96 MiB. A log node no longer needs free room as well for what its store holds. |
-| Another partition's, after one save had used the room | A store takes back what it lent, out of the copy that it deletes, however full the disk is. |
-
-The last tests of `tests/snapshots/stores/test_intake.py` show these. On real processes, two partitions grew from nothing to 20 MiB each, and a file then took all but 10 MiB of each disk.
-With 0.7.0 neither was saved in 100 s. Now both were, and the log was trimmed.
-
-**Its cost.** Within about 8 GiB of a full disk, growth and a backlog of additions are counted once more for each of two copies, so [writes stop sooner](held_room_cuts_the_backlog_of_an_outage.md). Log nodes on one disk need 2.25 snapshots free, where they needed 2. On its own disk, one needs 1.125.
-
-**The limit.** Growth is held about a second after it is accepted. Until then it has to fit in the spare eighth, or 2 MiB. `test_a_snapshot_fits_after_a_burst_that_came_before_its_growth_was_held` is the expected failure. A burst that goes on while a replaced copy is being deleted can take some of that copy's room.
+**A third fix was tried, and undone.** In `b9591871` and `7310dcb6` the sequencer told two stores the expected growth, they held that too, and each took back its room after a save.
+On real processes, two partitions then saved their first snapshots with 10 MiB free, where 0.7.0 saved neither in 100 s. But it brought [two](third_store_holds_the_room_that_writes_need.md) [outages](held_room_cuts_the_backlog_of_an_outage.md), of which one was mended only in part.
+And a graph that merely grew until a shared disk of 800 MiB was full could no longer save: the stores held 57 and 141 MiB, with 116 free, for a snapshot of 126. That was so in one run before the mend and one after, while 0.7.0 still saved.
+By reading, a store takes all that it wants or nothing. Plain growth is likelier than an admin's burst, so the old bug is the lesser.

@@ -1,5 +1,7 @@
 # On a shared disk, the third store held the room that writes needed
 
+No release had it. [The change that caused it](refused_writes_fill_the_logs_disks_for_good.md) has been undone, and with it the mend and the tests below.
+
 **How it showed.** A local cluster had a snapshot of 60 MiB, and 297 MiB free. Its three stores held 66 MiB each, and only 1 of 20 small writes was accepted. With 12 MiB less free, only two could hold, and all 20 were. No release had this bug.
 
 **Found by.** The tester of the [third fix for full disks](refused_writes_fill_the_logs_disks_for_good.md).

@@ -5,8 +5,7 @@ So a node whose server is down is still reported on.
 
 Only snapshots let the log be trimmed, so writes must stop while the next ones still fit. A log node
 knows those that it has, and workers report how much larger the next will be. Well before that,
-the sequencer asks for snapshots that are not yet due. It also tells the stores of that growth, so
-that they hold its room: what is only counted can be taken by a burst.
+the sequencer asks for snapshots that are not yet due.
 
 Clients store a batch before they learn that it is refused, so the log needs headroom too. That
 grows with the log: if it is the log that fills a disk, an operator has nothing to delete.
@@ -26,7 +25,6 @@ from graphtide.log.nats.streams import COPIES
 from graphtide.protocol.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
-LEAST_FREE_BYTES = LEFT_FOR_LOG_BYTES + (32 << 20)  # for writes, with room for those on their way
 OVERFLOW_SUFFIX = ".overflow"  # of an empty file beside a snapshot, if the next can go elsewhere
 HELD_ROOM = "successor.room"  # a store's file that holds the room of its next snapshot
 LEAST_WORTH_TRIMMING_BYTES = 256 << 20
@@ -37,7 +35,6 @@ _HEADROOM_SHARE, _MOST_HEADROOM_BYTES = 0.25, 4 << 30  # of the log's size
 _SUBJECT = "log.health"
 _GROWTH_SUBJECT = "log.growth"
 _TRIMMING_SUBJECT = "log.trimming"
-_ROOM_SUBJECT = "log.room"
 _REPORT_WAIT_S = 0.3
 _QUORUM = COPIES // 2 + 1
 
@@ -124,11 +121,9 @@ class LogHealth:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
         self.backlog_bytes = 0  # of batches whose growth no worker has reported yet
-        self.growing_bytes = 0  # of those, in cuts that do more than remove
         self.log_bytes = 0  # of batches that have not been trimmed
         self._spare_bytes = math.inf  # that a quorum of disks have beyond their needs
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
-        self._by_preference: list[str] = []  # the nodes of the last verdict, low disks last
         self._growth: dict[tuple[int, int], tuple[Growth, float]] = {}
 
     def note_growth(self, growth: Growth, now_s: float) -> None:
@@ -149,29 +144,14 @@ class LogHealth:
             self.is_known, self.refusal = True, _refusal(recent)
             spare = sorted(disk.free_bytes - disk.needed_bytes for disk in recent.values())
             self._spare_bytes = spare[-_QUORUM]
-            self._by_preference = sorted(recent, key=lambda node: (recent[node].is_low, node))
 
     def wants_snapshots(self, log_bytes: int) -> bool:
         """Once the log has a third of its room. The rest is for what comes while they are saved."""
         return log_bytes >= max(LEAST_WORTH_TRIMMING_BYTES, self._spare_bytes / 2)
 
-    def expected_growth(self) -> dict[str, int] | None:
-        """Once the backlog is applied, by node that must hold room. None if no worker has said.
-
-        Two copies make a snapshot count. Room for a third may be what the others need for writes.
-        """
-        nodes = set[str]()
-        for growth, _ in self._growth.values():
-            nodes.update([node for node in self._by_preference if node in growth.stores][:_QUORUM])
-        expected = {node: sum(self._growth_on(node)) + self.growing_bytes for node in nodes}
-        return expected if self._growth else None
-
-    def _growth_on(self, node: str) -> list[int]:
-        return [each.size_bytes for each, _ in self._growth.values() if node in each.stores]
-
     def _with_other_needs(self, node: str, disk: DiskSpace) -> DiskSpace:
         """Growth counts once for each copy, since all may be on one disk."""
-        sizes = self._growth_on(node)
+        sizes = [each.size_bytes for each, _ in self._growth.values() if node in each.stores]
         more_bytes = COPIES * sum(sizes) + self.backlog_bytes if sizes else 0
         headroom_bytes = min(int(_HEADROOM_SHARE * self.log_bytes), _MOST_HEADROOM_BYTES)
         return DiskSpace(disk.free_bytes, disk.needed_bytes + more_bytes + headroom_bytes)
@@ -205,19 +185,6 @@ def watching_growth(log: Log, on_growth: Callable[[Growth], None]) -> AbstractCo
     """Call `on_growth` with each report, for as long as the block runs."""
     decoder = msgspec.msgpack.Decoder(Growth)
     return log.subscription(_GROWTH_SUBJECT, lambda each: on_growth(decoder.decode(each.body)))
-
-
-def ask_for_room(log: Log, growth: dict[str, int]) -> None:
-    """Have the stores of these nodes hold so many more bytes for their next snapshots."""
-    log.publish(_ROOM_SUBJECT, msgspec.msgpack.encode(growth))
-
-
-def hearing_room_requests(
-    log: Log, note: Callable[[dict[str, int]], None]
-) -> AbstractContextManager[None]:
-    """Call `note` with each, for as long as the block runs."""
-    decoder = msgspec.msgpack.Decoder(dict[str, int])
-    return log.subscription(_ROOM_SUBJECT, lambda each: note(decoder.decode(each.body)))
 
 
 def ask_for_snapshots(log: Log, position: int) -> None:

@@ -94,22 +94,10 @@ def test_batches_that_no_worker_has_applied_count_as_growth_until_they_are():
     health.note(ALL_ROOMY, 0)
     health.note_growth(Growth(0, 0, NODES, 0), 0)
     assert is_open(0)
-    admission.note_cut(1, size_bytes=60, now_s=0, additions=1)
-    admission.note_cut(2, size_bytes=41, now_s=0)  # only removals, so no store holds room for it
+    admission.note_cut(1, size_bytes=101, now_s=0)
     assert not is_open(1000)
-    assert health.expected_growth() == dict.fromkeys(NODES[:2], 60)
-    admission.note_progress(Progress(0, 0, 2), 1000)
+    admission.note_progress(Progress(0, 0, 1), 1000)
     assert is_open(1000)
-    assert health.expected_growth() == dict.fromkeys(NODES[:2], 0)
-
-
-@pytest.mark.parametrize("first", [DiskSpace(150, 100), DiskSpace(0, 100), None])
-def test_only_two_stores_that_report_room_are_asked_to_hold_it(first):
-    health, disks = LogHealth(), ALL_ROOMY.disks | {NODES[0]: first}
-    health.note(HealthReport({node: disk for node, disk in disks.items() if disk}), 0)
-    health.note_growth(Growth(0, 0, NODES, 5), 0)
-    asked = NODES[:2] if first and not first.is_low else NODES[1:]
-    assert health.expected_growth() == dict.fromkeys(asked, 5)
 
 
 @pytest.mark.parametrize(("log_gib", "headroom_gib"), [(8, 2), (900, 4)])

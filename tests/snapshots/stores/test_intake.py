@@ -9,14 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.health import (
-    LEAST_FREE_BYTES,
-    LEFT_FOR_LOG_BYTES,
-    Growth,
-    HealthReport,
-    LogHealth,
-    held_bytes,
-)
+from graphtide.log.health import LEFT_FOR_LOG_BYTES
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder
@@ -194,96 +187,20 @@ def test_a_successor_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, pa
     assert disk.used() <= disk.size_bytes
 
 
-def test_room_is_held_on_a_nodes_own_nearly_full_disk_and_does_not_make_it_low(tmp_path, disk):
+def test_room_is_held_only_on_a_nearly_full_disk_and_never_stops_writes(tmp_path, disk):
     folder, log = Folder(tmp_path, LEFT_FOR_LOG_BYTES), LogDisk(tmp_path, tmp_path)
     just_enough = log.space().needed_bytes + disk.used()
-    for disk.size_bytes, is_held in (just_enough, True), (1 << 30, True), (1 << 40, False):
+    for disk.size_bytes, is_held in (just_enough, False), (1 << 30, True), (1 << 40, False):
+        before = log.space()
         folder.hold_room()
-        assert (disk.used() > BLOB.size_bytes, log.space().is_low) == (is_held, False)
+        assert (disk.used() > BLOB.size_bytes, log.space()) == (is_held, before)
 
 
-def test_a_store_that_the_log_can_do_without_leaves_the_room_that_writes_need(tmp_path, disk):
-    folder = Folder(tmp_path, LEFT_FOR_LOG_BYTES)
-    folder.is_relied_on = False
-    tight_bytes = LEAST_FREE_BYTES + 4 * BLOB.size_bytes
-    for disk.size_bytes, is_held in (tight_bytes, False), (1 << 30, True):
-        folder.hold_room()
-        assert (disk.used() > BLOB.size_bytes) == is_held
-
-
-_HELD_AND_COUNTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="growth is held, and must be free as well"
-)
-
-
-@pytest.mark.parametrize("growing_bytes", [0, pytest.param(8 << 20, marks=_HELD_AND_COUNTED)])
-def test_held_room_stops_no_writes_on_a_shared_disk(tmp_path, monkeypatch, growing_bytes):
-    """But for the eighth of a snapshot that two stores hold to spare."""
-
-    def disk_usage(_):
-        return SimpleNamespace(free=free_bytes - sum(map(held_bytes, paths.values())))
-
-    def refusal():
-        health.note(HealthReport({node: LogDisk(at, at).space() for node, at in paths.items()}), 0)
-        return health.refusal
-
-    paths, blob = {node: tmp_path / node for node in "abc"}, replace(BLOB, size_bytes=16 << 20)
-    folders = {node: Folder(path, LEFT_FOR_LOG_BYTES) for node, path in paths.items()}
-    for path in paths.values():
-        with (path / blob.name).open("wb") as file:
-            file.truncate(blob.size_bytes)
-    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
-    monkeypatch.setattr(os, "posix_fallocate", lambda file, at, more: os.ftruncate(file, at + more))
-    health, free_bytes = LogHealth(), 140 << 20
-    health.log_bytes, health.backlog_bytes, health.growing_bytes = 16 << 20, 8 << 20, growing_bytes
-    refusal()
-    health.note_growth(Growth(0, 0, tuple(paths), 0), 0)
-    assert refusal() is None
-    for free_bytes in range(144 << 20, 256 << 20, 2 << 20):
-        asked = health.expected_growth()
-        for node, folder in folders.items():
-            folder.growth_bytes, folder.is_relied_on = asked.get(node, 0), node in asked
-            folder.hold_room()
-        assert refusal() is None, free_bytes >> 20
-        assert sum(held_bytes(path) > blob.size_bytes for path in paths.values()) >= 2
-
-
-@pytest.mark.xfail(strict=True, raises=StorageError, reason="growth is held a second late")
-def test_a_snapshot_fits_after_a_burst_that_came_before_its_growth_was_held(tmp_path, parts, disk):
+@pytest.mark.xfail(strict=True, raises=StorageError, reason="room is held only for a successor")
+def test_a_first_snapshot_fits_after_a_burst_has_taken_all_the_free_room(tmp_path, parts, disk):
     folder = Folder(tmp_path, LEFT_FOR_LOG_BYTES)
     folder.delete(replace(BLOB, upload_id=0))
-    disk.size_bytes, folder.growth_bytes = disk.used(), BLOB.size_bytes
-    folder.hold_room()
-    receive(folder, parts)
-    assert BLOB in folder.verified()
-
-
-@pytest.mark.parametrize("kind", ["first", "grown", "overestimated"])
-def test_any_next_snapshot_fits_after_a_burst_has_taken_all_the_free_room(
-    tmp_path, parts, disk, kind
-):
-    folder, small = Folder(tmp_path, LEFT_FOR_LOG_BYTES), replace(BLOB, upload_id=0, size_bytes=9)
-    folder.delete(replace(BLOB, upload_id=0))
-    if kind != "first":
-        (tmp_path / small.name).write_bytes(bytes(9))
-    if kind == "overestimated":
-        folder.estimates = {small: BLOB.size_bytes}
-    else:
-        folder.growth_bytes = BLOB.size_bytes
     folder.hold_room()
     disk.size_bytes = disk.used()
-    (restarted := Folder(tmp_path, LEFT_FOR_LOG_BYTES)).hold_room()
-    receive(restarted, parts)
-    assert BLOB in restarted.verified() and disk.used() <= disk.size_bytes
-
-
-@pytest.mark.parametrize("is_saved", [True, False])
-def test_the_room_is_held_again_after_a_save_however_full_the_disk(tmp_path, parts, disk, is_saved):
-    """The log is trimmed only once the other partitions have been saved too."""
-    (folder := Folder(tmp_path, LEFT_FOR_LOG_BYTES)).hold_room()
-    disk.size_bytes, other = disk.used(), replace(BLOB, partition=1)
-    receive(folder, parts if is_saved else parts[:1])
-    folder.hold_room()
-    folder.delete(replace(BLOB, upload_id=0) if is_saved else BLOB.begun)
-    assert disk.used() == disk.size_bytes
-    folder.expect_room(other.size_bytes, folder.borrowed_bytes(other, other.size_bytes))
+    receive(folder, parts)
+    assert BLOB in folder.verified()

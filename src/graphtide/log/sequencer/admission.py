@@ -64,7 +64,6 @@ class _Step(NamedTuple):
     at_s: float
     size_bytes: int  # of all batches before this cut
     additions: int  # likewise
-    growing_bytes: int  # likewise, of the cuts that have additions
 
 
 class Admission:
@@ -87,7 +86,6 @@ class Admission:
         self._cuts: list[_Step] = []
         self._size_bytes = 0
         self._additions = 0
-        self._growing_bytes = 0
         self._most_additions = ANY_ROOM  # that `_additions` may reach
         self._price = EdgePrice()
         self._has_whole_replica = False  # at the last `is_open`
@@ -98,7 +96,7 @@ class Admission:
         self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
         self._recoveries: dict[tuple[int, int], deque[float]] = {}  # the times of the last few
         self._applied_bytes = 0  # by the best replica, when one was last whole
-        self._applied_additions = self._applied_growing_bytes = 0  # likewise
+        self._applied_additions = 0  # likewise
         self._reports: defaultdict[int, dict[int, tuple[Progress, float]]] = defaultdict(dict)
         self._applied: deque[tuple[float, int]] = deque()  # the best replica's bytes, over time
         self._stopped_at_bytes: int | None = None  # `_size_bytes` when this stop for lag began
@@ -164,10 +162,9 @@ class Admission:
 
     def note_cut(self, position: int, size_bytes: int, now_s: float, additions: int = 0) -> None:
         """Batches of `size_bytes` have brought the log to `position`."""
-        self._cuts.append(_Step(position, now_s, *self._totals_before(len(self._cuts))))
+        self._cuts.append(_Step(position, now_s, self._size_bytes, self._additions))
         self._additions += additions
         self._size_bytes += size_bytes
-        self._growing_bytes += size_bytes if additions else 0
         if len(self._cuts) > 2 * _HISTORY_CUTS:
             del self._cuts[:_HISTORY_CUTS]
 
@@ -187,9 +184,7 @@ class Admission:
         self._has_whole_replica = position is not None
         waiting = None if position is None else self._first_after(position)
         if waiting is not None:
-            totals = self._totals_before(waiting)
-            self._applied_bytes, self._applied_additions, self._applied_growing_bytes = totals
-        self._health.growing_bytes = self._growing_bytes - self._applied_growing_bytes
+            self._applied_bytes, self._applied_additions = self._totals_before(waiting)
         self._health.backlog_bytes = self.backlog_bytes
         self._health.log_bytes = self._log_bytes(stored_bytes)
         if refusal := self.why_full(stored_bytes):
@@ -308,12 +303,11 @@ class Admission:
     def _additions_by(self, position: int) -> int:
         return self._totals_before(self._first_after(position))[1]
 
-    def _totals_before(self, cut: int) -> tuple[int, int, int]:
-        """Of bytes, of additions, and of the bytes of cuts that have additions."""
+    def _totals_before(self, cut: int) -> tuple[int, int]:
+        """Of bytes, and of additions."""
         if cut == len(self._cuts):
-            return self._size_bytes, self._additions, self._growing_bytes
-        step = self._cuts[cut]
-        return step.size_bytes, step.additions, step.growing_bytes
+            return self._size_bytes, self._additions
+        return self._cuts[cut].size_bytes, self._cuts[cut].additions
 
     def _forget_others(self) -> None:
         """Drop what is known of replicas that do not serve. Those that are joining report again."""

@@ -32,7 +32,6 @@ from graphtide.log.health import (
     Growth,
     HealthReport,
     LogHealth,
-    ask_for_room,
     ask_for_snapshots,
     watching_growth,
     watching_reports,
@@ -85,8 +84,6 @@ _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _APPEND_PATIENCE_S = 0.2
 _LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
-
-_ROOM_INTERVAL_S = 0.5  # between requests to the stores
 
 logger = logging.getLogger(__name__)
 
@@ -205,7 +202,6 @@ class Sequencer:
                 tasks.create_task(self._keep_trimmed(admission)),
                 tasks.create_task(self._give_up_unannounced(leader)),
                 tasks.create_task(self._keep_room()),
-                tasks.create_task(self._keep_growth_held()),
                 tasks.create_task(self._count_workers(admission)),
                 tasks.create_task(self._import_bookmarks(leader)),
                 tasks.create_task(GarbageCollector(Registry(self._log)).run()),
@@ -356,12 +352,6 @@ class Sequencer:
             start, state = await read_log_start(self._log), self._state
             if self._health.wants_snapshots(state.stored_bytes - start.stored_bytes):
                 ask_for_snapshots(self._log, (start.position + state.position) // 2)
-
-    async def _keep_growth_held(self) -> None:
-        while True:
-            await asyncio.sleep(_ROOM_INTERVAL_S)
-            if (growth := self._health.expected_growth()) is not None:
-                ask_for_room(self._log, growth)
 
     async def _import_bookmarks(self, leader: Leader) -> None:
         await import_bookmarks(self._log)

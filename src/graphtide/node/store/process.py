@@ -11,14 +11,11 @@ import os
 import sys
 import threading
 import time
-from collections import deque
-from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
 import msgspec
 
-from graphtide.log.connection import Log, connect
-from graphtide.log.health import hearing_room_requests
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import check_format, end_with_cluster
@@ -36,7 +33,6 @@ from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
 
 _HOLD_INTERVAL_S = 0.5
-_REQUESTS_KEPT = 8  # since a batch leaves the backlog some time before its growth is reported
 
 logger = logging.getLogger(__name__)
 
@@ -52,8 +48,6 @@ def run(config: StoreConfig) -> None:
     # A store that had silently lost a thread would look healthy, and stop repairing itself.
     threading.excepthook = lambda failure: crash("a thread failed", failure.exc_value)
     folder = Folder(Path(config.folder), config.reserve_bytes)
-    folder.growth_bytes = None if config.is_beside_log else 0
-    folder.is_relied_on = False
     listener = Listener.at("store", config.host, config.port)
     address, kernel = (config.host, listener.address[1]), boot_id()
     store = Store(config.node, address, config.is_beside_log, machine=config.machine, kernel=kernel)
@@ -67,19 +61,11 @@ def run(config: StoreConfig) -> None:
 
 def _keep_holding_room(folder: Folder) -> None:
     while True:
-        folder.hold_room()
+        try:
+            folder.hold_room()
+        except OSError as error:  # a disk that cannot be written may still give its copies
+            logger.debug("cannot hold the next snapshot's room: %s", error)
         time.sleep(_HOLD_INTERVAL_S)
-
-
-def _following_growth(log: Log, store: Store, folder: Folder) -> AbstractContextManager[None]:
-    recent = deque[dict[str, int]](maxlen=_REQUESTS_KEPT)
-
-    def note(growth: dict[str, int]) -> None:
-        recent.append(growth)
-        asked = [each[store.name] for each in recent if store.name in each]
-        folder.growth_bytes, folder.is_relied_on = max(asked, default=0), bool(asked)
-
-    return hearing_room_requests(log, note) if store.is_beside_log else nullcontext()
 
 
 async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
@@ -91,7 +77,7 @@ async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
             StoreStatus(CONNECTIONS["store"], folder.free_bytes, folder.upload_bytes, output_bytes)
         )
 
-    with answering(log, STATUS_SUBJECT, encoded_status), _following_growth(log, store, folder):
+    with answering(log, STATUS_SUBJECT, encoded_status):
         await check_format(Registry(log))  # before anything is taken for garbage
         upkeep = Upkeep(store, folder, config, Registry(log))
         async with asyncio.TaskGroup() as tasks:

@@ -159,7 +159,6 @@ class Upkeep:
                 held.append(saved)
         # Deleting takes a while, in which garbage must not be sent to stores that are rid of it.
         self._held, self._layouts, self._retired = held, layouts, as_retired(found.get(RETIRED_KEY))
-        self._folder.estimates = {each.blob: each.placed_as_bytes for each in held}
         for blob in set(garbage) - self._folder.lent():
             if not await self._is_held(blob):
                 await asyncio.to_thread(self._folder.delete, blob)

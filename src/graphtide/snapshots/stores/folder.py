@@ -11,8 +11,7 @@ no writes.
 
 Writes that were on their way may take more room than was allowed for. Only a snapshot lets the log
 give that back. So on a disk that is nearly full, a file *holds* the room of the next successor, and
-lends it to an upload. It gets that back from the copy that is replaced, however full the disk is by
-then, since the log waits for every partition. A small successor may also borrow from its reserve.
+gives it up to an upload. A small successor may also borrow from the log's reserve.
 """
 
 import errno
@@ -22,18 +21,12 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Self
 
-from graphtide.log.health import (
-    HELD_ROOM,
-    LEAST_FREE_BYTES,
-    LEFT_FOR_LOG_BYTES,
-    OVERFLOW_SUFFIX,
-    held_bytes,
-)
+from graphtide.log.health import HELD_ROOM, LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, held_bytes
 from graphtide.protocol.files import sync
 from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
 from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
@@ -44,7 +37,7 @@ _PARTIAL = ".partial"
 _DELETED = ".deleted"  # while its room is freed, so that the log can count on getting that back
 _FREE_BYTES = 16 << 20  # at a time, of a deleted copy
 _NEARLY_FULL_BYTES = 8 << 30  # free beside the successors: more than is written between two looks
-_GROWTH_SHARE, _LEAST_GROWTH_BYTES = 0.125, 2 << 20  # of a successor, beyond what was reported
+_GROWTH_SHARE, _LEAST_GROWTH_BYTES = 0.125, 1 << 20  # by which a successor may be larger
 _REST_PER_FREEING = 3.0  # times as long as it took
 _RESUME_WITHIN_S = 30.0  # for a download
 _LONGEST_IDLE_S = 900.0  # of an upload: long enough for its save to end, and a repair to resume it
@@ -67,9 +60,6 @@ class Folder:
 
     def __init__(self, path: Path, reserve_bytes: int) -> None:
         self.is_overflow: Callable[[Blob, int], bool] = lambda blob, size_bytes: False
-        self.growth_bytes: int | None = 0  # that the next snapshots here will add, if that is known
-        self.is_relied_on = True  # whether the log needs this store's next copies, to be trimmed
-        self.estimates: Mapping[Blob, int] = {}  # the room that each copy's upload asked for
         self._path = path
         self._reserve_bytes = reserve_bytes
         self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
@@ -88,8 +78,6 @@ class Folder:
                 or (file.suffix == _PARTIAL and not is_resumable)
             ):
                 file.unlink()
-        self._lent_bytes = self.upload_bytes  # of the held room, to uploads
-        self._counted_bytes = self._size_of("p*")  # at the last look, and all that was added since
 
     @property
     def free_bytes(self) -> int:
@@ -99,7 +87,11 @@ class Folder:
     @property
     def upload_bytes(self) -> int:
         """The room that uploads in progress have taken."""
-        return self._size_of(f"*{_PARTIAL}")
+        size_bytes = 0
+        for partial in self._path.glob(f"*{_PARTIAL}"):
+            with suppress(FileNotFoundError):  # it has just ended
+                size_bytes += partial.stat().st_size
+        return size_bytes
 
     def blobs(self) -> set[Blob]:
         named = (Blob.parse(path.name) for path in self._path.iterdir())
@@ -149,7 +141,6 @@ class Folder:
         _delete(self._path / blob.name)
         self._overflow_mark(blob).unlink(missing_ok=True)
         _delete(self._partial(blob))
-        self.hold_room()
 
     def delete_idle_uploads(self, idle_s: float = _LONGEST_IDLE_S) -> None:
         for blob in self.unfinished():
@@ -197,23 +188,24 @@ class Folder:
         if (more_bytes := size_bytes - os.fstat(intake.file.fileno()).st_size) > 0:
             with self._allocating:
                 self.make_room(more_bytes, self.borrowed_bytes(intake.blob, size_bytes))
-                self._lent_bytes += min(more_bytes, held_bytes(self._path))
-                self._counted_bytes += more_bytes
-                self._hold(held_bytes(self._path) - more_bytes)
+                self._give_up_room(more_bytes)
                 os.posix_fallocate(intake.file.fileno(), size_bytes - more_bytes, more_bytes)
 
     def hold_room(self) -> None:
-        """Call this often. If the disk refuses, so it will the upload, which reports that."""
-        with self._allocating, suppress(OSError):
-            self._take_back_room()
-            wanted_bytes = self._wanted_bytes() - self._lent_bytes
-            if self.growth_bytes is None:
-                wanted_bytes = max(wanted_bytes, held_bytes(self._path))
-            left_bytes = LEAST_FREE_BYTES + (self.growth_bytes or 0)
-            if not self.is_relied_on and wanted_bytes > held_bytes(self._path):
-                left_bytes = 2 * (wanted_bytes + LEFT_FOR_LOG_BYTES)  # for others on this disk
-            if self.free_bytes - wanted_bytes >= left_bytes:
-                self._hold(wanted_bytes)
+        """Call this often. It takes no room that a log node on the same disk needs for writes."""
+        copies = (each for each in self.blobs() if not self._overflow_mark(each).exists())
+        size_bytes = max((each.size_bytes for each in copies), default=0)
+        wanted_bytes = size_bytes + max(int(_GROWTH_SHARE * size_bytes), _LEAST_GROWTH_BYTES)
+        with self._allocating:
+            spare_bytes = self.free_bytes - 2 * wanted_bytes - 2 * LEFT_FOR_LOG_BYTES
+            if not size_bytes or spare_bytes > wanted_bytes + _NEARLY_FULL_BYTES:
+                wanted_bytes = 0
+            if (lacking_bytes := wanted_bytes - held_bytes(self._path)) <= 0:
+                self._give_up_room(-lacking_bytes)
+            elif spare_bytes >= wanted_bytes and not self.upload_bytes:
+                # If the disk refuses, so it will the upload, which reports that.
+                with suppress(OSError), (self._path / HELD_ROOM).open("ab") as file:
+                    os.posix_fallocate(file.fileno(), 0, wanted_bytes)
 
     def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
         """Read the copy slowly, and say what is wrong with it, if it is there and is not sound."""
@@ -248,12 +240,14 @@ class Folder:
     def borrowed_bytes(self, blob: Blob, size_bytes: int) -> int:
         """Of the reserve. A copy that replaces one here need leave only as much as it takes.
 
-        If its room is held, it need leave nothing. That room is not for a resize's new layout.
+        If its room is held, it takes nothing, and so need leave nothing.
         """
-        blobs = self.blobs()
-        kin = [each for each in blobs if (each.cluster, each.layout) == (blob.cluster, blob.layout)]
-        is_successor = any(each.partition == blob.partition for each in kin)
-        if (kin or not blobs) and size_bytes <= held_bytes(self._path) + self._taken_bytes(blob):
+        is_successor = any(
+            (each.cluster, each.layout, each.partition)
+            == (blob.cluster, blob.layout, blob.partition)
+            for each in self.blobs()
+        )
+        if is_successor and size_bytes <= held_bytes(self._path) + self._taken_bytes(blob):
             return self._reserve_bytes
         return is_successor * min(self._reserve_bytes, max(0, LEFT_FOR_LOG_BYTES - size_bytes))
 
@@ -275,47 +269,11 @@ class Folder:
                     free_bytes += os.fstat(file.fileno()).st_size
         _require_room(size_bytes, free_bytes, left_bytes)
 
-    def _take_back_room(self) -> None:
-        """What was lent, out of what this folder has just freed. So the log loses nothing."""
-        is_replacing = self._is_replacing()  # first, since a deletion may end meanwhile
-        counted_bytes, self._counted_bytes = self._counted_bytes, self._size_of("p*")
-        freed_bytes = min(counted_bytes - self._counted_bytes, shutil.disk_usage(self._path).free)
-        returned_bytes = min(max(0, freed_bytes), self._lent_bytes)
-        self._lent_bytes = (self._lent_bytes - returned_bytes) * is_replacing
-        self._hold(held_bytes(self._path) + returned_bytes)
-
-    def _wanted_bytes(self) -> int:
-        """The room to hold: enough for each partition's next snapshot in turn."""
-        copies = (each for each in self.blobs() if not self._overflow_mark(each).exists())
-        sizes = (max(each.size_bytes, self.estimates.get(each, 0)) for each in copies)
-        size_bytes = max(sizes, default=0) + (self.growth_bytes or 0)
-        wanted_bytes = size_bytes + max(int(_GROWTH_SHARE * size_bytes), _LEAST_GROWTH_BYTES)
-        is_nearly_full = self.free_bytes - 3 * wanted_bytes <= _NEARLY_FULL_BYTES
-        return wanted_bytes if size_bytes and is_nearly_full else 0
-
-    def _is_replacing(self) -> bool:
-        """Whether room is in use that will be free again once a save has ended."""
-        blobs = self.blobs()
-        partitions = {(each.cluster, each.layout, each.partition) for each in blobs}
-        passing_bytes = self.upload_bytes + self._size_of(f"*{_DELETED}")
-        return passing_bytes > 0 or len(partitions) < len(blobs)
-
-    def _hold(self, size_bytes: int) -> None:
-        path, had_bytes = self._path / HELD_ROOM, held_bytes(self._path)
-        if size_bytes <= 0:
-            path.unlink(missing_ok=True)
-        elif size_bytes < had_bytes:
-            os.truncate(path, size_bytes)
-        elif size_bytes > had_bytes:
-            with path.open("ab") as file:
-                os.posix_fallocate(file.fileno(), had_bytes, size_bytes - had_bytes)
-
-    def _size_of(self, pattern: str) -> int:
-        size_bytes = 0
-        for path in self._path.glob(pattern):
-            with suppress(FileNotFoundError):  # it has just been renamed or deleted
-                size_bytes += path.stat().st_size
-        return size_bytes
+    def _give_up_room(self, size_bytes: int) -> None:
+        if (left_bytes := held_bytes(self._path) - size_bytes) <= 0:
+            (self._path / HELD_ROOM).unlink(missing_ok=True)
+        elif size_bytes:
+            os.truncate(self._path / HELD_ROOM, left_bytes)
 
     def _taken_bytes(self, blob: Blob) -> int:
         """By its upload so far."""

@@ -18,13 +18,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 
-from graphtide.log.health import (
-    LEAST_FREE_BYTES,
-    LEFT_FOR_LOG_BYTES,
-    OVERFLOW_SUFFIX,
-    DiskSpace,
-    held_bytes,
-)
+from graphtide.log.health import LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, DiskSpace, held_bytes
 from graphtide.log.messages import checksum
 from graphtide.log.nats.server import files
 from graphtide.log.nats.server.accounts import ACCOUNT
@@ -36,7 +30,7 @@ from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT
 TRUST_FILE = "trust-this-disk"
 RESERVE_BYTES = 16 << 20
 ROOM_TO_START_BYTES = 8 << 20
-
+IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first refused
 
 # These files are empty, so that they need no room.
 _SHORT_MARK = "short."  # followed by a Raft group
@@ -119,10 +113,10 @@ class LogDisk:
 
     def space(self) -> DiskSpace:
         """Writes must stop while snapshots still fit, since only those let the log be trimmed."""
-        next_bytes = _room_for_next_snapshot(self._snapshots) if self._snapshots else 0
-        own_bytes = held_bytes(self._snapshots) if self._snapshots else 0
         # Twice, since both of the copies that make a snapshot count may be on this disk.
-        needed_bytes = LEAST_FREE_BYTES + own_bytes + 2 * max(0, next_bytes - own_bytes)
+        next_bytes = 2 * _room_for_next_snapshot(self._snapshots) if self._snapshots else 0
+        needed_bytes = LEFT_FOR_LOG_BYTES + IN_FLIGHT_BYTES + next_bytes
+        own_bytes = held_bytes(self._snapshots) if self._snapshots else 0
         return DiskSpace(shutil.disk_usage(self.folder).free + own_bytes, needed_bytes)
 
     def log_bytes(self) -> int:
