@@ -11,5 +11,6 @@
 **Test.** `test_a_row_is_deleted_though_its_updates_lacked_their_old_rows` in `tests/connectors/postgres/test_held_rows.py`.
 
 **Cost.** If the update did change the edge, and nobody applies its dead letter, the old edge stays, as in every release. The row's delete then removes an equal edge of another row, if there is one, as in 0.6.0. Without `--dead-letter`, the connector stops at the update.
+That is open, and `test_a_row_whose_update_lacked_its_old_row_takes_no_other_rows_edge` is expected to fail.
 
 **Options.** PostgreSQL sends the same bytes whether or not the edge changed. Looking for an equal row at each such delete would scan the table each time, and would still refuse a right delete wherever there is one.

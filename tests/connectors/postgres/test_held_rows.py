@@ -79,6 +79,23 @@ def test_it_stops_without_its_list_and_a_truncation_empties_that(
     assert dsts_after(shop, f"TRUNCATE views; {insert(2, 1)} UPDATE views SET note = 1") == [1]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    reason="journal/bugs/postgres_own_delete_is_refused_after_an_update_without_its_old_row.md",
+)
+def test_a_row_whose_update_lacked_its_old_row_takes_no_other_rows_edge(
+    shop: Shop, follow: Follow, tmp_path: Path
+) -> None:
+    follow(20)
+    dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert dsts_after(shop, insert(1, 1, month=3) + insert(2, 2)) == [1, 2]
+    assert dsts_after(shop, "UPDATE views SET b = 2") == [1, 2]
+    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    assert dsts_after(shop, "UPDATE views SET note = 1; DELETE FROM month_3") == [1, 2]
+    assert "None was removed" in dead_letters(tmp_path / "dead.jsonl")[-1]["reason"]
+    assert dsts_after(shop, "DELETE FROM views") == [1]
+
+
 def test_a_row_is_deleted_though_its_updates_lacked_their_old_rows(
     shop: Shop, follow: Follow, tmp_path: Path
 ) -> None:
