@@ -29,7 +29,8 @@ its worker in place, and the last calls spare a worker that has come back, so we
 **Second fix.** The placer starts a spare after two silent heartbeats, and dismisses it if the worker returns first. That takes 6 s off the wait. On five shared cores, one replacement took 9.5 s. The check's load on full cores has not been run again.
 
 **Test.** The last two in `tests/cluster/ray/test_placer.py`, `test_a_lost_holder_is_not_waited_for_again_unless_it_answers`, and `test_the_spare_for_a_silent_worker_is_dismissed_once_that_has_restarted`.
-`test_a_lost_worker_is_replaced_within_20_s` runs on a real Ray. 0.6.0 had replaced it by a count of heartbeats, which a tester judged weaker. It is back unchanged, and is no longer expected to fail.
+`test_a_lost_worker_is_replaced_within_20_s` runs on a real Ray. 0.6.0 had replaced it by a count of heartbeats, which a tester judged weaker. It is back with the same limit, and is no longer expected to fail.
+It runs apart from other tests, with one busy process on each of its cores, since the bug needed full cores. On eight cores, two runs took 11.9 and 12.7 s.
 
 **Cost.** A worker's configuration has a new field. While a machine is dead, a silent worker has 10 s and a starting one 80 s, as at other times, and no longer up to twice that.
 A placer that has been restarted knows of no earlier loss, so that successor waits as before.

@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -284,6 +284,18 @@ def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) 
         processes.stop([ClusterFolder.at(other).run(name) for name in (PLACER, GATEWAY)])
 
 
+@contextmanager
+def full_cores() -> Iterator[None]:
+    """One busy process on each core that this test may use. They end if this process is killed."""
+    spin = f"import os\nwhile os.getppid() == {os.getpid()}: sum(range(100_000))"
+    with ExitStack() as stack:
+        for core in os.sched_getaffinity(0):
+            busy = stack.enter_context(subprocess.Popen([sys.executable, "-c", spin]))
+            stack.callback(busy.kill)
+            os.sched_setaffinity(busy.pid, {core})
+        yield
+
+
 @pytest.mark.alone
 def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
     """Last, so that no other test depends on the machines that it kills and starts."""
@@ -294,10 +306,11 @@ def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
     succeed(start("up", "--dir", folder))
     await_healthy(folder)
     lost = nodes(folder, "worker")[0].host
-    ray.kill(lost)
-    began_s = time.monotonic()
-    eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {lost, ""}) == 2)
-    took_s = time.monotonic() - began_s
+    with full_cores():
+        ray.kill(lost)
+        began_s = time.monotonic()
+        eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {lost, ""}) == 2)
+        took_s = time.monotonic() - began_s
     ray.start(lost)
     await_healthy(folder)
     if took_s > 20:
