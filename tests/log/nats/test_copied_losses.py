@@ -89,8 +89,12 @@ def test_two_such_copies_wait_for_the_third_or_an_operator(tmp_path, does_return
     run_patiently(tmp_path, scenario)
 
 
+class ReaderIsStuck(Exception):
+    """Unlike a timeout in the set-up, this is the known bug."""
+
+
 @pytest.mark.xfail(
-    raises=TimeoutError, reason="journal/bugs/trusting_short_copies_does_not_resume_writes.md"
+    raises=ReaderIsStuck, reason="journal/bugs/trusting_short_copies_does_not_resume_writes.md"
 )
 def test_a_reader_gets_past_batches_that_no_copy_has(tmp_path):
     async def scenario(_cluster, history):
@@ -98,7 +102,10 @@ def test_a_reader_gets_past_batches_that_no_copy_has(tmp_path):
         for shard in SHARDS:
             await shard.trim(history.log, (await shard.health(history.log)).last_sequence + 1)
         await all_copies_current(history.log)
-        await asyncio.wait_for(read_labels(history.log, 0, max(history.labels)), 3)
+        try:
+            await asyncio.wait_for(read_labels(history.log, 0, max(history.labels)), 3)
+        except TimeoutError as error:
+            raise ReaderIsStuck from error
 
     run_patiently(tmp_path, scenario)
 
