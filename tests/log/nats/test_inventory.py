@@ -1,13 +1,17 @@
 """A real server's files, in which records have been removed since its Raft snapshots."""
 
+import asyncio
+import errno
 import shutil
 from io import BytesIO
+from unittest.mock import DEFAULT, Mock
 
 import pytest
 
 from graphtide.log.nats.server import files
-from graphtide.log.nats.server.disk import LogDisk
+from graphtide.log.nats.server.disk import LogDisk, _mark
 from graphtide.log.nats.server.s2 import decompress
+from graphtide.log.nats.server.supervision import LogServer
 from graphtide.log.registry import Registry
 from tests.log.helpers import all_copies_current
 from tests.log.nats.test_copied_losses import run_patiently
@@ -96,6 +100,19 @@ def test_a_loss_is_remembered_when_no_snapshot_shows_it_until_the_copy_is_discar
     assert short_streams(disk) == ["registry"]
     disk.discard()
     assert not short_streams(disk)
+
+
+def test_a_disk_that_is_too_full_for_the_mark_delays_the_start(disk, monkeypatch):
+    async def prepare():
+        config = Mock(folder=disk.folder, snapshot_folder="", peers=[], record_life_s=1)
+        config.configure_mock(host="127.0.0.1", port=0, token="unused")
+        await LogServer(config, Mock(is_left_out=False), "", Mock())._prepare()
+
+    drop_keys(disk, "kept")
+    mark = Mock(wraps=_mark, side_effect=[OSError(errno.ENOSPC, "full"), DEFAULT])
+    monkeypatch.setattr("graphtide.log.nats.server.disk._mark", mark)
+    asyncio.run(prepare())
+    assert list(disk._marked_short().values()) == ["registry"]
 
 
 def test_each_kind_of_copy_is_decompressed():

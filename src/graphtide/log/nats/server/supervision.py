@@ -295,7 +295,7 @@ class LogServer:
             await self._discard()
         elif self._is_suspect:
             self._refills += 1  # another suspect may be what holds it up, and now has its turn
-        self._keeper.note_short(await asyncio.to_thread(self._disk.take_inventory))
+        self._keeper.note_short(await self._take_inventory())
         await self._wait_for_room()  # again, since that may have taken long
         await self._keeper.wait_at_gate()
         self._inspector.short = set(self._keeper.short.values())
@@ -305,6 +305,18 @@ class LogServer:
         self._disk.forget_keepers()
         self._disk.force_check()
         logger.info("starting the server")
+
+    async def _take_inventory(self) -> dict[str, str]:
+        """The server must not start until its losses are marked, so a full disk is waited out."""
+        while True:
+            try:
+                return await asyncio.to_thread(self._disk.take_inventory)
+            except OSError as error:
+                if not is_out_of_room(error):
+                    raise
+                logger.warning("cannot note that this disk has lost records: %s", error)
+            await self._wait_for_room()
+            await asyncio.sleep(_ROOM_INTERVAL_S)
 
     async def _discard(self) -> None:
         logger.warning("discarding this copy of the log, and fetching it from the others")
