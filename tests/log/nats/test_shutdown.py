@@ -143,6 +143,20 @@ def test_a_record_lets_no_old_or_empty_disk_vote(tmp_path, ending, disk):
     run(tmp_path, scenario)
 
 
+def test_trust_that_a_returned_record_made_needless_is_not_kept_for_a_later_start(tmp_path):
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        cluster.kill(AWAY)
+        cluster.stop(RESTARTED)
+        LogDisk(tmp_path / RESTARTED).mark_keeper(AWAY)  # as if the record had been offered to it
+        (trust := tmp_path / RESTARTED / TRUST_FILE).touch()
+        cluster.start(RESTARTED)
+        await history.write(1)
+        assert not trust.exists()
+
+    run(tmp_path, scenario)
+
+
 def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(
     tmp_path, monkeypatch
 ):

@@ -153,12 +153,14 @@ class Gatekeeper:
         """Never returns."""
         now = asyncio.get_running_loop().time
         content_s = complained_s = now()
+        is_trust_deferred = False
         while True:
             own, peers = presence(), self._neighbours.present()
             self.gate.hear(own, self.gate.check_names(self._neighbours.present_by_place()))
             if not (awaited := self._awaited(own, peers)):
                 content_s = now()
             elif await self._may_record_be_out():
+                is_trust_deferred = True
                 awaited += (
                     f". That takes effect {_CLOCK_DRIFT * self._record_life_s:.0f} s after "
                     f"{own.node} began to wait, when the record of its last stop has expired"
@@ -169,6 +171,9 @@ class Gatekeeper:
             await self._take_record(self.gate, own.node, peers)
             if self.gate.may_start:
                 self.login = agreed_login([self.login, *(peer.login for peer in peers)])
+                if is_trust_deferred and await asyncio.to_thread(self._disk.take_trust):
+                    logger.warning("deleted %s, since this start did not need it", TRUST_FILE)
+                is_trust_deferred = False
             self.awaited = awaited if now() - content_s > _USUAL_WAIT_S else ""
             if self.awaited and now() - complained_s > _COMPLAINT_INTERVAL_S:
                 complained_s = now()
