@@ -6,11 +6,12 @@
 
 **Cause.** [A fix](headers_and_totals_are_taken_for_rows.md) doubted every comment of two names that was not on its list, and took any word in the first column for a label of totals.
 
-**Fix.** Both rules are deleted. A comment stops a list only if it names a target first or a source last. Any comment shows that `0 1` is an edge, since pandas writes none.
+**Fix.** Any comment shows that `0 1` is an edge, since pandas writes none.
 With commas, the comment must still name the columns. Sums under 40 are totals only after a word for them.
 
-**Test.** `test_the_same_edges_however_they_were_saved`, `test_a_commented_list_may_begin_with_the_edge_0_1` and `test_small_ids_may_be_the_sums_of_those_above`.
+**Test.** `test_a_commented_list_may_begin_with_the_edge_0_1` and `test_small_ids_may_be_the_sums_of_those_above`.
 
-**Cost.** As in 0.6.0, `# item,user` is read with the item as `src`, which the command prints. Totals under 40 with an unknown label become an edge.
+**Cost.** As in 0.6.0, totals under 40 with an unknown label become an edge.
 
-**Options.** Nothing in a file tells `# item,user` from `# buyer,listing`, so either both are refused or both follow the documented order.
+**Still open.** `# buyer,listing` and `# row,col` are still refused. Nothing in a file tells them from `# receiver,sender`, and reading them all [reversed edges](commented_header_with_the_target_first_reverses_edges.md).
+`test_a_comment_of_two_names_in_order_stops_no_list` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The search for a partition's folders stopped at the first name without `=`.
 
-**Fix.** Every folder of the path is now judged as a mark of deletion. A row that would be added below one is refused, unless `--ignore` names that column.
+**Fix.** Every folder of the path is now searched for a [plain mark](folder_of_a_jobs_settings_stops_ingest.md) of deletion. A row that would be added below one is refused, unless `--ignore` names that column.
 
 **Test.** `test_a_plain_folder_does_not_hide_a_mark_of_deletion` in `tests/connectors/test_text_files.py`.
 

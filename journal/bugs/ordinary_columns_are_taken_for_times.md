@@ -14,10 +14,10 @@
 
 **How it showed.** Each batch was judged by itself, so under a neutral name one value could stop a file's batch of one row. A frame's unnamed index of ten-digit ids was refused too.
 
-**Fix.** A batch of fewer than 1,000 rows is refused only if the column also looks like times together with the file's first 1,000. An unnamed index counts as ids, unless it has timestamps or dates.
+**Fix.** A batch of fewer than 1,000 rows is refused only if the column also looks like times together with the file's first 1,000.
 
-**Test.** `test_one_number_among_many_does_not_make_a_column_of_times`, and the tests before and after it.
+**Test.** `test_one_number_among_many_does_not_make_a_column_of_times`, and the test after it.
 
-**Cost.** Seconds since 1970 in an unnamed index are not noticed, as in 0.6.0.
+**Still open.** The index is still refused, since taking it for ids [made old edges new](unnamed_index_of_unix_times_is_taken_for_ids.md). `test_an_unnamed_index_of_large_numbers_has_ids` is expected to fail.
 
 **Options.** Judging only the first rows would miss times that begin later. A whole file or frame whose unused numbers all look like times is ambiguous, and is still refused.

@@ -52,9 +52,6 @@ def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_C
         b"Edges by src and dst and time\nsrc,dst\n1,2\n3,4\n",
         b"Follows\n1,2\n3,4\n",
         b"# source,target\n1,2\n3,4\n",
-        b"# buyer,listing\n1,2\n3,4\n",
-        b"# row,col\n1,2\n3,4\n",
-        b"# topic,author\n1,2\n3,4\n",
         b"# node1\tnode2\n1\t2\n3\t4\n",
         b'src,dst,note\n1,2,"Ann\n12, High St, Leeds"\n3,4,x\n',
         b"# my graph\n1 2\n3 4\n",
@@ -106,6 +103,9 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"# Ziel Quelle\n2 1\n", "comments leave in doubt"),
         (b"# destination,origin\n2,1\n", "comments leave in doubt"),
         (b"# target_id,user\n2,1\n", "comments leave in doubt"),
+        (b"# targetid,userid\n2,1\n", "comments leave in doubt"),
+        (b"# dstid,id\n2,1\n", "comments leave in doubt"),
+        (b"# receiver,sender\n2,1\n", "comments leave in doubt"),
         (b"# ToNodeId\tFromNodeId\n2\t1\n", "comments leave in doubt"),
         (b"# tonode,fromnode\n2,1\n", "comments leave in doubt"),
         (b"# node_to node_from\n2 1\n", "comments leave in doubt"),
@@ -162,12 +162,16 @@ def test_users_say_which_columns_mean_what(
     [
         b"# Undirected graph\n0 1\n0 2\n",
         b"% the karate club, 34 nodes\n0\t1\n0\t2\n",
-        b"# row,col\n0,1\n0,2\n",
         b"# from node, to node\n0,1\n0,2\n",
     ],
 )
 def test_a_commented_list_may_begin_with_the_edge_0_1(tmp_path: Path, content: bytes) -> None:
     assert read(tmp_path / "0.txt", content).dst.tolist() == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="the names may be in either order")
+def test_a_comment_of_two_names_in_order_stops_no_list(tmp_path: Path) -> None:
+    assert read(tmp_path / "0.csv", b"# buyer,listing\n1,2\n3,4\n").dst.tolist() == [2, 4]
 
 
 def test_small_ids_may_be_the_sums_of_those_above(tmp_path: Path) -> None:
@@ -270,7 +274,9 @@ def test_an_index_is_sorted_with_its_rows(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("content", [b"src,dst\n1,2\n3,4\n", LINES])
-@pytest.mark.parametrize("far", ["op=remove_edge", "op=1", "_change_type=delete", "deleted=true"])
+@pytest.mark.parametrize(
+    "far", ["op=remove_edge", "op=1", "_change_type=delete", "deleted=true", "Op=D", "is_active=0"]
+)
 def test_a_plain_folder_does_not_hide_a_mark_of_deletion(
     tmp_path: Path, far: str, content: bytes
 ) -> None:
@@ -278,6 +284,14 @@ def test_a_plain_folder_does_not_hide_a_mark_of_deletion(
     with pytest.raises(InvalidInput, match=f"{(name := far.partition('=')[0])} is"):
         read(folder / "0.txt", content)
     assert read(folder / "0.txt", None, ColumnChoices.of({}, [name])).op.tolist() == [0, 0]
+
+
+@pytest.mark.parametrize(
+    "far", ["remove_self_loops=True", "exclude_deleted=true", "op=export", "action=upsert"]
+)
+def test_a_distant_folder_of_settings_marks_no_deletion(tmp_path: Path, far: str) -> None:
+    (folder := tmp_path / far / "output").mkdir(parents=True)
+    assert read(folder / "0.csv", b"src,dst\n1,2\n3,4\n").op.tolist() == [0, 0]
 
 
 def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:

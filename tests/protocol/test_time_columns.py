@@ -262,11 +262,20 @@ def test_a_price_and_a_quantity_are_no_year_and_month() -> None:
     assert as_table(edges("price_cents", [1999]).append_column("quantity", [[1]])) == [NO_TIME]
 
 
-def test_an_unnamed_index_of_large_numbers_has_ids(tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="they may be Unix times")
+def test_an_unnamed_index_of_large_numbers_has_ids() -> None:
     frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_280_472_000, 1_380_472_001])
+    assert as_table(frame) == [NO_TIME] * 3
+
+
+def test_unix_times_in_an_unnamed_index_are_noticed(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_580_472_007, 1_580_472_100])
     frame.to_csv(path := tmp_path / "0.csv")
-    assert read(path, TIMED).time.tolist() == [NO_TIME] * 3
-    assert as_table(frame) == as_parquet(pa.table(frame), tmp_path) == [NO_TIME] * 3
+    with pytest.raises(InvalidInput, match="holds dates or times"):
+        read(path, TIMED)
+    for way_in in as_table, as_parquet:
+        with pytest.raises(InvalidInput, match="holds dates or times"):
+            way_in(pa.table(frame), tmp_path)
 
 
 @pytest.mark.parametrize("first", ["1500000000", "2020", "2020-01-31"])

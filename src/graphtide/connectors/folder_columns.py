@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.arrow import our_names, refuse_unused
-from graphtide.protocol.change_markers import refuse_marked
+from graphtide.protocol.change_markers import is_plain_marker, refuse_marked
 from graphtide.protocol.column_choices import ColumnChoices, ColumnUse
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput
@@ -166,7 +166,9 @@ def _marks_of_deletion(names: list[str], choices: ColumnChoices) -> dict[str, st
     marks = {}
     for column, text in (map(unquote, each.split("=", 1)) for each in names if "=" in each):
         op = OPS.get(_cell("op", text) or 0) if our_names([column]) == ["op"] else None
-        if op not in (Op.ADD_EDGE, Op.SET_FEATURES) and not choices.left_out([column]):
+        adds = op in (Op.ADD_EDGE, Op.SET_FEATURES)
+        may_delete = is_plain_marker(column, text) if op is None else not adds
+        if may_delete and not choices.left_out([column]):
             try:
                 refuse_marked({column: _cell(column, text)}, True, used=())
             except InvalidInput:  # only a row that adds something is refused for it

@@ -43,11 +43,12 @@ _FILLER = r"(is|was|has|row|record|edge|sys|meta|metadata|cdc|soft|flag|flg|ind|
 _COUNTS = re.compile(
     r"(.*_)?(n|num|number|count|total|rate|lines|days|deletions|can|may|allows?|\w{2,}able)(_.*)?"
 )
-_DELETION = re.compile(
-    r".*(delet|remov|tombston|retract|discarded|destroyed|purged|erased|trashed|archived).*"
-    rf"|({_FILLER}_)*(del|inactive|deactivated|revoked|unfollowed|unlinked)(_{_FILLER})*"
+_GONE = r"(delet|remov|tombston|retract|discarded|destroyed|purged|erased|trashed|archived)[a-z]*"
+_ONLY_DELETION = re.compile(
+    rf"({_FILLER}_)*({_GONE}|del|inactive|deactivated|revoked|unfollowed|unlinked)(_{_FILLER})*"
     r"|dbt_valid_to"
 )
+_DELETION = re.compile(rf".*{_GONE}.*|{_ONLY_DELETION.pattern}")
 _EXISTENCE = re.compile(  # `current` alone is in amperes
     rf"(?!current$)(({_FILLER}|fivetran)_?)*(active|current|alive|exists)(_{_FILLER})*"
 )
@@ -93,7 +94,7 @@ def words_of(name: str) -> list[str]:
 def rule_for(name: str, is_edge: bool = True) -> Rule | None:
     """For a column that is not used otherwise. A nested field's name has dots."""
     words = "_".join(words_of(name))
-    is_a_tools = name.startswith("_") or "$" in name
+    is_a_tools = _is_a_tools(name)
     if (_DELETION.fullmatch(words) and not _COUNTS.fullmatch(words)) or (
         is_a_tools and words in ("end_at", "valid_to")
     ):
@@ -143,6 +144,17 @@ def refuse_marked(row: Mapping[str, Any], is_edge: bool, used: Collection[str] =
             cell = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
             if bool(_compiled(rule).match(cell)) != rule.allows:
                 raise InvalidInput(complaint(name, cell))
+
+
+def is_plain_marker(name: str, cell: str) -> bool:
+    """Whether a mark is too plain to be a job's setting, as remove_loops=1 or op=export may be."""
+    words = "_".join(words_of(name))
+    is_a_flag = _ONLY_DELETION.fullmatch(words) or _EXISTENCE.fullmatch(words)
+    return _is_a_tools(name) or bool(is_a_flag or re.fullmatch(_DELETED_BRIEFLY, cell, re.I))
+
+
+def _is_a_tools(name: str) -> bool:
+    return name.startswith("_") or "$" in name
 
 
 @lru_cache

@@ -30,6 +30,7 @@ _DECIMAL_COMMA = re.compile(r"\s*[-+]?\d+(,\d+)?\s*")
 _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
 _YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
+_SURELY_SOURCE = re.compile(r"\W*(from|src|source)", re.I)
 _SOURCES = ("from", "src", "source", "origin", "quelle")
 _TARGETS = ("to", "dst", "dest", "destination", "target", "tgt", "sink", "ziel")
 _HOW_TO_SAY = (
@@ -267,18 +268,31 @@ def _is_heading(comment: _Line, first: _Line, choices: ColumnChoices) -> bool:
     return comment.shape == first.shape and (are_names or choices.names_a_key(comment.cells))
 
 
-def _has_source_last(comment: _Line, row: _Line) -> bool:
-    """Names that say nothing of direction, such as buyer and listing, leave the source first."""
-    if len(comment.cells) != 2 or len(row.cells) != 2:
+def _has_source_first(names: list[str]) -> bool:
+    """As in SNAP's FromNodeId and ToNodeId. Names such as node1 and node2 have no other order."""
+    are_alike = len({re.sub(r"[\d\s]", "", each) for each in names}) == 1
+    are_letters = "".join(map(str.strip, names)).lower() in ("uv", "ij")
+    return are_alike or are_letters or bool(_SURELY_SOURCE.match(names[0]))
+
+
+def _may_have_source_last(comment: _Line, row: _Line) -> bool:
+    """Any two words split at spaces, so there only their meaning shows a header."""
+    names = comment.cells
+    if len(names) != 2 or len(row.cells) != 2 or _has_source_first(names):
         return False
-    first, second = map(words_of, comment.cells)
-    if len(first) == len(second):
-        pairs = zip(first, second, strict=True)
-        if any(a.startswith(_TARGETS) and b.startswith(_SOURCES) for a, b in pairs):
-            return True
-    # One such word is not enough in what may be prose, such as "open source".
-    are_names = comment.separator != SPACES and all(len(x.split()) == 1 for x in comment.cells)
-    return are_names and bool(set(first) & set(_TARGETS) or set(second) & set(_SOURCES))
+    are_names = not comment.values and all(each.split() == [each] for each in names)
+    if are_names and comment.separator == row.separator != SPACES:
+        return True
+    if len(names[0].split()) != len(names[1].split()):
+        return False
+    first, second = map(words_of, names)
+    pairs = zip(first, second, strict=False)
+    if any(a.startswith(_TARGETS) and b.startswith(_SOURCES) for a, b in pairs):
+        return True
+    if comment.separator == SPACES:  # one such word may be prose, as in "open source"
+        return False
+    has_a_word = set(first) & set(_TARGETS) or set(second) & set(_SOURCES)
+    return bool(_SURELY_SOURCE.match(names[1]) or (has_a_word and len(names[0].split()) == 1))
 
 
 def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
@@ -305,7 +319,7 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
         return list(min(best))
     is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
     if choices.has_header is not False:
-        is_reversed |= any(_has_source_last(each, first) for each in _comments(texts))
+        is_reversed |= any(_may_have_source_last(each, first) for each in _comments(texts))
     if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"

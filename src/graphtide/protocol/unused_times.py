@@ -21,7 +21,6 @@ _OTHER_THINGS = re.compile(
     r"|invoice|session|account|user|buyer|seller|customer|listing|item|product"
     r"|price|amount|cost|total|cent|count|quantity|size|byte|title|name|description|address)s?"
 )
-_UNNAMED_INDEX = "__index_level_"
 _SCALES = ("micros", "nanos")  # of a price, as well as of a second
 _ANY_NUMBER = r"^\s*-?\d"
 _LARGE_NUMBER = r"^\s*(\d{8,}(\.\d*)?|\d(\.\d+)?e\+(0?[7-9]|1\d))\s*$"  # from 19700101 on
@@ -91,12 +90,11 @@ def _names_another_thing(name: str) -> bool:
 
 
 def _is_an_id(name: str) -> bool:
-    """A frame's unnamed index labels its rows. In a CSV file, it has no name at all."""
-    return words_of(name)[-1:] == ["id"] or name.startswith(_UNNAMED_INDEX) or not name
+    return words_of(name)[-1:] == ["id"]
 
 
 def complaint_about_time(name: str) -> str:
-    column = "the frame's index" if name.startswith(_UNNAMED_INDEX) else "the column"
+    column = "the frame's index" if name.startswith("__index_level_") else "the column"
     return (
         f"{column} {name} holds dates or times, but these edges have no time, so old ones "
         "would count as new. If it is theirs, name it time, and otherwise drop it. For a file, "
