@@ -4,16 +4,11 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Open, wholly or in part
 
-- [A damaged leader passed its loss on, and the cluster was called healthy](damaged_leader_spreads_its_loss_and_status_is_healthy.md).
-- [A rollout puts a category back if x is not stored (open)](rollout_puts_a_category_back_if_x_is_not_stored.md).
-- [A shutdown record can outlive a start by `trust-this-disk` (open)](record_outlives_a_trusted_start.md).
-- [A row that an earlier release set aside is still taken for added (open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
+- [A rollout put a category back if x is not stored (partly open)](rollout_puts_a_category_back_if_x_is_not_stored.md).
+- [A row that an earlier release set aside was taken for added (partly open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
 - [An undirected graph from 0.4.0 still missed reversed removals (partly open)](upgraded_undirected_graph_keeps_removed_edges.md).
-- [Debezium's times were misread after their column's precision changed (partly open)](debezium_time_column_changes_its_unit.md).
-- [A key that changed its unit passed in a topic of one partition](debezium_widened_key_passes_in_one_partition.md).
 - [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
-- [A shorter file is judged by its first 16 rows](shorter_file_that_begins_alike_is_refused.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
 - [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
@@ -22,7 +17,11 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
 - [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
 - [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
-- [Failed logins, with no token, stopped the log (fixed, with a limit)](strangers_exhaust_the_log_servers.md).
+- [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
+- [A row that outlived its vertex was mistaken for another](postgres_orphan_is_mistaken_for_an_equal_row.md).
+- [A row's own delete was refused after an update without its old row](postgres_own_delete_is_refused_after_an_update_without_its_old_row.md).
+- [A table that is sorted outside pandas gives features to other vertices](sorted_table_gives_features_to_other_vertices.md).
+- [Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
 - [A burst of refused writes filled the log's disks for good](refused_writes_fill_the_logs_disks_for_good.md).
@@ -30,10 +29,8 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
-- [Nearly full copies all stopped answering in the same window (partly open)](known_k22_full_copies_all_stop_answering.md).
-- [Additions are refused early while the only replica's worker is away (open)](known_k27_additions_refused_while_a_worker_is_away.md).
-- [With Ray's defaults, every node dies a minute after Ray's head is lost (open)](known_k31_ray_kills_nodes_without_its_head.md).
-- [IPv6 addresses keep log servers from starting (open)](ipv6_addresses_keep_log_servers_from_starting.md).
+- [Additions are refused early while the only replica's worker is away (fixed in part)](known_k27_additions_refused_while_a_worker_is_away.md).
+- [Trusting copies that lack batches does not resume writes (a limit)](trusting_short_copies_does_not_resume_writes.md).
 - [Debezium's edges stopped though nothing was lost (partly open)](debezium_stops_though_nothing_is_lost.md).
 - [One caller's `assuming` starved the other callers of its gateway](assuming_starves_other_callers_of_a_gateway.md).
 - [Roles with few rights stopped the PostgreSQL connector](postgres_roles_of_040_stop_it.md).
@@ -41,12 +38,59 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Ordinary columns were taken for times](ordinary_columns_are_taken_for_times.md).
 - [A large number in an unused column of an integer `x` is refused](unused_integer_column_stops_the_model.md).
 - [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
-- [On full cores, reads were marked and writes refused after a recovery (fixed in part)](trouble_after_recovery_on_full_cores.md).
-- [Trusting copies that lack batches does not resume writes (open)](trusting_short_copies_does_not_resume_writes.md).
+- [A removal that finds nothing is not always counted (open)](missed_removal_is_not_counted.md).
+- [A crowd of admins uses up the proxy's descriptors (open)](admins_overflow_exhausts_the_proxy.md).
+- [The lone tombstone of a real key with a 0 stops Debezium's connector (open)](debezium_lone_tombstone_of_a_real_key_0_stops_it.md).
+- [Deleted vertices make a PostgreSQL connector lag](postgres_deleted_vertices_make_the_connector_lag.md).
+- [A new sequencer forgets a crash loop (open)](new_sequencer_forgets_a_crash_loop.md).
+- [A restored cluster at first refuses an automatic pair from after its backup (open)](restored_cluster_refuses_sessions_begun_after_its_backup.md).
 
 ## Shown to have no fix
 
 - [With `latest`, a self loop that the example lists once is one arc](known_k14_a_loop_that_is_listed_once_is_one_arc.md).
+
+## Fixed since `a28b2471`
+
+- [A damaged leader passed its loss on, and the cluster was called healthy](damaged_leader_spreads_its_loss_and_status_is_healthy.md).
+- [A shutdown record could outlive a start by `trust-this-disk`](record_outlives_a_trusted_start.md).
+- [Debezium's times were misread after their column's precision changed](debezium_time_column_changes_its_unit.md).
+- [A key that changed its unit passed in a topic of one partition](debezium_widened_key_passes_in_one_partition.md).
+- [A shorter file was judged by its first 16 rows](shorter_file_that_begins_alike_is_refused.md).
+- [Nearly full copies all stopped answering in the same window](known_k22_full_copies_all_stop_answering.md).
+- [On full cores, reads were marked and writes refused after a recovery](trouble_after_recovery_on_full_cores.md).
+- [With Ray's defaults, every node died a minute after Ray's head was lost (fixed)](known_k31_ray_kills_nodes_without_its_head.md).
+- [IPv6 addresses kept log servers from starting (fixed)](ipv6_addresses_keep_log_servers_from_starting.md).
+- [A commented header with the target first reversed edges](commented_header_with_the_target_first_reverses_edges.md).
+- [Comments and chance sums stopped ordinary files](comments_and_chance_sums_stop_ordinary_files.md).
+- [`replay` still compiled after `graphtide compile`](compile_leaves_out_kernels_of_replay.md).
+- [A connector checked its mapping against the `keep` from before a rollout](connector_checks_the_keep_from_before_a_rollout.md).
+- [A connector's metrics refused the admin token (fixed)](connector_metrics_refuse_the_admin_token.md).
+- [A `trust-this-disk` made during the 315 s wait was kept for a later start](deferred_trust_outlives_its_start.md).
+- [An earlier rollout undid a later one](earlier_rollout_undoes_a_later_one.md).
+- [A folder named for a job's settings stopped ingest](folder_of_a_jobs_settings_stops_ingest.md).
+- [A child that a coroutine had forked got a `RuntimeError`](forked_coroutine_gets_runtime_error.md).
+- [Going back to the training of a backup was refused](going_back_to_a_backup_is_refused.md).
+- [Held room cut the backlog that an outage may have](held_room_cuts_the_backlog_of_an_outage.md).
+- [Removals below a plain subfolder were added](ingest_adds_removals_below_a_plain_subfolder.md).
+- [Blank text was taken for a time, so old edges counted as new](ingest_takes_blank_times_for_times.md).
+- [A log node with no room to mark a loss did not wait for room](inventory_fails_on_a_full_disk.md).
+- [A killed `up` left a serving cluster marked as stopped](killed_up_leaves_a_serving_cluster_marked_as_stopped.md).
+- [A later rollout gave way to an earlier one](later_rollout_gives_way_to_an_earlier_one.md).
+- [A rollout gave a vertex another's row, if more than x chose it](lookup_with_a_constant_takes_anothers_row.md).
+- [The manual's way to remove listed edges was refused without `keep`](manual_passes_times_without_keep.md).
+- [One caller's questions could take all of a worker's room for them](one_caller_holds_all_open_questions.md).
+- [A connector that lagged removed a moved vertex too early](postgres_lagging_connector_removes_a_moved_vertex_early.md).
+- [A later bad row undid a vertex's delete](postgres_later_bad_row_undoes_a_delete.md).
+- [A row that outlived its vertex took another row's edge](postgres_orphan_of_a_removed_vertex_takes_anothers_edge.md).
+- [Renaming the key of a table of edges stopped the connector](postgres_renamed_key_of_edges_stops_the_connector.md).
+- [A repeated rollout undid the writes since its handover](repeated_rollout_undoes_writes_since_its_handover.md).
+- [`replay` doubled an undirected list from a pipe](replay_doubles_an_undirected_list_from_a_pipe.md).
+- [A restored cluster took rows of a replaced table](restored_cluster_takes_rows_of_the_replaced_table.md).
+- [A rollout forgot the writes of its first seconds](rollout_behind_a_resize_overwrites_rows_written_meanwhile.md).
+- [A rollout that was killed in its last step was repeated in full](rollout_killed_in_its_last_step_is_repeated_in_full.md).
+- [On a shared disk, the third store held the room that writes needed](third_store_holds_the_room_that_writes_need.md).
+- [A record from just before a failover stayed in an idle log](unannounced_records_are_never_trimmed.md).
+- [An unnamed index of Unix times was taken for ids](unnamed_index_of_unix_times_is_taken_for_ids.md).
 
 ## Fixed since `161f4f5b`
 

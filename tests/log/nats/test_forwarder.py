@@ -85,3 +85,22 @@ def test_a_weaker_token_is_told_that_it_is_refused(cluster):
 
     with pytest.raises(Unauthorized):
         asyncio.run(log_in())
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=TimeoutError,
+    reason="journal/bugs/admins_overflow_exhausts_the_proxy.md",
+)
+def test_nearly_as_many_admins_get_in_as_a_process_has_descriptors(cluster):
+    """Last, since it lowers the proxy's limit for good."""
+    proxy = psutil.Process(cluster.processes[NODES[0], "proxy"].pid)
+    proxy.rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+
+    async def gather() -> None:
+        async with contextlib.AsyncExitStack() as admins:
+            for _ in range(DESCRIPTORS * 4 // 5):
+                admin = await asyncio.wait_for(connect(cluster.urls[:1], cluster.token), 5)
+                admins.push_async_callback(admin.close)
+
+    asyncio.run(gather())
