@@ -39,6 +39,10 @@ No benchmark was run on 0.8.0.
 - A new file reads the bookmarks of all files that share its first 2 updates (was 16). `replay` hashes undirected edges once more. Neither was timed.
 - As in 0.6.0, totals under 40 with an unknown label pass again.
 
+**Files, after their tester**
+
+- As in 0.7.0, `op=u/` or `user_deleted=true/` above a plain folder is passed over.
+
 **Ports, IPv6 and Ray**
 
 - Unless a cluster is on `127.0.0.1`, one thread of each log node forwards what workers and other servers exchange with its server. With three log nodes on one core and the log in memory, a small write's median went from 0.9 to 3.1 ms (1.2 to 2.4 ms with TLS), and CPU for each MB from 57 to 83 ms (62 to 71 ms). Each is one run. It has not been measured at the rated load, and the standard rig on `127.0.0.1` does not show it.
@@ -197,6 +201,11 @@ New:
 - `kind=3/` or `dt=2020-01-31/` above a plain folder is still passed over, as documented.
 - A shorter file of over 64 rows is still refused if only its last seventh differs. A shorter copy that was edited before that is now applied whole, as a longer edited copy always was.
 - A file that 0.7.0 or earlier ingested keeps its alias of 16 rows, and has no trail until it grows.
+
+**Files, after their tester**
+
+- By reading only: as in 0.7.0, `# receiver sender` and `# receiver, sender`, with a space, count as prose, so the first column is `src`.
+- Since f274b45b, totals under 40 with an unknown label become an edge. 0.7.0 refused them.
 
 **Ports, IPv6 and Ray**
 

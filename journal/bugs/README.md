@@ -40,6 +40,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
 - [A removal that finds nothing is not always counted (open)](missed_removal_is_not_counted.md).
 - [A crowd of admins uses up the proxy's descriptors (open)](admins_overflow_exhausts_the_proxy.md).
+- [Comments and chance sums stopped ordinary files](comments_and_chance_sums_stop_ordinary_files.md).
 - [The lone tombstone of a real key with a 0 stops Debezium's connector (open)](debezium_lone_tombstone_of_a_real_key_0_stops_it.md).
 - [Deleted vertices make a PostgreSQL connector lag](postgres_deleted_vertices_make_the_connector_lag.md).
 - [A new sequencer forgets a crash loop (open)](new_sequencer_forgets_a_crash_loop.md).
@@ -61,7 +62,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [With Ray's defaults, every node died a minute after Ray's head was lost (fixed)](known_k31_ray_kills_nodes_without_its_head.md).
 - [IPv6 addresses kept log servers from starting (fixed)](ipv6_addresses_keep_log_servers_from_starting.md).
 - [A commented header with the target first reversed edges](commented_header_with_the_target_first_reverses_edges.md).
-- [Comments and chance sums stopped ordinary files](comments_and_chance_sums_stop_ordinary_files.md).
 - [`replay` still compiled after `graphtide compile`](compile_leaves_out_kernels_of_replay.md).
 - [A connector checked its mapping against the `keep` from before a rollout](connector_checks_the_keep_from_before_a_rollout.md).
 - [A connector's metrics refused the admin token (fixed)](connector_metrics_refuse_the_admin_token.md).
