@@ -11,7 +11,10 @@ With commas, the comment must still name the columns. Sums under 40 are totals o
 
 **Test.** `test_a_commented_list_may_begin_with_the_edge_0_1` and `test_small_ids_may_be_the_sums_of_those_above`.
 
-**Cost.** As in 0.6.0, totals under 40 with an unknown label become an edge.
+## In 0.9.0
 
-**Still open.** `# buyer,listing` and `# row,col` are still refused. Nothing in a file tells them from `# receiver,sender`, and reading them all [reversed edges](commented_header_with_the_target_first_reverses_edges.md).
-`test_a_comment_of_two_names_in_order_stops_no_list` is expected to fail.
+The rule for sums under 40 [made an edge of totals](small_totals_with_an_unknown_label_become_an_edge.md), and is undone.
+
+`# buyer,listing` and `# row,col` stay refused, and that is now intended. Nothing in a file tells them from `# receiver,sender`, and the same names are refused as a plain header.
+[One rule](two_names_in_a_comment_pass_for_prose.md) covers all such comments, and the message says that `--no-header` reads the list as it is.
+`test_users_say_what_a_comment_of_two_names_is` replaces the expected failure.

@@ -4,7 +4,7 @@ import bz2
 import gzip
 import json
 import os
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -55,6 +55,10 @@ def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_C
         b"# node1\tnode2\n1\t2\n3\t4\n",
         b'src,dst,note\n1,2,"Ann\n12, High St, Leeds"\n3,4,x\n',
         b"# my graph\n1 2\n3 4\n",
+        b"# Karate club\n# Author: Jane Doe\n# Place: Stanford, CA\n1 2\n3 4\n",
+        b"# a comment\n# edge list\n# a b\n1 2\n3 4\n",
+        b"% sym unweighted\n% 2 4 4\n1 2\n3 4\n",
+        b"# Live Journal\n# FromNodeId\tToNodeId\n1\t2\n3\t4\n",
         b"# Downloaded from:\n# License: open source\n1 2\n3 4\n",
         b"# directed, unweighted\n# u,v\n1,2\n3,4\n",
         b"# edges, from our shop\n1,2\n3,4\n",
@@ -95,6 +99,9 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"1 2 # the first\n3 4\n5 6\n", "line 1 could be a title or a row"),
         (b"name,src,dst\na,1,2\nTotal,1,2\n", "totals"),
         (b"name,src,dst\na,1,2\nb,3,4\nSumme,4,6\n", "totals"),
+        (b"name,src,dst\na,1,2\nb,3,4\nGesamt,4,6\n", "totals"),
+        (b"name,src,dst\nq1,1,2\nq2,3,4\nAll of 2026,4,6\n", "totals"),
+        (b"name,src,dst\na,1,2\nb,3,4\n,4,6\n", "totals"),
         (b"name,src,dst\na,1,7\nb,3,4\nTotal,2,2\n", "totals"),
         (b"name,src,dst\na,5,7\nb,5,8\nc,6,8\nGrand Total,2,2\n", "totals"),
         (b"# target, source\n2,1\n", "comments leave in doubt"),
@@ -110,6 +117,8 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"# tonode,fromnode\n2,1\n", "comments leave in doubt"),
         (b"# node_to node_from\n2 1\n", "comments leave in doubt"),
         (b"0 1\n30 31\n", "could be a header or data"),
+        (b"receiver sender\n2,1\n4,3\n", "comments leave in doubt"),
+        (b"receiver,sender\n2 1\n4 3\n", "comments leave in doubt"),
         (b"# to from\n2 1\n", "comments leave in doubt"),
         (b"# follows, exported today\n0,1\n30,31\n", "could be a header or data"),
         (b"src;dst\n40;41\n42;43\n82;84\n", "totals"),
@@ -169,14 +178,51 @@ def test_a_commented_list_may_begin_with_the_edge_0_1(tmp_path: Path, content: b
     assert read(tmp_path / "0.txt", content).dst.tolist() == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="the names may be in either order")
-def test_a_comment_of_two_names_in_order_stops_no_list(tmp_path: Path) -> None:
-    assert read(tmp_path / "0.csv", b"# buyer,listing\n1,2\n3,4\n").dst.tolist() == [2, 4]
+@pytest.mark.parametrize("separator", [" ", "\t", ","])
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "buyer,listing",
+        "receiver sender",
+        "receiver, sender",
+        "Receiver, sender",
+        "Receiver Sender",
+        "receiver\tsender",
+        "receiver id,sender",
+        "receiving user, sending user",
+        "Columns: receiver sender",
+        "receiver sender\n# int64 int64\n\n# from Wikipedia",
+        "receiver, sender id",
+        "node2 node1",
+        "b a",
+        "target, list",
+        "Target source",
+        "target source\n# source target",
+    ],
+)
+def test_users_say_what_a_comment_of_two_names_is(
+    tmp_path: Path, comment: str, separator: str
+) -> None:
+    (path := tmp_path / "0.txt").write_text(f"# {comment}\n2{separator}1\n")
+    with pytest.raises(InvalidInput, match=r"comments leave in doubt.*--no-header"):
+        read(path)
+    assert read(path, None, ColumnChoices(has_header=False)).src.tolist() == [2]
+    assert read(path, None, ColumnChoices({"src": ["2"], "dst": ["1"]})).src.tolist() == [1]
 
 
-def test_small_ids_may_be_the_sums_of_those_above(tmp_path: Path) -> None:
-    content = b"name,src,dst\nann,1,2\nbob,2,3\ncarol,3,5\n"
-    assert read(tmp_path / "0.csv", content).dst.tolist() == [2, 3, 5]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is written as a title is")
+def test_two_names_with_one_capital_are_not_passed_over(tmp_path: Path) -> None:
+    with suppress(InvalidInput):
+        assert read(tmp_path / "0.txt", b"# Receiver sender\n2 1\n").src.tolist() == [1]
+
+
+@pytest.mark.parametrize(
+    "labels",
+    ["a,b,c", "order 8,order 9,order 10", "ann,bob,ann", "2026-01-30,2026-01-31,2026-02-01"],
+)
+def test_small_ids_may_be_the_sums_of_those_above(tmp_path: Path, labels: str) -> None:
+    content = "name,src,dst\n{},1,2\n{},2,3\n{},3,5\n".format(*labels.split(","))
+    assert read(tmp_path / "0.csv", content.encode()).dst.tolist() == [2, 3, 5]
 
 
 def test_a_first_row_of_values_is_no_header(tmp_path: Path) -> None:

@@ -13,8 +13,8 @@ from functools import partial
 from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
-from graphtide.protocol.change_markers import words_of
 from graphtide.protocol.column_choices import ColumnChoices
+from graphtide.protocol.column_order import Caption, may_have_source_last
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.time_texts import LIKE_A_DATE
 
@@ -30,9 +30,6 @@ _DECIMAL_COMMA = re.compile(r"\s*[-+]?\d+(,\d+)?\s*")
 _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
 _YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
-_SURELY_SOURCE = re.compile(r"\W*(from|src|source)", re.I)
-_SOURCES = ("from", "src", "source", "origin", "quelle")
-_TARGETS = ("to", "dst", "dest", "destination", "target", "tgt", "sink", "ziel")
 _HOW_TO_SAY = (
     "Say which with --header or --no-header, or for --graph with header = true or false in "
     "columns.toml"
@@ -268,33 +265,6 @@ def _is_heading(comment: _Line, first: _Line, choices: ColumnChoices) -> bool:
     return comment.shape == first.shape and (are_names or choices.names_a_key(comment.cells))
 
 
-def _has_source_first(names: list[str]) -> bool:
-    """As in SNAP's FromNodeId and ToNodeId. Names such as node1 and node2 have no other order."""
-    are_alike = len({re.sub(r"[\d\s]", "", each) for each in names}) == 1
-    are_letters = "".join(map(str.strip, names)).lower() in ("uv", "ij")
-    return are_alike or are_letters or bool(_SURELY_SOURCE.match(names[0]))
-
-
-def _may_have_source_last(comment: _Line, row: _Line) -> bool:
-    """Any two words split at spaces, so there only their meaning shows a header."""
-    names = comment.cells
-    if len(names) != 2 or len(row.cells) != 2 or _has_source_first(names):
-        return False
-    are_names = not comment.values and all(each.split() == [each] for each in names)
-    if are_names and comment.separator == row.separator != SPACES:
-        return True
-    if len(names[0].split()) != len(names[1].split()):
-        return False
-    first, second = map(words_of, names)
-    pairs = zip(first, second, strict=False)
-    if any(a.startswith(_TARGETS) and b.startswith(_SOURCES) for a, b in pairs):
-        return True
-    if comment.separator == SPACES:  # one such word may be prose, as in "open source"
-        return False
-    has_a_word = set(first) & set(_TARGETS) or set(second) & set(_SOURCES)
-    return bool(_SURELY_SOURCE.match(names[1]) or (has_a_word and len(names[0].split()) == 1))
-
-
 def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
     """R begins each row with its name in quotes, and gives that column no header."""
     is_short = bool(rows) and all(len(each.cells) == len(header.cells) + 1 for each in rows)
@@ -305,8 +275,18 @@ def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
 
 def _comments(texts: list[str]) -> Iterator[_Line]:
     """Without their marks, and any label such as "Columns:"."""
-    for text in filter(is_comment, texts):
-        yield _split([text.rpartition(": ")[2].lstrip("#% \t")], 0)
+    return (_labelled(text)[1] for text in filter(is_comment, texts))
+
+
+def _labelled(text: str) -> tuple[str, _Line]:
+    label, _, rest = text.rpartition(": ")
+    return label, _split([rest.lstrip("#% \t")], 0)
+
+
+def _captions(texts: list[str]) -> Iterator[Caption]:
+    for label, line in map(_labelled, texts):
+        if len(line.cells) == len(line.filled) == 2 and not line.values:
+            yield Caption(label, line.cells[0], line.cells[1], line.separator == SPACES)
 
 
 def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) -> list[str]:
@@ -318,11 +298,12 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
     if len(best) == 1 and (most > 1 or choices.sources or "src" in map(str.lower, min(best))):
         return list(min(best))
     is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
-    if choices.has_header is not False:
-        is_reversed |= any(_may_have_source_last(each, first) for each in _comments(texts))
+    if choices.has_header is not False and len(first.cells) == 2:
+        is_reversed |= may_have_source_last(_captions(texts))
     if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"
-            ", or by number, as in --column src=1 --column dst=2"
+            ", or by number, as in --column src=1 --column dst=2. If no comment or title is a "
+            "header, give --no-header, or for --graph header = false in columns.toml"
         )
     return []

@@ -39,13 +39,19 @@ def without_totals(
         is_total = rows > 1 and (not ids or is_alone or has_subtotals or are_totals.all())
     else:
         is_sum = len(ids) > 1 and rows > 2 and (sums == 2 * last).all()
-        is_total = is_sum and last.min() >= _LEAST_SUM
+        is_total = is_sum and (last.min() >= _LEAST_SUM or _stands_out(own, others))
     if is_total:
         raise InvalidInput(
             "its last row looks like the totals of the others: remove it. If it is a row like "
             "them, let another come last"
         )
     yield held
+
+
+def _stands_out(label: bytes, others: list[bytes]) -> bool:
+    """Whether it may say "total" in any language. Letters and numbers only count the rows."""
+    own, *words = (re.sub(rb"\d", b"", each) for each in (label, *others))
+    return label not in others if not label else len(own) > 2 and own not in words
 
 
 def _sums(table: pa.Table, names: Sequence[str]) -> np.ndarray:
