@@ -4,7 +4,8 @@ import asyncio
 import gzip
 import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -32,6 +33,7 @@ from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.tokens import Role
 from tests.connectors.following import restored_from
 from tests.connectors.test_ingest import NOTHING, ingest, ingest_here, start
+from tests.connectors.test_text_files import piped
 from tests.e2e.rig import WIDTH, Rig, open_rig
 from tests.e2e.test_times import HOUR, now, timed_rig, times_at
 
@@ -318,6 +320,42 @@ def test_a_stream_stops_before_the_line_that_makes_it_a_list_both_ways(rig: Rig)
     with os.fdopen(reading), pytest.raises(InvalidInput, match=r"line 2: .*listed both ways"):
         asyncio.run(run())
     assert targets(rig, src) == [dst]
+
+
+@pytest.mark.parametrize(
+    "forms", ["pipe pipe", "file pipe", "pipe file", "json json", "stream stream"]
+)
+def test_pipes_and_files_are_judged_together_for_edges_both_ways(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, forms: str
+) -> None:
+    async def undirected(_, schema: Schema) -> Schema:
+        return schema._replace(undirected_kinds=tuple(range(KINDS)))
+
+    def given(form: str, src: int, dst: int) -> Path:
+        if form == "file":
+            return append(tmp_path / "0.csv", f"{src},{dst}\n")
+        line = f"{src},{dst}" if form == "pipe" else f'{{"src": {src}, "dst": {dst}}}'
+        return stack.enter_context(piped(f"{line}\n"))
+
+    monkeypatch.setattr("graphtide.connectors.ingest.with_served_tables", undirected)
+    if "stream" in forms:
+        monkeypatch.setattr("graphtide.connectors.files._JsonLines.whole", lambda _: None)
+    (first, second), src, dst = forms.split(), next(VERTICES), next(VERTICES)
+    with ExitStack() as stack:
+        assert "listed both ways" in as_admin(rig, given(first, src, dst), given(second, dst, src))
+    assert targets(rig, src) == [dst] * (second != "file")
+
+
+def test_a_pattern_means_the_same_columns_in_every_pipe(rig: Rig) -> None:
+    src, numbers = next(VERTICES), range(1, WIDTH + 1)
+
+    def table(order: Sequence[int]) -> str:
+        return f"id {' '.join(f'f{chr(96 + x)}' for x in order)}\n{src} {' '.join(map(str, order))}"
+
+    with piped(table(numbers)) as first, piped(table(numbers[::-1])) as second:
+        assert "Ingested 2 rows" in as_admin(rig, first, second, "--column", "features=f*")
+    stored = rig.client.features([src], at_least=rig.client.write(NOTHING))
+    assert stored.features.tolist() == [[*numbers]]
 
 
 def test_a_last_lines_removal_takes_the_next_copy_if_another_writer_took_the_oldest(

@@ -4,7 +4,8 @@ import bz2
 import gzip
 import json
 import os
-from contextlib import nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ import pytest
 
 from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
 from graphtide.connectors.replay.events import merged
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, Schema
@@ -32,6 +34,15 @@ def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_C
         while not source.is_ended:
             rows = source.fill(10**6)
         return source.peek(rows, SCHEMA)
+
+
+@contextmanager
+def piped(text: str) -> Iterator[Path]:
+    reading, writing = os.pipe()
+    os.write(writing, text.encode())
+    os.close(writing)
+    with os.fdopen(reading):
+        yield Path(f"/dev/fd/{reading}")
 
 
 @pytest.mark.parametrize(
@@ -374,7 +385,7 @@ def test_a_piped_list_is_checked_for_edges_both_ways_and_can_still_be_read() -> 
     os.close(writing)
     with os.fdopen(reading), open_input(Path(f"/dev/fd/{reading}")) as source:
         with pytest.raises(InvalidInput, match="listed both ways"):
-            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
+            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))), {})
         assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 2]
 
 
@@ -395,6 +406,14 @@ def test_replay_judges_a_pipe_together_with_its_files(tmp_path: Path, op: str) -
         list(events)
 
 
+def test_replay_gives_a_pattern_the_same_columns_in_every_pipe() -> None:
+    choices = ColumnChoices.of({"features": ["f*"]}, [], True)
+    texts = "id,at,fa,fb\n1,2026-01-30,1,2\n", "id,at,fb,fa\n2,2026-01-31,2,1\n"
+    with piped(texts[0]) as first, piped(texts[1]) as second:
+        events = Batches.join(list(merged([first, second], SCHEMA, choices)))
+    assert events.updates.features.tolist() == [[1, 2], [1, 2]]
+
+
 def test_piped_json_lines_that_come_at_once_are_checked_for_edges_both_ways() -> None:
     reading, writing = os.pipe()
     os.write(writing, LINES + b'{"src": 2, "dst": 1}\n{"src": 4, "dst": 3}\n')
@@ -403,7 +422,7 @@ def test_piped_json_lines_that_come_at_once_are_checked_for_edges_both_ways() ->
         while not source.is_ended:
             source.fill(10)
         with pytest.raises(InvalidInput, match="listed both ways"):
-            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
+            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))), {})
         assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 3, 2, 4]
 
 

@@ -275,6 +275,7 @@ async def _ingest_all(
 ) -> None:
     from graphtide.connectors.copies import refuse_copy, refuse_loaded
     from graphtide.connectors.files import (
+        choices_after,
         open_input,
         refuse_mirrored,
         refuse_mirrored_pipe,
@@ -287,7 +288,7 @@ async def _ingest_all(
 
     schema = ingester.schema
     choices = await asyncio.to_thread(settled_choices, files, schema, choices.for_schema(schema))
-    await asyncio.to_thread(refuse_mirrored, files, schema, choices)
+    ingester.balances = await asyncio.to_thread(refuse_mirrored, files, schema, choices)
     loaded = await read_loaded(Registry(ingester.log))
     written = cache(files_being_written)
     began_s, printer = time.monotonic(), UsePrinter()
@@ -303,7 +304,9 @@ async def _ingest_all(
         with open_input(path, choices) as source:
             use = source.use()
             if not path.is_file():
-                await asyncio.to_thread(refuse_mirrored_pipe, source, schema)
+                ingester.balances = await asyncio.to_thread(
+                    refuse_mirrored_pipe, source, schema, ingester.balances
+                )
             name = _input_name(path, writer)
             is_meant = writer is not None  # even if it is a copy
             with finished_bytes(path, source, written) as size_bytes:
@@ -313,3 +316,5 @@ async def _ingest_all(
                 if name and path.is_file():
                     await refuse_copy(ingester, path, name, choices, is_meant, size_bytes)
                 await ingester.ingest(finished, name, on_progress)
+            if not path.is_file():
+                choices = choices_after(source)

@@ -157,13 +157,18 @@ def settled_choices(paths: Iterable[Path], schema: Schema, choices: ColumnChoice
         with suppress(InvalidInput), open_input(path, choices) as source:
             if source.use() is None:
                 source.peek(min(source.fill(_SETTLING_LINES), _SETTLING_LINES), schema)
-            choices = source.choices._replace(given_elsewhere=())
+            choices = choices_after(source)
     return choices
+
+
+def choices_after(source: InputBuffer) -> ColumnChoices:
+    """Those by which the later inputs of its data set are read as it has been."""
+    return source.choices._replace(given_elsewhere=())
 
 
 def refuse_mirrored(
     paths: Iterable[Path], schema: Schema, choices: ColumnChoices = NO_CHOICES
-) -> None:
+) -> mirrors.Balances:
     """Raise `InvalidInput` if these files together list an undirected relation both ways.
 
     `--graph` folds such a list. Here a row is applied before the next file is seen, and a later
@@ -174,16 +179,20 @@ def refuse_mirrored(
         with suppress(InvalidInput), open_input(path, choices) as source:
             balances = mirrors.total(balances, _balances(source, schema))
     refuse_balanced(balances, schema)
+    return balances
 
 
-def refuse_mirrored_pipe(source: InputBuffer, schema: Schema) -> None:
-    """Likewise for a pipe, unless it `is_streamed` even after this."""
-    if not schema.undirected_kinds:
-        return
-    if isinstance(source, _Table):
-        refuse_balanced(_balances(_Table(source.name, source.file, source.folder), schema), schema)
-    elif isinstance(source, _JsonLines) and (whole := source.whole()):
-        refuse_balanced(_balances(whole, schema), schema)
+def refuse_mirrored_pipe(
+    source: InputBuffer, schema: Schema, others: mirrors.Balances
+) -> mirrors.Balances:
+    """Likewise for a pipe and the `others`, unless it `is_streamed` even after this."""
+    own: mirrors.Balances = {}
+    if schema.undirected_kinds and isinstance(source, _Table):
+        own = _balances(_Table(source.name, source.file, source.folder), schema)
+    elif schema.undirected_kinds and isinstance(source, _JsonLines) and (whole := source.whole()):
+        own = _balances(whole, schema)
+    refuse_balanced(own, schema, others)
+    return mirrors.total(own, others)
 
 
 def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
@@ -197,7 +206,12 @@ def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
     return {} if source.is_literal else balances
 
 
-def refuse_balanced(balances: mirrors.Balances, schema: Schema) -> None:
+def refuse_balanced(
+    balances: mirrors.Balances, schema: Schema, others: mirrors.Balances | None = None
+) -> None:
+    """Of an input by itself, and together with the `others` of its command."""
+    if balances and others:
+        refuse_balanced(mirrors.total(balances, others), schema)
     if reason := mirrors.doubt_about(balances, schema):
         raise InvalidInput(reason)
     for relation in mirrors.mirrored(balances):

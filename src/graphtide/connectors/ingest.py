@@ -91,7 +91,7 @@ class _Reading:
         self.source = source
         self.schema = schema
         self.taken = Prefix.empty(schema)
-        self._balances: mirrors.Balances = {}
+        self.balances: mirrors.Balances = {}  # of a stream's rows so far
 
     async def gather(self, least: int, most: int) -> int:
         """How many rows to take next. Fewer than `least` only at the end of the input."""
@@ -110,12 +110,14 @@ class _Reading:
     def drop(self, rows: int, batch: Batch) -> None:
         """Go past the rows that this batch was peeked from."""
         self.source.drop(rows)
-        self.taken, self._balances = self.taken_with(batch), self._balances_with(batch)
+        self.taken, self.balances = self.taken_with(batch), self._balances_with(batch)
 
-    def refuse_mirrored(self, peeked: Batch) -> None:
+    def refuse_mirrored(self, peeked: Batch, others: mirrors.Balances) -> None:
         """A stream cannot be judged whole, so it stops once its rows so far would be refused."""
         try:
-            refuse_balanced(self._balances_with(peeked) if len(peeked.op) else {}, self.schema)
+            refuse_balanced(
+                self._balances_with(peeked) if len(peeked.op) else {}, self.schema, others
+            )
         except InvalidInput as error:
             reason = f"{error}. Only the lines before this one were applied"
             raise self.source.complaint(0, reason) from error
@@ -129,7 +131,7 @@ class _Reading:
     def _balances_with(self, batch: Batch) -> mirrors.Balances:
         if self.source.is_literal or not self.source.is_streamed:
             return {}
-        return mirrors.total(self._balances, mirrors.balances_of(batch, self.schema))
+        return mirrors.total(self.balances, mirrors.balances_of(batch, self.schema))
 
 
 class _Part(NamedTuple):
@@ -185,6 +187,7 @@ class Ingester:
         self._stored = stored
         self.schema = schema
         self.tally = Tally()
+        self.balances: mirrors.Balances = {}  # of the command's files, and its pipes so far
         self._sender = Sender(
             log, KnownTables(schema), min(batch_rows, most_updates(schema)), rows_per_s
         )
@@ -203,7 +206,7 @@ class Ingester:
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
             part = await self._within_room(reading, last, rows)
-            reading.refuse_mirrored(part.batch)
+            reading.refuse_mirrored(part.batch, self.balances)
             await self._require_near_times(source, part)
             await self._sender.pace(part.bookmark.rows)
             if writer:
@@ -212,6 +215,7 @@ class Ingester:
             last = await self._apply(reading, writer, part)
             self.tally.rows += last.rows
             on_progress()
+        self.balances = mirrors.total(self.balances, reading.balances)
         self.tally.position = self._sender.position
 
     async def has_begun(self, writer: str) -> bool:

@@ -6,13 +6,14 @@ is open only while its times are current, so there may be any number of them.
 
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
 
 import numpy as np
 
 from graphtide.cluster.loading import mirrors
-from graphtide.connectors.files import InputBuffer, open_input, refuse_balanced
+from graphtide.connectors.files import InputBuffer, choices_after, open_input, refuse_balanced
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.column_choices import ColumnChoices
@@ -30,7 +31,8 @@ def merged(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> Ite
 
     A pipe can be read only once, so a list that has its edges both ways is refused at its end.
     """
-    every = [_File(path, schema, choices) for path in paths]
+    shared = _SharedChoices(choices)
+    every = [_File(path, schema, shared) for path in paths]
     files, count = every, 0
     while files := [each for each in files if not each.is_ended]:
         last = min(files, key=lambda each: each.horizon)  # of several, the first
@@ -47,16 +49,23 @@ def merged(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> Ite
     refuse_balanced(reduce(mirrors.total, (each.balances for each in every), {}), schema)
 
 
+@dataclass
+class _SharedChoices:
+    """Files have settled them beforehand, and a pipe does so once it is read."""
+
+    choices: ColumnChoices
+
+
 class _File:
     """None of its events that are yet to be read is earlier than its `horizon`."""
 
-    def __init__(self, path: Path, schema: Schema, choices: ColumnChoices) -> None:
+    def __init__(self, path: Path, schema: Schema, shared: _SharedChoices) -> None:
         self.held: Batches | None = None
         self.balances: mirrors.Balances = {}  # once it has ended
         self.horizon, self.is_ended = MIN_TIME, False
-        self._unread = _runs(path, schema, choices, min(_ROWS_AT_ONCE, most_updates(schema)))
+        self._unread = _runs(path, schema, shared, min(_ROWS_AT_ONCE, most_updates(schema)))
         if path.is_file():
-            with closing(_runs(path, schema, choices, 1)) as runs:
+            with closing(_runs(path, schema, shared, 1)) as runs:
                 self.horizon = next((int(run.clocks[0]) for run in runs), MIN_TIME)
 
     def read(self) -> None:
@@ -75,10 +84,10 @@ class _File:
 
 
 def _runs(
-    path: Path, schema: Schema, choices: ColumnChoices, size: int
+    path: Path, schema: Schema, shared: _SharedChoices, size: int
 ) -> Generator[Batches, None, mirrors.Balances]:
     balances: mirrors.Balances = {}
-    with open_input(path, choices) as source:
+    with open_input(path, shared.choices) as source:
         last = MIN_TIME
         while (rows := min(source.fill(size), size)) or not source.is_ended:
             if rows and len((batch := source.peek(rows, schema)).op):
@@ -88,6 +97,8 @@ def _runs(
                     raise source.complaint(bad.row, bad.reason) from bad
                 except InvalidInput as error:
                     raise InvalidInput(f"{source.name}: {error}") from error
+                if last == MIN_TIME and not path.is_file():
+                    shared.choices = choices_after(source)
                 yield Batches.singly(batch, 1, at, schema)
                 last = int(at[-1])
                 if schema.undirected_kinds and not source.is_literal:
