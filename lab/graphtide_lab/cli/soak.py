@@ -14,6 +14,7 @@ HALF_THE_RATED_LOAD = "100k"
 def soak(
     shares: bench.Shares = 8,
     workers: Annotated[int, typer.Option(min=1, help="The first is only ever paused.")] = 2,
+    replicas: bench.Replicas = 1,
     cores: bench.Cores = None,
     rate: Annotated[str, typer.Option(help=f"Updates. {bench.RATE_HELP}")] = HALF_THE_RATED_LOAD,
     read_rate: bench.ReadRate = "1x",
@@ -38,7 +39,7 @@ def soak(
     scenario = bench.scenario_of(
         workload, shares, workers, rate, read_rate, faults * every, seed, 16, scale
     )
-    rig = plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)
+    rig = plan_rig(scenario, replicas, cpus=parsing.cpus(cpus), cores=cores)
     console = Console(highlight=False)
     console.print(report.describe(scenario, rig))
     with report.live_view(scenario) as view:

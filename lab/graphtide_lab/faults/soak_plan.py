@@ -23,7 +23,7 @@ def period_starts(scenario: Scenario, period_s: int) -> range:
     return range(first, first + int(scenario.seconds) // period_s * period_s, period_s)
 
 
-def draw_faults(scenario: Scenario, period_s: int) -> list[Fault]:
+def draw_faults(scenario: Scenario, period_s: int, replicas: int = 1) -> list[Fault]:
     rng, shape = random.Random(scenario.market.seed), Shape(workers=scenario.workers)
     veterans = frozenset({shape.log_names()[0], next(iter(shape.assignments()))})
     return [
@@ -32,7 +32,7 @@ def draw_faults(scenario: Scenario, period_s: int) -> list[Fault]:
             blow,
             at_second=round(start + rng.uniform(0, _LATEST_START) * period_s, 1),
             down_seconds=round(rng.uniform(0.1, 1) * _LONGEST_DOWN * period_s, 1),
-            worker=rng.randrange(scenario.workers),
+            worker=rng.randrange(scenario.workers * replicas),
             only_paused=veterans,
         )
         for start, (victim, blow) in zip(

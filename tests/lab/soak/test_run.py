@@ -20,6 +20,12 @@ def test_an_hour_has_a_fault_early_in_every_minute_and_every_blow_for_every_vict
     assert {fault.only_paused for fault in faults} == {frozenset({"log-0", "worker-0"})}
 
 
+def test_each_whole_copy_gets_faults():
+    one_worker = Scenario(Workload.STEADY, Marketplace(8, 5), 1, 1, 1, 1_800, 0)
+    faults = draw_faults(one_worker, 60, replicas=2)
+    assert {fault.worker for fault in faults if fault.victim is Victim.WORKER} == {0, 1}
+
+
 def test_a_small_soak_is_right_and_has_a_record_of_each_period(tmp_path):
     figures = tmp_path / "soak.json"
     small = "--shares 2 --scale 0.02 --rate 1x --read-rate 10k --faults 2 --every 8 --seed 58"

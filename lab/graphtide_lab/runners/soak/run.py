@@ -37,7 +37,8 @@ class Outcome(msgspec.Struct):
 def run(
     scenario: Scenario, rig: Rig, period_s: int, watcher: Watcher, keep_in: Path | None
 ) -> Outcome:
-    evidence = gather_evidence(scenario, rig, watcher, draw_faults(scenario, period_s), keep_in)
+    faults = draw_faults(scenario, period_s, rig.replicas)
+    evidence = gather_evidence(scenario, rig, watcher, faults, keep_in)
     live, final = check_answers(scenario, evidence, watcher)
     watcher.doing("judging the record")
     recording, meter = evidence.recording, evidence.meter
