@@ -170,7 +170,7 @@ This is what their authors changed.
 | lead | verdict |
 |---|---|
 | Arrow record with no known column; changed key columns with `--dead-letter`; `accept_loss` excusing retention | Fixed earlier. Their tests pass. |
-| MySQL's cascade; an expired made-up tombstone; K8's statements | The topic has no trace. The mapping must state them, as issue 53 asks. |
+| MySQL's cascade; an expired made-up tombstone; K8's statements | The topic has no trace. The mapping must state them. |
 | Unknown keys under `no_data`, after a gap, or in an incremental snapshot | The change of unit is fixed above. |
 | A marker that a publication's list leaves out | Ruled out for updates on a real PostgreSQL: with `REPLICA IDENTITY FULL` it refuses every update of that table. A row inserted as marked is applied until the next connection. |
 | A marker added with a default | By reading, the graph still equals the table. |
