@@ -34,12 +34,14 @@ from graphtide.protocol.updates import check
 
 COUNT = 12
 IDS = np.arange(COUNT)
+LISTED = {}  # the categories in each file that was exported, by its conventions
 
 
 @pytest.fixture(autouse=True)
 def _in_a_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     torch.manual_seed(0)
+    LISTED.clear()
 
 
 class Model(torch.nn.Module):
@@ -126,7 +128,9 @@ def test_a_column_beyond_the_limit_does_not_keep_a_model_from_being_exported():
 def exported(model, data):
     graphtide.export(model, "model", data)
     graphtide.save_graph(data, "graph")
-    return load_model(Path("model").read_bytes()).schema
+    schema = load_model(content := Path("model").read_bytes()).schema
+    LISTED[schema.conventions] = read_program(content).categories
+    return schema
 
 
 def of_0_4_0(*parts, tables=None):
@@ -145,7 +149,8 @@ def of_0_4_0(*parts, tables=None):
 def rolled_out(new, old, *stored, is_checked=True):
     """The features that were stored in these parts, once the saved graph has been rolled out."""
     require_same_graph(new, as_read_by(old, old))
-    rows = TableRows(Path("graph"), new, old.conventions, is_checked=is_checked)
+    categories = LISTED.get(old.conventions, ()), LISTED.get(new.conventions, ())
+    rows = TableRows(Path("graph"), new, old.conventions, categories, is_checked=is_checked)
     empty = check(Updates(Op.ADD_EDGE, [0], [0]), new)
     given = route(next(rows.batches(), empty), 1, widths=Widths.of(new))[0]
     features = np.hstack(stored).astype(np.float32)
@@ -275,22 +280,83 @@ def test_a_file_of_today_says_if_x_does_not_choose_the_rows_that_vertices_share(
     assert np.array_equal(rolled_out(new, new, *written), np.hstack(written))
 
 
-@pytest.mark.parametrize("is_the_file_old", [False, True])
-def test_a_rollout_stops_if_categories_that_are_not_stored_differ(is_the_file_old):
+OTHER_CATEGORY = "is not known to be of the category"
+UNSTORED = CHOSEN | {
+    "by a bag": lambda m, x: torch.nn.functional.embedding_bag(x, m.table.weight, mode="max")
+}
+
+
+def test_a_rollout_stops_if_categories_that_are_not_stored_differ():
     first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
     data = example()
     data.x[:, 0] = torch.arange(COUNT) % 3
     old, new = exported(first, data), exported(second, data)
-    if is_the_file_old:
-        new = new._replace(conventions=tuple(x for x in new.conventions if x[0] != "lookups"))
     stored, saved = first.rows[data.x[:, 0]], second.rows[data.x[:, 0]]
     stored[5] = 0
     assert np.array_equal(rolled_out(new, old, stored), saved)
     for category in (1, 9):
         stored[0] = first.rows[category]
-        with pytest.raises(InvalidInput, match=r"vertex 0 and vertex \d+ share a row"):
+        with pytest.raises(InvalidInput, match=f"vertex 0 {OTHER_CATEGORY}.*last written"):
             rolled_out(new, old, stored)
     assert np.array_equal(rolled_out(new, old, stored, is_checked=False), saved)
+
+
+@pytest.mark.parametrize("rows", UNSTORED.values(), ids=UNSTORED)
+def test_so_it_does_if_the_same_vertices_still_share_rows(rows):
+    first, second = (Model(lambda m, x: [rows(m, x)]) for _ in range(2))
+    data = example()
+    data.x[:] = torch.arange(COUNT)[:, None] % 2
+    old, new = exported(first, data), exported(second, data)
+    stored = rows(first, written := 1 - data.x).detach()
+    with pytest.raises(InvalidInput, match=OTHER_CATEGORY):
+        rolled_out(new, old, stored)
+    new = exported(second, Data(written, data.edge_index))
+    assert np.array_equal(rolled_out(new, old, stored), rows(second, written).detach())
+
+
+@pytest.mark.parametrize("padding", [None, 0])
+def test_a_category_that_no_vertex_had_in_the_last_training_is_kept(padding):
+    first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
+    second.table, data = torch.nn.Embedding(COUNT, 4, padding), example()
+    data.x[:, 0] = torch.arange(COUNT) % 3
+    old, new = exported(first, data), exported(second, data)
+    data.x[::3, 0] = 9
+    with pytest.raises(InvalidInput, match=OTHER_CATEGORY):
+        rolled_out(new, old, stored := first.rows[data.x[:, 0]])
+    assert np.array_equal(
+        rolled_out(exported(second, data), old, stored), second.rows[data.x[:, 0]]
+    )
+
+
+def test_a_category_beside_x_is_compared_too():
+    class ByCountry(Model):
+        def forward(self, x, edge_index, country):
+            return self.conv(torch.cat([x, self.table(country)], dim=1), edge_index)
+
+    first, second, data = ByCountry(None), ByCountry(None), example(torch.float32)
+    data.country = torch.arange(COUNT) % 3
+    old, new = exported(first, data), exported(second, data)
+    found = rolled_out(new, old, data.x + 1, first.rows[data.country])
+    assert np.array_equal(found, np.hstack([data.x + 1, second.rows[data.country]]))
+    with pytest.raises(InvalidInput, match=OTHER_CATEGORY):
+        rolled_out(new, old, data.x, first.rows[data.country + 1])
+
+
+@pytest.mark.parametrize(
+    ("unlisted", "is_of_0_7_0"), [([0], False), ([1], False), ([0, 1], False), ([0, 1], True)]
+)
+def test_a_file_that_lists_no_categories_must_be_exported_again(unlisted, is_of_0_7_0):
+    first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
+    old, new = both = exported(first, data := example()), exported(second, data)
+    for each in unlisted:
+        del LISTED[both[each].conventions]
+    if is_of_0_7_0:
+        new = new._replace(conventions=tuple(x for x in new.conventions if x[0] != "lookups"))
+    stored, saved = first.rows[data.x[:, 0]], second.rows[data.x[:, 0]]
+    with pytest.raises(InvalidInput, match="Export that model again"):
+        rolled_out(new, old, stored)
+    assert np.array_equal(rolled_out(new, old, stored, is_checked=False), saved)
+    assert np.array_equal(rolled_out(new, new, saved), saved)
 
 
 def test_each_field_that_is_not_stored_is_compared_by_itself():
@@ -305,7 +371,7 @@ def test_each_field_that_is_not_stored_is_compared_by_itself():
     stored[:3, :4] = 0.5  # such as a mean for new vertices, in place of rows of their own
     assert np.array_equal(rolled_out(new, old, stored), rows(second, data.x).detach())
     stored[0, 4:] = stored[1, 4:]
-    with pytest.raises(InvalidInput, match="share a row"):
+    with pytest.raises(InvalidInput, match=OTHER_CATEGORY):
         rolled_out(new, old, stored)
 
 
@@ -332,18 +398,6 @@ def test_a_row_that_x_does_not_choose_alone_is_not_taken_from_another_vertex():
     old, new = exported(first, data := example()), exported(second, data)
     with pytest.raises(InvalidInput, match="has no one row for it"):
         rolled_out(new, old, written := data.x.roll(1, 0), rows(first, written).detach())
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/rollout_puts_a_category_back_if_x_is_not_stored.md",
-)
-def test_a_category_that_was_written_to_all_of_another_is_kept_though_x_is_not_stored():
-    first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
-    old, new = exported(first, data := example()), exported(second, data)
-    written = torch.where(data.x[:, 0] == data.x[0, 0], 9, data.x[:, 0])
-    assert np.array_equal(rolled_out(new, old, first.rows[written]), second.rows[written])
 
 
 def test_the_new_model_may_choose_by_another_column():

@@ -290,9 +290,9 @@ class _Replacement:
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
         elif self._tables is None:
-            await tables.read(
-                partial(TableRows, wish.graph, model.schema, held, is_checked=wish.is_checked)
-            )
+            categories = read_program(stored).categories, read_program(wish.model).categories
+            given = wish.graph, model.schema, held, categories
+            await tables.read(partial(TableRows, *given, is_checked=wish.is_checked))
         if wish.graph or (model.schema.removals and not schema.removals):
             if design.workers != serving.workers:  # the graph is copied partition by partition
                 self._resizes_first = True

@@ -17,7 +17,7 @@ Replicas whose removals find other edges than the old ones' begin from such a co
 import asyncio
 import secrets
 import tempfile
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import accumulate, chain, pairwise
 from pathlib import Path
@@ -32,8 +32,8 @@ from graphtide.cluster.chosen_rows import ChosenRows, may_be_chosen
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
-from graphtide.cluster.shared_rows import SharedRows
 from graphtide.cluster.table_files import require_own_rows, tables_by_type, trained_columns
+from graphtide.cluster.unstored_categories import UnstoredCategories
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
 from graphtide.graph.contents import Edges, Features, pieces_of
@@ -50,6 +50,7 @@ from graphtide.log.sequencer_client import ask_until_answered, newest_position
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout
+from graphtide.model.program import Categories
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.compatibility import OLD_COLUMNS
 from graphtide.protocol.conventions import (
@@ -74,16 +75,27 @@ _PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
 _COPYING_FRACTION = 0.2
 _NUMBERS_AT_ONCE = 1 << 18
+_SAME = "Export and save with the categories that were last written, under the same numbers"
+_LIST = (
+    "One of the two models' files does not list these categories, as none from 0.8.0 or earlier "
+    "does. Export that model again, and if it is the one that serves, roll it out first"
+)
 
 
 class TableRows:
     """The rows that a folder has for a model's tables. Raises `InvalidInput` if they are not its.
 
-    `held` says which tables the graph has now.
+    `held` says which tables the graph has now. `categories` are the serving model's and the new's.
     """
 
     def __init__(
-        self, folder: Path, model: Schema, held: Conventions, *, is_checked: bool = True
+        self,
+        folder: Path,
+        model: Schema,
+        held: Conventions,
+        categories: tuple[Sequence[Categories], Sequence[Categories]] = ((), ()),
+        *,
+        is_checked: bool = True,
     ) -> None:
         self._folder, self._schema, self._widths = folder, model, Widths.of(model)
         names = dict(enumerate(model.type_names))
@@ -113,12 +125,15 @@ class TableRows:
             ]
             for type in with_x
         }
-        self._shared = {
-            type: [SharedRows(each) for each in self._chosen_columns(type)]
-            for type in types.keys() - with_x
+        self._undeclared = {type for type in types if is_checked and self._may_hide_lookups(type)}
+        places = {each.place for each in chain(*categories)}
+        unlisted = types.keys() - with_x - {each.type for each in categories[1]}
+        places |= {each for type in unlisted for each in self._unlisted(type)}
+        self._unstored = {
+            type: [UnstoredCategories(each, *categories) for each in places if each[0] == type]
+            for type in types
             if is_checked
         }
-        self._undeclared = {type for type in types if is_checked and self._may_hide_lookups(type)}
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
@@ -164,13 +179,6 @@ class TableRows:
         for first in range(0, len(missing), size):
             some = missing[first : first + size]
             yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
-        for shared in chain.from_iterable(self._shared.values()):
-            if pair := shared.disagreement():
-                raise InvalidInput(
-                    f"{' and '.join(map(self._name, pair))} share a row of a table in only one of "
-                    f"the cluster and {self._folder}, so the two differ on a category. Export and "
-                    "save with the x that was last written, or add --unchecked to take the folder's"
-                )
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -187,8 +195,13 @@ class TableRows:
                     "from 0.6.0 or earlier, does not say whether x chooses a row of a table. "
                     "Export it again, or add --unchecked to take each row as the folder has it"
                 )
-        for shared in self._shared.get(type, ()):
-            shared.note(ids, stored, given)
+        for unstored in self._unstored.get(type, ()):
+            if len(others := ids[unstored.may_differ(stored, given)]):
+                raise InvalidInput(
+                    f"the row of {self._name(others[0])} is not known to be of the category that "
+                    f"{self._folder} has for it. {_SAME if unstored.are_listed else _LIST}. Or add "
+                    "--unchecked, to take the folder's categories"
+                )
         for rows in self._chosen.get(type, ()):
             if len(lacking := np.flatnonzero(rows.choose(stored, given))):
                 category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
@@ -198,19 +211,19 @@ class TableRows:
                     "example in which that vertex has it, or set that row to zeros"
                 )
 
-    def _chosen_columns(self, type: int) -> list[slice]:
-        """By each category. A file from 0.7.0 or earlier does not say, so each table may be one.
+    def _unlisted(self, type: int) -> list[tuple[int, int, int]]:
+        """Where an x that is not stored chooses rows, if the new model's file lists no categories.
 
-        That is told by rows that its vertices share, which in a backup may have been written so.
+        One from 0.7.0 or earlier does not even say that. Rows that its vertices share tell it,
+        unless the folder is a backup, in which they may have been written so.
         """
         record, name = self._schema.conventions, self._schema.type_names[type]
-        if topic(LOOKUPS, name) in dict(record):
-            return [slice(each.start, each.stop) for each in lookups_of(record, name)]
+        if type not in self._undeclared or backup.is_backup(self._folder):
+            return [(type, each.start, each.stop) for each in lookups_of(record, name)]
         widths, is_trained = table_widths(record, name), self._columns[type]
-        hides_x = not is_trained[(first := len(is_trained) - sum(widths)) :].all()
-        if hides_x or backup.is_backup(self._folder):
-            return []
-        return [slice(*each) for each in pairwise(accumulate(widths, initial=first))]
+        ends = pairwise(accumulate(widths, initial=len(is_trained) - sum(widths)))
+        hides_x = not is_trained[len(is_trained) - sum(widths) :].all()
+        return [] if hides_x else [(type, *each) for each in ends]
 
     def _may_hide_lookups(self, type: int) -> bool:
         record, name = self._schema.conventions, self._schema.type_names[type]

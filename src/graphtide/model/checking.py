@@ -57,6 +57,7 @@ def shapes_of(program: Program) -> list[Shape]:
     """That of each operation's value. Raises `InvalidInput` if the program makes no sense."""
     _check_types(program)
     _check_conventions(program)
+    _check_categories(program)
     rules = len(program.edge_types) if program.vertex_types else 1
     _require(len(program.keep) in (0, rules), "keep needs one entry for each type of edge")
     _require(len(program.operations) <= MAX_OPERATIONS, "it has too many operations")
@@ -196,6 +197,14 @@ def _check_types(program: Program) -> None:
     _require(max(feature_widths(program)) > 0, "it takes no features")
     texts = [program.name, *names, *(text for each in edges for text in (each.name, each.reverse))]
     _require(all(map(str.isprintable, texts)), "a name is not printable")
+
+
+def _check_categories(program: Program) -> None:
+    widths = dict(enumerate([each.width for each in program.vertex_types] or [program.width]))
+    for each in program.categories:
+        fits = 0 <= each.start < each.stop <= widths.get(each.type, 0)
+        _require(fits, "a category chooses columns that no type has")
+        _require_shape(each.digests, len(np.atleast_1d(each.digests)), 2)
 
 
 def _check_conventions(program: Program) -> None:

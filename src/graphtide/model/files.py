@@ -143,7 +143,7 @@ def _save(described: Program | Chain) -> bytes:
         return key
 
     description = msgspec.to_builtins(described, enc_hook=name)
-    for later in ("keep", "feature_limit"):
+    for later in ("keep", "feature_limit", "categories"):
         if not description.get(later):  # so the file, and its digest, are those of earlier releases
             description.pop(later, None)
     return safetensors.numpy.save(tensors, {_ENTRY: msgspec.json.encode(description).decode()})

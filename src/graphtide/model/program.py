@@ -164,6 +164,19 @@ Operation = (
 )  # fmt: skip
 
 
+class Categories(_Strict, frozen=True):
+    """Columns of a type's features that a category chooses from a table. No operation uses it."""
+
+    type: int
+    start: int
+    stop: int
+    digests: Float64s  # [pairs, 2]: see `graphtide.model.categories`
+
+    @property
+    def place(self) -> tuple[int, int, int]:
+        return self.type, self.start, self.stop
+
+
 class Program(_Strict, frozen=True):
     """A whole model. `outputs` has each type's embedding, or None for a type that has none.
 
@@ -180,5 +193,6 @@ class Program(_Strict, frozen=True):
     conventions: Conventions = ()  # those that its operations do not show
     keep: tuple[KeepRule, ...] = ()  # as in `Schema`
     feature_limit: float | None = None  # the highest for which export has shown it to be exact
+    categories: tuple[Categories, ...] = ()  # those that are not stored
     architecture: Literal["program"] = "program"
     version: Literal[1] = 1

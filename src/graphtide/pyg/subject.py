@@ -17,7 +17,7 @@ from graphtide.model.program import Aggregate, Attend, Program, Relation, Value
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, KeepRule, VertexType
-from graphtide.pyg import calling, conventions, reference, trials
+from graphtide.pyg import calling, categories, conventions, reference, trials
 from graphtide.pyg.borrowing import forget_graph, one_at_a_time
 from graphtide.pyg.edge_times import COMPUTES_WITH_TIMES, EDGE_TIME
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
@@ -452,6 +452,7 @@ class Subject:
             self._model.__class__.__name__,
             conventions.of_model(self.layout, not self.invocation.is_invented),
             self.layout.rules,
+            categories=tuple(categories.of_model(self.layout, run.tracer.choices)),
         )
         shapes_of(program)
         return program

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -17,12 +17,22 @@ import xxhash
 from torch import Tensor
 
 from graphtide.model.program import Apply, Combine, Constant, Linear, Select, Value
-from graphtide.protocol.arrays import Bools
+from graphtide.protocol.arrays import Bools, Float64s, Int64s
 from graphtide.protocol.conventions import Lookup
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.graph_functions import HANDLERS
 from graphtide.pyg.tracing.row_functions import CASTS
-from graphtide.pyg.tracing.symbols import Call, Ids, Rows, Symbol, leaves, mapped, takes
+from graphtide.pyg.tracing.symbols import (
+    Call,
+    Ids,
+    Rows,
+    Symbol,
+    Table,
+    array,
+    leaves,
+    mapped,
+    takes,
+)
 
 LOOKING_UP = {"embedding", "embedding_bag", "getitem", "index_select", "gather", "take"}
 LOOKING_UP |= {"take_along_dim"}
@@ -36,6 +46,25 @@ _RESHAPING = {"view", "reshape", "flatten", "squeeze", "unsqueeze"}
 _MOVING = {*_RESHAPING, "getitem", "index_select", "narrow", "select", "flip"}
 _ARITHMETIC = {"clamp", "clip", "clamp_min", "clamp_max", "abs", "neg", "add", "sub", "sum"}
 _WIDE = (torch.int32, torch.int64)  # in which features do not overflow
+
+
+class Choice(NamedTuple):
+    """What a call was given that has looked up a row for each vertex."""
+
+    ids: Int64s  # [vertices, integers]
+    tables: list[Float64s]
+
+
+def choice_in(given: Any, symbols: Mapping[int, Symbol], count: int) -> Choice | None:
+    """With the arguments of `after`, for so many vertices."""
+    ids, tables = (
+        [each for each in leaves(given) if isinstance(symbols.get(id(each)), kind)]
+        for kind in (Ids, Table)
+    )
+    own = [array(x).reshape(count, -1) for x in ids if x.shape[:1] == (count,) and x.numel()]
+    if not own:
+        return None
+    return Choice(np.hstack(own).astype(np.int64), [array(x) for x in tables if x.dim() == 2])
 
 
 def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Ids:

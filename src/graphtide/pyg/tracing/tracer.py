@@ -147,6 +147,7 @@ class Tracer(TorchFunctionMode):
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
         self.lookups: dict[tuple[int, str], Sequence[Lookup]] = {}
+        self.choices: dict[tuple[int, str], integers.Choice | None] = {}
         self.made_of_x: dict[tuple[int, str], Ids] = {}  # those of them that were not trained
         self.used_ids: set[tuple[int, str]] = set()  # likewise. Tables may be made of these.
         self.weights_of_matrices: dict[int, Tensor] = {}  # by the id of an adj_t's edge_index
@@ -491,12 +492,13 @@ class Tracer(TorchFunctionMode):
             self.used_ids.update((each.type, each.name) for each in ids if isinstance(each, Ids))
         names = " and ".join(each.name for each in tables if isinstance(each, Table))
         if ids and isinstance(first := ids[0], Ids) and result.shape[:1] == self._shape(first.type):
+            known = {key: note.symbol for key, note in notes.items()}
             if not result.is_floating_point():
-                known = {key: note.symbol for key, note in notes.items()}
                 return integers.after(name, call, (args, kwargs), known)
             if tables and (first.name != "x" or name in integers.LOOKING_UP):
                 chosen = integers.lookups(name, [x for x in ids if isinstance(x, Ids)], call)
-                return self._features(first.type, names, result, lookups=chosen)
+                choice = integers.choice_in((args, kwargs), known, len(result))
+                return self._features(first.type, names, result, lookups=chosen, choice=choice)
             if first.name == "x" and name in CASTS:
                 return self._as_floats(first, result)
         if not ids and name == "embedding" and args[0].equal(torch.arange(len(args[0]))):
@@ -537,6 +539,7 @@ class Tracer(TorchFunctionMode):
         tensor: Tensor,
         made: Ids | None = None,
         lookups: Sequence[Lookup] = (),
+        choice: integers.Choice | None = None,
     ) -> Rows:
         table = array(tensor).reshape(len(tensor), -1).copy()
         # What is made of x, or chosen by it, in two ways may be equal on the example alone.
@@ -546,6 +549,7 @@ class Tracer(TorchFunctionMode):
             or self.lookups.setdefault((type, name), tuple(lookups)) != tuple(lookups)
         ):
             name += " again"
+        self.choices.setdefault((type, name), choice)
         return Rows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
 
     def _let_out(self, name: str, args: Any, result: Any, symbols: list[Symbol]) -> Any:
