@@ -20,7 +20,13 @@ from graphtide.cluster.local.options import Options
 from graphtide.cluster.locks import exclusive
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
 from graphtide.log.registry import Registry
-from graphtide.metadata.topology import Design, Topology, change_topology, current_topology
+from graphtide.metadata.topology import (
+    Design,
+    Topology,
+    change_topology,
+    current_topology,
+    model_name,
+)
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
@@ -140,7 +146,28 @@ def test_a_rollout_goes_on_if_an_earlier_one_hands_over_while_it_prepares():
     command, wish = replacement._Replacement(Mock(), TOKEN, Spares(), Mock()), Wish(model=b"later")
     first = Topology().with_load_begun().with_first_replicas(FIRST, 0)
     for topology in first.with_successors(ROLLED_OUT), rolled_out(first):
-        assert command._left_of(wish, topology) == wish
+        command._require_first(wish, topology)
+
+
+def test_a_rollout_gives_way_if_a_later_one_goes_back_to_the_model_that_was_retiring():
+    command, wish = replacement._Replacement(Mock(), TOKEN, Spares(), Mock()), Wish(model=b"third")
+    joined = Topology().with_load_begun().with_first_replicas(FIRST, 0).with_successors(ROLLED_OUT)
+    command._require_first(wish, interrupted := joined.handed_over(joined.newest))
+    joined = interrupted.without("retiring").with_successors(FIRST)
+    with pytest.raises(ClusterError, match="a later command"):
+        command._require_first(wish, joined.handed_over(joined.newest))
+
+
+@pytest.mark.parametrize("source", ["these rows", "other rows"])
+def test_a_rollout_repeats_only_one_with_its_rows_even_after_a_resize(source):
+    command = replacement._Replacement(Mock(), TOKEN, Spares(), Mock())
+    topology = Topology().with_load_begun().with_first_replicas(FIRST, 0)
+    retrained = FIRST._replace(model=model_name(b"retrained"), tables=1)
+    for design, rows in (retrained, source), (retrained._replace(workers=3), ""):
+        joined = topology.with_successors(design)
+        topology = joined.handed_over(joined.newest, rows).without("retiring")
+    command._source = "these rows"
+    assert command._is_repeat(b"retrained", topology) == (source == "these rows")
 
 
 @pytest.fixture

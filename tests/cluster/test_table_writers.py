@@ -20,7 +20,9 @@ from graphtide.cluster import replacement
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.table_rollout import NewTables
 from graphtide.connectors.follow import FollowOptions, open_destination
+from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
+from graphtide.metadata.topology import current_topology
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import Op, check, encode
@@ -38,7 +40,8 @@ def row_of(training: Training) -> Updates:
 
 
 class Scene:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, *, is_interrupted: bool) -> None:
+        self.is_interrupted = is_interrupted
         self.root, self.folder = root, root / "cluster"
         self.old, self.new = train(root, 1), train(root, 2)
         self.errors: dict[str, graphtide.Error] = {}
@@ -48,7 +51,7 @@ class Scene:
         self.first_position = veteran.write(row_of(self.old), writer="veteran", sequence=1)
         succeed(start("backup", "--dir", self.folder, self.root / "backup"))
         veteran.remove_vertices(REMOVED_BEFORE)
-        save, fence = NewTables.save, NewTables.fence
+        save, fence, retire = NewTables.save, NewTables.fence, replacement._Replacement._retire
 
         async def remove_and_save(*arguments):
             await asyncio.to_thread(veteran.remove_vertices, REMOVED_MEANWHILE)
@@ -58,23 +61,31 @@ class Scene:
             await fence(*arguments)
             await asyncio.to_thread(self._attempt, "old row, fenced", veteran, self.old, 2)
 
-        async def write_and_die(*_):
+        async def write_and_retire(*arguments):
             await asyncio.to_thread(self._write_after_the_handover)
-            raise InterruptedError
+            if self.is_interrupted:
+                raise InterruptedError
+            await asyncio.to_thread(veteran.remove_vertices, REMOVED_AFTER)
+            return await retire(*arguments)
 
         patch.setattr(NewTables, "save", remove_and_save)
         patch.setattr(NewTables, "fence", fence_and_write)
-        patch.setattr(replacement._Replacement, "_retire", write_and_die)
+        patch.setattr(replacement._Replacement, "_retire", write_and_retire)
         wish = replacement.Wish(model=self.new.model.read_bytes(), graph=self.new.graph)
+        if self.is_interrupted:
+            self._interrupt(wish, patch)
+        local.replace(self.folder, wish)
+
+    def _interrupt(self, wish: replacement.Wish, patch: pytest.MonkeyPatch) -> None:
         with pytest.raises(InterruptedError):
             local.replace(self.folder, wish)
         patch.undo()
-        veteran.remove_vertices(REMOVED_AFTER)
+        self.veteran.remove_vertices(REMOVED_AFTER)
         patch.setattr(replacement, "sweep_dropped_layouts", Mock(side_effect=InterruptedError))
         with pytest.raises(InterruptedError):  # in its last step
             local.replace(self.folder, wish)
         patch.undo()
-        local.replace(self.folder, wish)
+        local.replace(self.folder, replacement.Wish())  # as `up` does after `down`
 
     def rows(self, ids: np.ndarray) -> np.ndarray:
         position = self.veteran.clear_edges([10**9], [10**9])
@@ -93,10 +104,11 @@ class Scene:
 
 
 class TestOneRollout:
-    @pytest.fixture(scope="class")
+    @pytest.fixture(scope="class", params=["uninterrupted", "interrupted"])
     @staticmethod
-    def scene(tmp_path_factory) -> Iterator[Scene]:
-        scene = Scene(tmp_path_factory.mktemp("writers"))
+    def scene(tmp_path_factory, request) -> Iterator[Scene]:
+        root = tmp_path_factory.mktemp("writers")
+        scene = Scene(root, is_interrupted=request.param == "interrupted")
         try:
             succeed(start("up", "--dir", scene.folder, "--cores=1", *scene.old.options))
             with graphtide.connect(scene.folder) as veteran:
@@ -116,7 +128,13 @@ class TestOneRollout:
         assert isinstance(scene.errors["old row, handed over"], InvalidInput)
 
     def test_a_repeat_after_the_handover_only_retires_the_old_replicas(self, scene):
+        async def topology():
+            async with connected(access(scene.folder, None, None), Role.ADMIN) as log:
+                return await current_topology(Registry(log))
+
         assert not scene.rows(REMOVED_AFTER).any()
+        left = asyncio.run(topology())
+        assert list(left.replicas) == left.serving and not left.is_rolling_out
 
     def test_a_client_from_before_may_write_all_but_rows(self, scene):
         veteran = scene.veteran

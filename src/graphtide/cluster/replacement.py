@@ -9,6 +9,7 @@ No replica leaves the topology, either way, while a snapshot that counts has a c
 """
 
 import asyncio
+import logging
 import math
 import secrets
 import time
@@ -67,6 +68,12 @@ _POLL_S = 0.25
 _MOVE_PATIENCE_S = 10.0  # a spare may fail its test of itself, or be meant for another replica
 _WITHDRAWAL_PATIENCE_S = 90.0  # snapshots may have to be moved
 _OTHER_TABLES = "Give `rollout` the folder that save_graph wrote for this model, as --graph"
+_REPEATED = (
+    "an earlier rollout has put in these rows, so this one only ends it, and keeps what has been "
+    "written since. To replace the rows again, run it once more"
+)
+
+logger = logging.getLogger(__name__)
 
 Tell = Callable[[str], None]  # what is being waited for
 T = TypeVar("T")
@@ -172,6 +179,7 @@ class _Replacement:
         self._tell = progress.tell
         self._registry = Registry(log)
         self._tables: NewTables | None = None
+        self._source: str | None = None  # as in `Topology`, once the folder has been read
         self._resizes_first = False  # so the replicas that join still have the old model
         self._first_seen: Topology | None = None
         self._next_replica: int | None = None  # as in `Topology`, once this has added its own
@@ -188,10 +196,10 @@ class _Replacement:
                     if (topology := await current_topology(self._registry)).is_abandoned:
                         self._as_owner(topology)
                     raise
-            serving = (await self._retire()).serving[0]
+            await self._end(wish, topology := await self._retire())
         finally:
             self._drop_tables()
-        return await self.run(wish) if self._resizes_first else serving
+        return await self.run(wish) if self._resizes_first else topology.serving[0]
 
     async def withdraw(self) -> None:
         if self._owns(topology := await current_topology(self._registry)):
@@ -227,7 +235,8 @@ class _Replacement:
         seen = await current_topology(self._registry)
         if not seen.replicas:
             raise ClusterError("the cluster has not been initialised")
-        design = await self._design(self._left_of(wish, seen), seen)
+        self._require_first(wish, seen)
+        design = await self._design(wish, seen)
         if seen.in_state("retiring"):
             await self._retire()
             return None
@@ -237,29 +246,33 @@ class _Replacement:
         topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
         return topology if topology == wanted else None
 
-    def _left_of(self, wish: Wish, topology: Topology) -> Wish:
-        """Raises `ClusterError` if a later command has done something else meanwhile.
-
-        This may repeat a command that has handed over, and had not ended when this began. To
-        replace the tables' rows again would then undo what has been written since.
-        """
+    def _require_first(self, wish: Wish, topology: Topology) -> None:
+        """Raises `ClusterError` if a later command has done something else meanwhile."""
         first = self._first_seen = self._first_seen or topology
         if wish.model is None:
-            return wish
-        serving, wished = topology.serving[0], model_name(wish.model)
+            return
+        earlier = (each.model for each in first.replicas if each.state != "retiring")
         is_overtaken = self._next_replica not in (None, topology.next_replica)
-        if is_overtaken or serving.model not in (wished, *(each.model for each in first.replicas)):
+        if is_overtaken or topology.serving[0].model not in (model_name(wish.model), *earlier):
             raise ClusterError("a later command has changed the replicas, so this one gives way")
-        has_new_tables = (
+
+    def _is_repeat(self, model: bytes, topology: Topology) -> bool:
+        """Of a rollout with the same rows, which has handed over and had not ended when this began.
+
+        To replace them again would undo what has been written since.
+        """
+        first, serving = self._first_seen or topology, topology.serving[0]
+        had_not_ended = (
             first.is_rolling_out or serving.layout.tables != first.replicas[0].layout.tables
         )
-        return wish._replace(graph=None) if serving.model == wished and has_new_tables else wish
+        has_its_rows = self._source is not None and topology.source in ("", self._source)
+        return had_not_ended and has_its_rows and serving.model == model_name(model)
 
     async def _design(self, wish: Wish, topology: Topology) -> Design:
         from graphtide.cluster.table_rollout import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
-        if wish.graph is None:  # or else they go on noting what is written
+        if wish.graph is None:
             self._drop_tables()
         self._resizes_first = False
         serving = Design.of(topology.serving)
@@ -289,11 +302,16 @@ class _Replacement:
             require_same_tables(needed, held, _OTHER_TABLES)
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
-        elif self._tables is None:
+        elif self._tables is None and not self._is_repeat(wish.model, topology):
             categories = read_program(stored).categories, read_program(wish.model).categories
             given = wish.graph, model.schema, held, categories
             await tables.read(partial(TableRows, *given, is_checked=wish.is_checked))
-        if wish.graph or (model.schema.removals and not schema.removals):
+            self._tables, self._source = tables, tables.source
+        if self._is_repeat(wish.model, topology):
+            if self._tables:
+                logger.warning(_REPEATED)
+            self._drop_tables()
+        elif wish.graph or (model.schema.removals and not schema.removals):
             if design.workers != serving.workers:  # the graph is copied partition by partition
                 self._resizes_first = True
                 return design
@@ -332,7 +350,8 @@ class _Replacement:
         await self._await_room(successors)
         if self._tables:
             await self._tables.fence(successors[0].layout)
-        await self._change(lambda old: self._as_owner(old).handed_over(successors))
+        source = self._tables.source if self._tables else ""
+        await self._change(lambda old: self._as_owner(old).handed_over(successors, source))
         self._progress.successors = []
 
     async def _retire(self) -> Topology:
@@ -350,10 +369,14 @@ class _Replacement:
         description = await read_description(self._registry)
         storage = open_storage(self._registry, description.storage, self._token)
         await sweep_dropped_layouts(storage, topology)
-        if topology.is_rolling_out and not topology.in_state("retiring"):
+        return topology
+
+    async def _end(self, wish: Wish, topology: Topology) -> None:
+        """Only a `rollout` ends one, since the operator repeats it until it succeeds."""
+        is_done = wish.model is not None and topology.serving[0].model == model_name(wish.model)
+        if is_done and topology.is_rolling_out and not topology.in_state("retiring"):
             ended = msgspec.structs.replace(topology, is_rolling_out=False)
             await change_topology(self._registry, lambda old: ended if old == topology else old)
-        return topology
 
     async def _vacate(self, replicas: list[Replica], topology: Topology) -> None:
         """Move the serving replicas' snapshots off the nodes that may go with these.

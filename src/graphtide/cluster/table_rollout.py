@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from graphtide.cluster import backup
@@ -138,6 +139,17 @@ class TableRows:
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
             yield from read_piece(piece, self._schema)
+
+    def digest(self) -> str:
+        """Of the rows, wherever the folder is and whatever else it has. Each backup has its own."""
+        is_backup = backup.is_backup(self._folder)
+        found = xxhash.xxh3_64((self._folder / backup.MANIFEST).read_bytes() if is_backup else b"")
+        for piece in self._pieces:
+            columns = self._columns[piece.type]
+            for batch in read_piece(piece, self._schema):
+                found.update(batch.src.tobytes())
+                found.update(batch.features.reshape(-1, len(columns))[:, columns].tobytes())
+        return found.hexdigest()
 
     def replacing(
         self, contents: Iterable[Features | Edges], given: Routed, removed: Collection[int] = ()
@@ -307,6 +319,7 @@ class NewTables:
 
     def __init__(self, log: Log, token: str, description: Description) -> None:
         self._log, self._token, self._description = log, token, description
+        self.source = "no folder"  # as in `Topology`
         self._rows: TableRows | None = None
         self._removed: set[int] | None = set()  # vertices, until the graph has been captured
         self._position = 0  # up to which the log has been looked through
@@ -319,6 +332,7 @@ class NewTables:
         hold = Hold(self._position, reader=f"rollout {secrets.token_hex(8)}")
         with holding_log(self._log, lambda: hold):
             self._rows = await asyncio.to_thread(read_rows)
+            self.source = await asyncio.to_thread(self._rows.digest)
         self._following = asyncio.create_task(self._follow(self._rows, hold.reader))
 
     async def save(self, old: Layout, new: Layout, tell: Callable[[str, float], None]) -> None:

@@ -101,7 +101,8 @@ class Topology(msgspec.Struct, frozen=True):
     next_layout: int = 0
     command: str = ""  # the only one that may hand over to the joining replicas, or give them up
     is_abandoned: bool = False  # so nobody needs the retiring replicas' answers
-    is_rolling_out: bool = False  # from a handover to other tables, until a command has cleared up
+    is_rolling_out: bool = False  # from a handover to other tables, until a `rollout` has ended
+    source: str = ""  # what that handover took its rows from. 0.8.0 and earlier did not say
 
     @property
     def serving(self) -> list[Replica]:
@@ -181,14 +182,19 @@ class Topology(msgspec.Struct, frozen=True):
             design, layout, "joining"
         )
 
-    def handed_over(self, successors: list[Replica]) -> Self:
-        """Let the joining replicas serve, and retire those that did."""
+    def handed_over(self, successors: list[Replica], source: str = "") -> Self:
+        """Let the joining replicas serve, and retire those that did.
+
+        If they have other tables, `source` names the rows of those.
+        """
         if not successors or self.in_state("joining") != successors:
             raise TopologyConflict("the new replicas have been withdrawn")
         following: dict[State, State] = {"joining": "serving", "serving": "retiring"}
         replicas = (replace(each, state=following[each.state]) for each in self.replicas)
-        is_rolling_out = successors[0].layout.tables != self.serving[0].layout.tables
-        return replace(self, replicas=tuple(replicas), command="", is_rolling_out=is_rolling_out)
+        handed = replace(self, replicas=tuple(replicas), command="")
+        if successors[0].layout.tables == self.serving[0].layout.tables:
+            return handed
+        return replace(handed, is_rolling_out=True, source=source)
 
     def abandoned(self) -> Self:
         """Retire any joining replicas, which have never served."""
