@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 
 from graphtide.connectors.dead_letters import DeadLetters
@@ -17,8 +18,9 @@ from graphtide.connectors.postgres.memo import MOST_HELD, SlotMemo
 from graphtide.connectors.postgres.sums import LANES
 from graphtide.connectors.streams import OffsetBookmark, SourceError, TimeLimit
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
+from graphtide.protocol.times import too_far_ahead
 from tests.connectors.envelopes import Make, dsts, put, stop_of
-from tests.connectors.fakes import Scene
+from tests.connectors.fakes import TOPIC, Scene
 from tests.protocol.test_times import TIMED
 
 PLAIN = Edges(src="a", dst="b", time="at", time_unit="ms")
@@ -65,6 +67,19 @@ def test_a_dead_letter_stays_one_in_a_cluster_from_before_it(
             scene.topic.publish(None, {"a": 1, "b": 15, "at": 15})  # it is sent again
             scene.follow()
         assert dsts(scene) == [5, 15]
+
+
+def test_a_dead_letter_does_not_keep_the_edge_of_its_old_row(make: Make, tmp_path: Path) -> None:
+    """After a restore, with a file that has lost the letter of the row's insert."""
+    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
+    scene.cluster.latest_time = 20
+    with closing(DeadLetters(tmp_path / "dead.jsonl")) as scene.destination.dead_letters:
+        reason = too_far_ahead(np.array([15])).reason
+        scene.destination.dead_letters.add(f"{TOPIC}[0]", "offset 1", reason, b"")
+        for op, dst in ("c", 1), ("u", 2):
+            put(scene, 1, 2, op, after={"a": 1, "b": dst, "at": 15})
+        scene.follow()
+    assert dsts(scene) == []
 
 
 def test_a_zombie_writes_no_letter_for_a_record_that_was_applied(make: Make) -> None:

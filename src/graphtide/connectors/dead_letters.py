@@ -4,7 +4,7 @@ import base64
 import contextlib
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import TypedDict
 
@@ -13,6 +13,8 @@ import msgspec
 from graphtide.protocol.errors import Error
 from graphtide.protocol.files import sync
 from graphtide.protocol.times import TOO_FAR_AHEAD
+
+Place = tuple[str, str]  # a letter's source and offset
 
 
 class DeadLetterError(Error):
@@ -36,9 +38,9 @@ class DeadLetters:
             if self._is_regular:
                 sync(path.resolve().parent)
 
-    def too_far_ahead(self, source: str) -> dict[str, str]:
-        """The reason of each such letter, by its offset. A restore does not put the file back."""
-        found = dict[str, str]()
+    def too_far_ahead(self, sources: Container[str]) -> dict[Place, str]:
+        """The reason of each such letter. A restore does not put the file back."""
+        found = dict[Place, str]()
         if not self._is_regular:
             return found
         with self._writing(), contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
@@ -46,8 +48,8 @@ class DeadLetters:
                 if TOO_FAR_AHEAD.encode() in line:
                     with contextlib.suppress(msgspec.DecodeError, UnicodeError):  # half a line
                         letter = msgspec.json.decode(line, type=_Letter)
-                        if letter["source"] == source:
-                            found[letter["offset"]] = letter["reason"]
+                        if letter["source"] in sources:
+                            found[letter["source"], letter["offset"]] = letter["reason"]
         return found
 
     def add(self, source: str, offset: str, reason: str, record: bytes) -> None:

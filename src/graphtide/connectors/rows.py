@@ -55,6 +55,7 @@ class BatchBuilder:
     ) -> None:
         self.schema = schema
         self.accepts_time = accepts_time
+        self.was_refused: Callable[[int], bool] = lambda _: False  # a time, of this very record
         self._times = array("q")  # of the updates up to the last that has one
         self._cells: list[int] = []
         self._numbers = array("f")  # features and attributes, in the order of their updates
@@ -89,6 +90,7 @@ class BatchBuilder:
         kind: Any,
         attributes: Sequence[float] = (),
         time: int = NO_TIME,
+        is_old_row: bool = False,
     ) -> None:
         src, dst = _integer("src", src, self._max_id), _integer("dst", dst, self._max_id)
         if self._is_bare and not attributes and time == NO_TIME:
@@ -103,7 +105,7 @@ class BatchBuilder:
         if is_weighted and rounded[0] < 0:
             raise InvalidInput(f"the model takes no edge weight below 0, such as {attributes[0]}")
         if time != NO_TIME:
-            self._add_times([time])
+            self._add_times([time], is_old_row)
         self._cells += op, src | src_bits, dst | dst_bits, kind
         self._numbers += rounded
 
@@ -153,9 +155,10 @@ class BatchBuilder:
         decode(record, self.schema)  # the log's readers would pass over a batch that they refuse
         return record
 
-    def _add_times(self, times: list[int]) -> None:
-        """For the updates that are about to be added."""
-        if not self.accepts_time(max(times)):
+    def _add_times(self, times: list[int], is_old_row: bool = False) -> None:
+        """For the updates that are about to be added. An old row came with an earlier record."""
+        latest = max(times)
+        if (not is_old_row and self.was_refused(latest)) or not self.accepts_time(latest):
             raise TooFarAhead(too_far_ahead(np.array(times)).reason)
         self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
 
@@ -251,7 +254,7 @@ def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
         if is_new:
             out.add_edge_update(_ADD_EDGE, src, dst, kind, attributes, time)
         elif time == NO_TIME or out.accepts_time(time):  # or else it was never added
-            out.add_edge_update(_REMOVE_EDGE, src, dst, kind, attributes, time)
+            out.add_edge_update(_REMOVE_EDGE, src, dst, kind, attributes, time, is_old_row=True)
 
 
 def _time_of(entry: Edges, column: str, cell: Any) -> int:

@@ -13,7 +13,7 @@ when it is read, so the limit that refuses a time is bookmarked before the lette
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
@@ -21,7 +21,7 @@ from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
 import msgspec
 import xxhash
 
-from graphtide.connectors.dead_letters import DeadLetters
+from graphtide.connectors.dead_letters import DeadLetters, Place
 from graphtide.connectors.exactly_once import (
     SMALL_BATCH_ROWS,
     BookmarkedWriter,
@@ -35,6 +35,7 @@ from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import read_bookmark
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import time_text
 from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
 
 T = TypeVar("T")
@@ -222,6 +223,15 @@ class Stream:
             self.flush()
             self.wait()
         self._destination.reject(source or self.source, offset, reason, record)
+
+    def uphold_dead_letters(self, sources: Container[str], place: Callable[[], Place]) -> None:
+        """Refuse again the times that they list, since a restored bookmark may be older.
+
+        `place` gives that of the record which is being added.
+        """
+        file = self._destination.dead_letters
+        if self._has_times and file and (reasons := file.too_far_ahead(sources)):
+            self.out.was_refused = lambda time: time_text(time) in reasons.get(place(), "")
 
     def flush(self, even_if_empty: bool = False) -> None:
         """Send what precedes the last boundary. Call this often, also when nothing arrives."""

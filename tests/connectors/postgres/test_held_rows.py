@@ -1,11 +1,15 @@
 """A row that was set aside takes no other row's edge when it is updated or deleted."""
 
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from graphtide.connectors.dead_letters import DeadLetters
+from graphtide.connectors.postgres.pgoutput import lsn_text
+from graphtide.protocol.times import too_far_ahead
 from tests.connectors import limited
 from tests.connectors.databases import Server, open_server
 from tests.connectors.following import Connector, dead_letters
@@ -65,6 +69,23 @@ def test_a_row_that_was_too_far_ahead_is_added_by_an_update_and_its_delete_remov
     follow(20)
     assert dsts_after(shop, "UPDATE views SET note = 3; DELETE FROM views WHERE b < 3") == [3, 4]
     assert shop.run("SELECT FROM SLOT_held") == []
+
+
+def test_a_dead_letter_stays_one_under_a_bookmark_from_before_it(
+    shop: Shop, follow: Follow, tmp_path: Path
+) -> None:
+    """As after a restore. The original's connector was killed before it had confirmed the row."""
+    shop.kill(follow(10))
+    shop.run(insert(1, 1))
+    peek = """SELECT data FROM pg_logical_slot_peek_binary_changes('SLOT', NULL, NULL,
+        'proto_version', '1', 'publication_names', 'SLOT')"""
+    lsn = lsn_text(int.from_bytes(shop.run(peek)[0][0][1:9]))
+    with closing(DeadLetters(tmp_path / "dead.jsonl")) as file:
+        reason = too_far_ahead(np.array([15])).reason
+        file.add("views", f"change 1 of the commit at {lsn}", reason, b"")
+    follow(20)
+    assert dsts_after(shop, insert(2, 1)) == [1]
+    assert dsts_after(shop, "DELETE FROM views WHERE n = 1") == [1]
 
 
 def test_it_stops_without_its_list_and_a_truncation_empties_that(

@@ -6,6 +6,7 @@ from typing import Any
 
 from confluent_kafka import Message, TopicPartition
 
+from graphtide.connectors.dead_letters import Place
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.changes import NEW_TOPIC, DebeziumChanges, Unprovable
 from graphtide.connectors.kafka.earlier_records import NO_END
@@ -35,7 +36,6 @@ from graphtide.connectors.streams import (
     bookmark_of,
 )
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.times import time_text
 
 _BY_HAND = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
 _COMPACTED = "compaction has removed records before they were read"
@@ -63,7 +63,7 @@ class KafkaPartition:
                 self._state = KeyedState(group.state / group.sources[topic] / f"{number}.sqlite")
                 failure.callback(self._state.close)
             self.stream = self._open_stream()
-            self._uphold_dead_letters()
+            self.stream.uphold_dead_letters({self._name}, self._letter_place)
             saved = self.stream.saved
             self._has_begun = bool(saved and saved.has_begun)
             self._first, self._sequence = self._choose_start()
@@ -151,17 +151,8 @@ class KafkaPartition:
             with suppress(Abandoned):
                 stream.abandon_repeat()
 
-    def _uphold_dead_letters(self) -> None:
-        """Refuse the times that they list again, since a restored bookmark may be older."""
-        file, out = self._group.destination.dead_letters, self.stream.out
-        reasons, accepts = file.too_far_ahead(self._name) if file else {}, out.accepts_time
-
-        def accepts_unless_listed(time: int) -> bool:
-            reason = reasons.get(f"offset {self._next}")
-            return not (reason and time_text(time) in reason) and accepts(time)
-
-        if reasons:
-            out.accepts_time = accepts_unless_listed
+    def _letter_place(self) -> Place:
+        return self._name, f"offset {self._next}"
 
     def _bookmark_memo(self) -> None:
         """Before any record has been read."""

@@ -11,6 +11,7 @@ from itertools import chain
 from msgspec import convert
 from msgspec.structs import replace
 
+from graphtide.connectors.dead_letters import Place
 from graphtide.connectors.postgres.bounds import is_within
 from graphtide.connectors.postgres.catalogue import (
     ShapeChanged,
@@ -39,7 +40,7 @@ from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyN
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
-from graphtide.connectors.streams import Offset, Stream
+from graphtide.connectors.streams import BEGINNING, Offset, Stream
 from graphtide.protocol.errors import Error, InvalidInput
 
 _REDONE = 2**31  # added to the numbers of a redone transaction's net rows, so that none is skipped
@@ -95,6 +96,9 @@ class SlotFollower:
         self._net_rows: dict[VertexTable, NetRows] = {}
         self._warning = ""
         self._held, self._held_rows = held, HeldRows(catalogue.tables, held.counts)
+        self._mapped = catalogue.tables[0], BEGINNING  # the change that was last given to `_map`
+        names = {table.name for table in catalogue.tables}
+        stream.uphold_dead_letters(names, lambda: _place_of(*self._mapped))
         stream.check_source = self._prepare_bookmark
         stream.finish_memo = self._name_waiting_commit
 
@@ -347,6 +351,7 @@ class SlotFollower:
         old: Row | None,
         new: Row | None,
     ) -> Steps:
+        self._mapped = table, offset
         steps, problem = self._held_rows.change(mapper, old, new, self._stream.out)
         if problem:
             self._reject(offset, table, str(problem), table.as_record(old, new))
@@ -358,5 +363,9 @@ class SlotFollower:
             self._stream.memo = self._memo = replace(self._memo, held=self._held.total)
 
     def _reject(self, offset: Offset, table: MappedTable, reason: str, record: bytes) -> None:
-        where = f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"
-        self._stream.reject(where, reason, record, table.name)
+        source, where = _place_of(table, offset)
+        self._stream.reject(where, reason, record, source)
+
+
+def _place_of(table: MappedTable, offset: Offset) -> Place:
+    return table.name, f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"
