@@ -1,11 +1,16 @@
-# Deleted vertices make a PostgreSQL connector lag
+# Deleted vertices made a PostgreSQL connector lag
 
-**Found by.** The tester of the fixes to connectors, before 0.8.0 was released. It is open.
+**Found by.** The tester of the fixes to connectors. It came with 0.8.0.
 
-**How it shows.** With `remove_vertex`, 1.5 million rows of edges and no index on `dst`, 50 deletes a second make the connector fall behind. With the index it keeps up.
+**How it showed.** With `remove_vertex`, 1.5 million rows of edges and no index on `dst`, 50 deletes a second made the connector fall behind. With the index it kept up.
 
-**Cause.** The lookup of [orphans](postgres_orphan_of_a_removed_vertex_takes_anothers_edge.md), new in 0.8.0, scans the table for each transaction that removes a vertex. A backlog shares one scan only if it needs a survey.
+**Cause.** The lookup of [orphans](postgres_orphan_of_a_removed_vertex_takes_anothers_edge.md) scanned the table for each transaction that removed a vertex. A backlog shared one scan only if it needed a survey.
 
-**Test.** `test_a_backlog_of_deleted_vertices_shares_its_scans_of_the_edges` in `tests/connectors/postgres/test_migrations.py` is expected to fail.
+**Fix.** A lookup also covers the vertices that lose a row in the changes which have already arrived. The rows that it finds are wound to each transaction as in a survey, but by reading the stream ahead.
+So the deletes that arrive during one scan share the next. Rows that have changed since the transaction no longer need a survey.
 
-**Options.** Undoing the lookup would bring back a wrong graph, which is worse. A survey for every backlog would share the scans, but pauses indexed tables too for 0.5 s. That was not tried.
+**Test.** `test_a_backlog_of_deleted_vertices_shares_its_scans_of_the_edges` and the next in `tests/connectors/postgres/test_migrations.py`.
+
+**Cost.** A lookup is now a transaction of several statements. Without an index, a delete still waits for up to two lookups, and the server scans the table as often as it can while deletes keep coming.
+
+**Options.** Undoing the lookup would bring back a wrong graph. A survey for every backlog would pause indexed tables too, for 0.5 s.

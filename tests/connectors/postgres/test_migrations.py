@@ -393,10 +393,12 @@ def test_later_changes_do_not_decide_whether_a_vertex_is_deleted(shop: Shop) -> 
     assert shop.graph() == expected
 
 
-def test_a_row_that_outlives_its_vertex_takes_no_other_rows_edge(shop: Shop) -> None:
+@pytest.mark.parametrize("backlog", [0, 2000], ids=["read ahead", "surveyed"])
+def test_a_row_that_outlives_its_vertex_takes_no_other_rows_edge(shop: Shop, backlog: int) -> None:
     shop.kill(shop.follow(entries=EDGES + REMOVING))
     shop.run("DELETE FROM users WHERE id IN (v(1), v(3))")
     shop.run(views(1) + views(2) + "DELETE FROM views WHERE n = 2")  # 1 to 10 are the older rows
+    shop.run(f"INSERT INTO views SELECT 99 + g, 1 FROM generate_series(1, {backlog}) g")  # no edges
     shop.kill(shop.follow(entries=EDGES + REMOVING))
     connector, expected = shop.follow(entries=EDGES + REMOVING), shop.graph()
     shop.run("UPDATE views SET n = -n; DELETE FROM views WHERE n = -13")
@@ -449,9 +451,6 @@ def test_a_vertex_is_removed_just_after_a_key_of_edges_is_renamed(shop: Shop) ->
     shop.assert_in_step(connector)
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/postgres_deleted_vertices_make_the_connector_lag.md", strict=False
-)
 def test_a_backlog_of_deleted_vertices_shares_its_scans_of_the_edges(shop: Shop) -> None:
     shop.run("INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(10, 39) g")
     shop.kill(shop.follow(entries=EDGES + REMOVING))
@@ -460,6 +459,16 @@ def test_a_backlog_of_deleted_vertices_shares_its_scans_of_the_edges(shop: Shop)
     shop.kill(shop.follow(entries=EDGES + REMOVING))
     [(scans,)] = shop.run("SELECT seq_scan FROM pg_stat_user_tables WHERE relname = 'month_1'")
     assert scans < 30
+
+
+def test_vertices_that_share_a_lookup_have_the_orphans_of_their_own_moments(shop: Shop) -> None:
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    shop.run("DELETE FROM users WHERE id = v(5)")
+    shop.run("INSERT INTO views VALUES (21, 1, v(9), v(4))")
+    shop.run("DELETE FROM users WHERE id = v(4)")
+    shop.run("INSERT INTO views VALUES (22, 1, v(9), v(4)), (23, 1, v(9), v(4))")
+    shop.run("DELETE FROM views WHERE n <= 22")
+    shop.assert_in_step(shop.follow(entries=EDGES + REMOVING))
 
 
 def test_what_precedes_a_survey_is_not_given_up_for_it(shop: Shop) -> None:

@@ -5,7 +5,6 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
-from functools import partial
 from itertools import chain
 
 from msgspec import convert
@@ -21,7 +20,7 @@ from graphtide.connectors.postgres.catalogue import (
 )
 from graphtide.connectors.postgres.held_rows import HeldRows, Steps
 from graphtide.connectors.postgres.held_table import HeldTable
-from graphtide.connectors.postgres.lookahead import are_unchanged
+from graphtide.connectors.postgres.lookahead import Lookahead
 from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.orphans import Orphans
@@ -89,7 +88,7 @@ class SlotFollower:
         self._keyed_since = {(key.table, key.column): key.since_xid for key in shape.keys}
         self._keyed_lsn = current_snapshot(catalogue.database).lsn  # by which they all were made
         self._oldest_xid = slot.oldest_xid()
-        self._are_unchanged = partial(are_unchanged, catalogue.database, slot, self._decoder)
+        self._lookahead = Lookahead(catalogue.database, slot, self._decoder)
         self._by_type = defaultdict[int, list[VertexTable]](list)
         for source in self.vertex_tables.values():
             self._by_type[source.type].append(source)
@@ -219,11 +218,11 @@ class SlotFollower:
         if ids and not self._has_no_other_row(loser, transaction):
             database, sources = self._catalogue.database, self._by_type[loser.type]
             others = other_rows(
-                database, transaction, self.survey, sources, loser, ids, self._are_unchanged
+                database, transaction, self.survey, sources, loser, ids, self._lookahead
             )
         if loser.entry.on_delete == "remove_vertex":
             removed = {SurveyedVertex(loser.type, each) for each in ids if each not in others}
-            self.orphans.look_up(transaction, removed, self._are_unchanged)
+            self.orphans.look_up(transaction, removed, self._lookahead)
         for vertex, row in lost.items():
             if vertex in others:
                 yield others[vertex][0], None, others[vertex][1]

@@ -1,10 +1,10 @@
-"""Whether the rows that a query has just found are those of the transaction that is being applied.
+"""Reading the stream ahead of the transaction that is being applied.
 
-A query shows the present. So the stream is read ahead, up to that moment, for changes of the same
-ids. Where that does not show that there are none, the caller needs a survey.
+A query shows the present. The changes up to that moment tell how its rows differ from those of the
+transaction. Where there are too many, or they do not arrive, the caller needs a survey.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection, Iterator
 from itertools import islice
 
 from graphtide.connectors.postgres.connection import Database
@@ -17,24 +17,43 @@ _MOST_MESSAGES = 2000
 _MOST_WAIT_S = 0.5
 
 Columns = Collection[tuple[int, str]]  # each after its table's oid
-AreUnchanged = Callable[[Columns, set[bytes]], bool]
 
 
-def are_unchanged(
-    database: Database, slot: Slot, decoder: Decoder, columns: Columns, ids: set[bytes]
-) -> bool:
-    """Of the rows with such an id in such a column, from the decoder's last commit until now."""
-    now_lsn, ahead = current_snapshot(database).lsn, decoder.fork()
-    for message in islice(slot.preview(_MOST_WAIT_S), _MOST_MESSAGES):
-        if message[0] == KEEPALIVE and int.from_bytes(message[1:9]) >= now_lsn:
-            return True
-        if message[0] == DATA:
-            event = ahead.take(message[DATA_HEADER_BYTES:])
-            if ahead.transaction and ahead.transaction.commit_lsn >= now_lsn:
-                return True
-            if isinstance(event, Change) and _touches(event, columns, ids):
-                return False
-    return False
+class Lookahead:
+    """From the decoder's last commit on."""
+
+    def __init__(self, database: Database, slot: Slot, decoder: Decoder) -> None:
+        self._database, self._slot, self._decoder = database, slot, decoder
+
+    def arrived(self) -> Iterator[Change]:
+        """The next changes, as far as they need no waiting for."""
+        return (change for _, change in self._read(0) if change)
+
+    def changes_before(self, end_lsn: int) -> list[Change] | None:
+        """All that were committed before it, or else None."""
+        changes = list[Change]()
+        for lsn, change in self._read(_MOST_WAIT_S):
+            if lsn >= end_lsn:
+                return changes
+            if change:
+                changes.append(change)
+        return None
+
+    def are_unchanged(self, columns: Columns, ids: set[bytes]) -> bool:
+        """Whether it is certain of the rows with such an id in such a column, until now."""
+        changes = self.changes_before(current_snapshot(self._database).lsn)
+        return changes is not None and not any(_touches(each, columns, ids) for each in changes)
+
+    def _read(self, timeout_s: float) -> Iterator[tuple[int, Change | None]]:
+        """Each after an LSN before which all commits have been given."""
+        ahead = self._decoder.fork()
+        for message in islice(self._slot.preview(timeout_s), _MOST_MESSAGES):
+            if message[0] == KEEPALIVE:
+                yield int.from_bytes(message[1:9]), None
+            elif message[0] == DATA:
+                event = ahead.take(message[DATA_HEADER_BYTES:])
+                if ahead.transaction:
+                    yield ahead.transaction.commit_lsn, event if isinstance(event, Change) else None
 
 
 def _touches(change: Change, columns: Columns, ids: set[bytes]) -> bool:

@@ -8,7 +8,7 @@ none left.
 from collections.abc import Collection, Iterator
 
 from graphtide.connectors.postgres.connection import Database
-from graphtide.connectors.postgres.lookahead import AreUnchanged
+from graphtide.connectors.postgres.lookahead import Lookahead
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.snapshots import await_visibility
 from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyedVertex, SurveyNeeded
@@ -73,7 +73,7 @@ def other_rows(
     sources: Collection[VertexTable],
     loser: VertexTable,
     ids: list[bytes],
-    are_unchanged: AreUnchanged,
+    lookahead: Lookahead,
 ) -> dict[bytes, FoundRow]:
     """Those that were inserted earlier, in any of the `sources`, for ids that `loser` has lost.
 
@@ -89,6 +89,6 @@ def other_rows(
             for each in sources
             for row in find_rows(database, each.table, each.entry.id, ids)
         }
-        if are_unchanged([(each.table.oid, each.entry.id) for each in sources], set(ids)):
+        if lookahead.are_unchanged([(x.table.oid, x.entry.id) for x in sources], set(ids)):
             return rows
     raise SurveyNeeded(transaction.commit_lsn)

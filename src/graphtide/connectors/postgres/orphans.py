@@ -3,8 +3,8 @@
 The removal takes their edges, so they are listed as held, and their own deletes remove nothing.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 
 from psycopg.errors import UndefinedColumn
@@ -12,12 +12,18 @@ from psycopg.errors import UndefinedColumn
 from graphtide.connectors.mapping import Edges, Vertices
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.held_rows import HeldEdge, orphan_listings, parts_of
-from graphtide.connectors.postgres.lookahead import AreUnchanged
-from graphtide.connectors.postgres.pgoutput import Transaction
+from graphtide.connectors.postgres.lookahead import Lookahead
+from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import await_flush, await_visibility, current_snapshot
-from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyNeeded
+from graphtide.connectors.postgres.snapshots import (
+    TransactionSnapshot,
+    await_flush,
+    await_visibility,
+    current_snapshot,
+)
+from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyNeeded, losers_in
 from graphtide.connectors.postgres.tables import MappedTable, find_rows, reading
+from graphtide.connectors.postgres.vertex_tables import vertex_tables
 from graphtide.connectors.rows import Row
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Kind
@@ -38,41 +44,31 @@ class Orphans:
         self._catalogue, self._schema = catalogue, schema
         self._parts = [each for each in parts_of(catalogue.tables) if each.mapper.has_edges]
         self._types = {vertex_type_number(x, schema) for x in _removed_types(catalogue.tables)}
-        self._end_lsn = 0  # of the survey
-        self._histories = defaultdict[SurveyedVertex, list[_Step]](list)
+        self._sources = list(vertex_tables(catalogue.tables, schema).values())
+        self._end_lsn = 0  # before which the histories are complete
+        self._histories: dict[SurveyedVertex, list[_Step]] = {}
 
     def survey(self, slot: Slot, survey: Survey) -> None:
         """Learn the rows that its vertices had after each of its transactions."""
-        vertices = {each for each in survey.vertices if each.type in self._types}
-        database, self._end_lsn = self._catalogue.database, survey.end_lsn
-        if not (vertices and self._parts):
-            return
-        with reading(database, self._parts):
-            snapshot = current_snapshot(database)
-            for part, present in self._present_rows(vertices):
-                self._count(vertices, part, present, 0, 1)
-        await_flush(database, snapshot.lsn)
-        for change in slot.peek(self._catalogue.tables, snapshot.lsn):
-            for part in self._parts:
-                for row, step in (change.old, -1), (change.new, 1):
-                    if row and part.oid == change.table.oid and not change.lacks_old_row:
-                        self._count(vertices, part, row, change.transaction.commit_lsn, step)
-                        if snapshot.sees(change.transaction.xid):
-                            self._count(vertices, part, row, 0, -step)
+        if snapshot := self._read_present(survey.vertices):
+            await_flush(self._catalogue.database, snapshot.lsn)
+            self._wind(snapshot, slot.peek(self._catalogue.tables, snapshot.lsn))
 
     def look_up(
-        self, transaction: Transaction, vertices: set[SurveyedVertex], are_unchanged: AreUnchanged
+        self, transaction: Transaction, vertices: set[SurveyedVertex], lookahead: Lookahead
     ) -> None:
-        """Before it removes them. Raises `SurveyNeeded`."""
-        if transaction.commit_lsn < self._end_lsn or not (vertices and self._parts):
-            return
-        self._histories.clear()
+        """Before it removes them. Raises `SurveyNeeded`.
+
+        Without an index, a lookup scans the table. So it covers the next transactions too.
+        """
+        is_known = transaction.commit_lsn < self._end_lsn and vertices <= self._histories.keys()
+        if is_known or not (vertices and self._parts):
+            return None
         if await_visibility(self._catalogue.database, transaction.xid):
-            for part, row in self._present_rows(vertices):
-                self._count(vertices, part, row, 0, 1)
-            ends = [(x.oid, end) for x in self._parts for end in (_entry(x).src, _entry(x).dst)]
-            if are_unchanged(ends, {each.id for each in vertices}):
-                return
+            later = (losers_in(change, self._sources) for change in lookahead.arrived())
+            snapshot = self._read_present(vertices.union(*later))
+            if snapshot and (changes := lookahead.changes_before(snapshot.lsn)) is not None:
+                return self._wind(snapshot, changes)
         raise SurveyNeeded(transaction.commit_lsn, "rows of edges may outlive their vertex")
 
     def of(self, transaction: Transaction, vertex: SurveyedVertex) -> Counter[HeldEdge]:
@@ -81,13 +77,35 @@ class Orphans:
             rows[row] += step * (lsn <= transaction.commit_lsn)
         return rows
 
-    def _count(
-        self, vertices: set[SurveyedVertex], part: MappedTable, row: Row, lsn: int, step: int
-    ) -> None:
-        for vertex in vertices.intersection(self._ends(part, row)):
+    def _read_present(self, vertices: Iterable[SurveyedVertex]) -> TransactionSnapshot | None:
+        """Begin their histories afresh. None if they can have no orphans."""
+        self._histories = {each: [] for each in vertices if each.type in self._types}
+        if not (self._histories and self._parts):
+            return None
+        with reading(self._catalogue.database, self._parts):
+            snapshot = current_snapshot(self._catalogue.database)
+            for part, row in self._present_rows(self._histories):
+                self._count(part, row, 0, 1)
+        return snapshot
+
+    def _wind(self, snapshot: TransactionSnapshot, changes: Iterable[Change]) -> None:
+        """Complete the histories, by the changes from some commit up to the snapshot."""
+        for change in changes:
+            for part in self._parts:
+                for row, step in (change.old, -1), (change.new, 1):
+                    if row and part.oid == change.table.oid and not change.lacks_old_row:
+                        self._count(part, row, change.transaction.commit_lsn, step)
+                        if snapshot.sees(change.transaction.xid):
+                            self._count(part, row, 0, -step)
+        self._end_lsn = snapshot.lsn
+
+    def _count(self, part: MappedTable, row: Row, lsn: int, step: int) -> None:
+        for vertex in self._histories.keys() & self._ends(part, row):
             self._histories[vertex] += ((lsn, each, step) for each in orphan_listings(part, row))
 
-    def _present_rows(self, vertices: set[SurveyedVertex]) -> Iterator[tuple[MappedTable, Row]]:
+    def _present_rows(
+        self, vertices: Collection[SurveyedVertex]
+    ) -> Iterator[tuple[MappedTable, Row]]:
         """Each once, even if both of its ends are among them."""
         for part in self._parts:
             entry = _entry(part)

@@ -115,12 +115,14 @@ class Slot:
         """The messages that `receive` will give next, as far as they arrive in that time."""
         connection, deadline_s = self._replication.pgconn, time.monotonic() + timeout_s
         yield from self._previewed
-        while (left_s := deadline_s - time.monotonic()) > 0:
+        while True:
             if message := _next_message(connection):
                 self._previewed.append(message)
                 yield message
-            else:
+            elif (left_s := deadline_s - time.monotonic()) > 0:
                 readable([connection.socket], left_s)
+            else:
+                return
 
     def confirm(self, lsn: int) -> None:
         now_us = int((time.time() - _POSTGRES_EPOCH_S) * 1e6)

@@ -74,6 +74,12 @@ def take_survey(
     return Survey(end_lsn, rows_left, vertices)
 
 
+def losers_in(change: Change, sources: Collection[VertexTable]) -> set[SurveyedVertex]:
+    """The vertices that lose a row."""
+    steps = {(vertex, found[0], step) for vertex, found, step in _steps(change, sources)}
+    return {vertex for vertex, at, _ in steps if (vertex, at, 1) not in steps}
+
+
 def _losers(
     catalogue: TableCatalogue,
     sources: Collection[VertexTable],
@@ -87,8 +93,7 @@ def _losers(
         lsn = change.transaction.commit_lsn
         if lsn >= first_lsn and (lsn < end_lsn or len(vertices) < MOST_VERTICES):
             end_lsn = max(end_lsn, lsn + 1)
-            steps = {(vertex, found[0], step) for vertex, found, step in _steps(change, sources)}
-            vertices.update(vertex for vertex, at, _ in steps if (vertex, at, 1) not in steps)
+            vertices |= losers_in(change, sources)
     return end_lsn, vertices
 
 
