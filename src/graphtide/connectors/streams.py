@@ -142,6 +142,7 @@ class Stream:
     ) -> None:
         """`origin` must never change, and `terms` not once the source's own number is past 0."""
         self.source = source
+        self.has_dead_letters = destination.dead_letters is not None
         self.out = BatchBuilder(destination.schema, self._accepts_time)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
         self.bookmarked = BEGINNING  # where the bookmark was found to end

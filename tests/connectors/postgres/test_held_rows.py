@@ -1,6 +1,8 @@
 """A row that was set aside takes no other row's edge when it is updated or deleted."""
 
+import re
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -100,38 +102,55 @@ def test_it_stops_without_its_list_and_a_truncation_empties_that(
     assert dsts_after(shop, f"TRUNCATE views; {insert(2, 1)} UPDATE views SET note = 1") == [1]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="journal/bugs/postgres_own_delete_is_refused_after_an_update_without_its_old_row.md",
-)
+@pytest.mark.parametrize("is_running", [True, False])
 def test_a_row_whose_update_lacked_its_old_row_takes_no_other_rows_edge(
-    shop: Shop, follow: Follow, tmp_path: Path
+    shop: Shop, follow: Follow, is_running: bool
 ) -> None:
-    follow(20)
+    connector = follow(20)
     dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
     assert dsts_after(shop, insert(1, 1, month=3) + insert(2, 2)) == [1, 2]
-    assert dsts_after(shop, "UPDATE views SET b = 2") == [1, 2]
-    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
-    assert dsts_after(shop, "UPDATE views SET note = 1; DELETE FROM month_3") == [1, 2]
-    assert "None was removed" in dead_letters(tmp_path / "dead.jsonl")[-1]["reason"]
-    assert dsts_after(shop, "DELETE FROM views") == [1]
+    expected = shop.graph()
+    if not is_running:
+        shop.kill(connector)
+    shop.run("UPDATE views SET b = 2; ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    shop.run("DELETE FROM month_3")
+    assert "lacked its old row" in shop.refusal(connector if is_running else follow(20))
+    assert shop.graph() == expected
 
 
 def test_a_row_is_deleted_though_its_updates_lacked_their_old_rows(
-    shop: Shop, follow: Follow, tmp_path: Path
+    shop: Shop, follow: Follow, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    follow(20)
+    connector = follow(20)
     dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
     assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + insert(3, 1)) == [1, 1, 2]
     assert dsts_after(shop, "UPDATE views SET note = 1;" * 3) == [1, 1, 2]
-    assert dsts_after(shop, "UPDATE views SET b = 1 WHERE n = 2") == [1, 1, 2]
+    shop.run("UPDATE views SET b = 1 WHERE n = 2")
+    [setting] = re.findall(r'accept_difference = "\w+"', shop.refusal(connector))
+    mapping = shop.mapping(TIMED_EDGES) + setting
+    monkeypatch.setattr(shop, "mapping", lambda _: mapping)
     shop.rig.client.remove_edges([shop.ids[0]], [2])  # its dead letter, applied by hand
     shop.rig.client.add_edges([shop.ids[0]], [1], time=np.array([15], "datetime64[ms]"))
     shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    follow(20)
     assert dsts_after(shop, "UPDATE views SET note = 2; DELETE FROM month_3") == [1]
     assert dsts_after(shop, insert(1, 1, 3) + insert(2, 2, 3) + "DELETE FROM views") == []
     letters = dead_letters(tmp_path / "dead.jsonl")
     assert letters and all("lacks the old row" in each["reason"] for each in letters)
+
+
+def test_an_update_without_its_old_row_that_waits_for_the_connector_stops_it(
+    shop: Shop, follow: Follow
+) -> None:
+    connector = follow(20)
+    dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert dsts_after(shop, insert(1, 1, 3)) == [1]
+    with ThreadPoolExecutor(1) as pool, shop.synchronous_standbys("*"):
+        pool.submit(shop.run, "UPDATE views SET note = 1")
+        assert "synchronous_standby_names" in connector.last_words()
+    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    follow(20)
+    assert dsts_after(shop, "DELETE FROM views") == []
 
 
 UNKNOWN = pytest.mark.xfail(

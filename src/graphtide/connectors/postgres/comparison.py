@@ -17,7 +17,12 @@ from graphtide.connectors.postgres.memo import Compared, memo_of, remember
 from graphtide.connectors.postgres.pgoutput import Change, lsn_text
 from graphtide.connectors.postgres.row_order import RowOrder
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot, is_running
+from graphtide.connectors.postgres.snapshots import (
+    TransactionSnapshot,
+    await_flush,
+    current_snapshot,
+    is_running,
+)
 from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
 from graphtide.connectors.postgres.tables import MappedTable, read_rows, reading
@@ -31,7 +36,7 @@ class Comparison(NamedTuple):
     """The tables at one moment, wound back to the bookmark."""
 
     shape: TableShape
-    lsn: int  # of that moment
+    snapshot: TransactionSnapshot  # of that moment
     rows: Sums  # that the bookmark should have
     truncated: set[int]  # the tables whose truncation the slot will send
     suspects: set[str]  # what the slot shows that could explain another sum
@@ -141,7 +146,7 @@ def _compare(
     for change in slot.peek(tables, snapshot.lsn):
         # One that was followed and is not seen waits for a standby, which may be this connector.
         sign = (change.offset < stream.bookmarked) - snapshot.sees(change.transaction.xid)
-        old, new = map(change.table.checksum, (change.old, change.new))
+        old, new = change.checksums()
         rows = added(rows, change.table.lane, sign * (new - old))
         for row, step in (old, -sign), (new, sign):
             if row in counted:
@@ -151,7 +156,7 @@ def _compare(
             truncated.update(table.oid for table in change.truncated)
             suspects.update(_suspects(change, shape))
     needed = {oid: order.needed() for oid, order in orders.items() if oid not in truncated}
-    return Comparison(shape, snapshot.lsn, rows, truncated, suspects, needed, copies)
+    return Comparison(shape, snapshot, rows, truncated, suspects, needed, copies)
 
 
 def _suspects(change: Change, shape: TableShape) -> Iterator[str]:

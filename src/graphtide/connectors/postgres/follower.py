@@ -32,14 +32,19 @@ from graphtide.connectors.postgres.pgoutput import (
     lsn_text,
 )
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
+from graphtide.connectors.postgres.snapshots import (
+    TransactionSnapshot,
+    await_visibility,
+    current_snapshot,
+    is_older,
+)
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
 from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyNeeded
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
-from graphtide.connectors.streams import BEGINNING, Offset, Stream
+from graphtide.connectors.streams import BEGINNING, Offset, SourceError, Stream
 from graphtide.protocol.errors import Error, InvalidInput
 
 _REDONE = 2**31  # added to the numbers of a redone transaction's net rows, so that none is skipped
@@ -64,10 +69,11 @@ class SlotFollower:
         stream: Stream,
         held: HeldTable,
         shape: TableShape,
-        compared_lsn: int,
+        compared: TransactionSnapshot | None,
         slot: Slot,
     ) -> None:
-        """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
+        """If the tables have just been compared, `compared` is that moment."""
+        self._compared, compared_lsn = compared, compared.lsn if compared else 0
         self.vertex_tables = vertex_tables(catalogue.tables, stream.out.schema)
         self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
         self.orphans = Orphans(catalogue, stream.out.schema)
@@ -173,6 +179,8 @@ class SlotFollower:
                 self._reject(change.offset, each, reason, b"TRUNCATE")
             self._hold(change.offset, self._held_rows.truncation(change.truncated))
         elif change.lacks_old_row:
+            if new and table.mapper.has_edges and self._stream.has_dead_letters:
+                self._require_comparison(change)
             self.unequal_lanes = {*self.unequal_lanes, table.lane}
             with suppress(InvalidInput):  # it is set aside either way
                 mapper.change(old, new, self._stream.out)
@@ -288,6 +296,23 @@ class SlotFollower:
             self._stream.flush(even_if_empty=True)
             self._stream.wait()
             raise PartitionUnknown(commit_lsn)
+
+    def _require_comparison(self, change: Change) -> None:
+        """For an update without its old row. Only the tables show whether it changed an edge.
+
+        If it did and were set aside, the row's next change would remove another row's edge.
+        """
+        xid, compared = change.transaction.xid, self._compared if self._compared_lsn else None
+        if change.offset < self._stream.bookmarked or (compared and compared.sees(xid)):
+            return
+        self._keep_progress()
+        cause = f"an update of {change.table.name} lacked its old row"
+        if await_visibility(self._catalogue.database, xid):
+            raise ShapeChanged(cause)
+        raise SourceError(
+            f"{cause}, and the tables cannot show what it changed while its commit waits for this "
+            "connector. Take the connector out of synchronous_standby_names, and start it again"
+        )
 
     def _set_vertices_aside(self, change: Change) -> RowMapper:
         """Count the rows that must be netted, and return a mapper for the other entries.

@@ -48,9 +48,19 @@ class Change(msgspec.Struct, gc=False):
     partition: int | None = None  # if it was announced with this change
     truncated: tuple[MappedTable, ...] = ()  # if it is a truncation: `table`, and any others
 
+    def checksums(self) -> tuple[int, int]:
+        """Of its old and its new row. An update with no old row at all leaves the edges alone.
+
+        So it counts as nothing, and the sums stay right unless it has changed a mapped column.
+        """
+        if self.lacks_old_row and not self.old:
+            return 0, 0
+        return self.table.checksum(self.old), self.table.checksum(self.new)
+
     def checksum(self) -> int:
         """What it adds to the sum of the checksums of its table's rows."""
-        return self.table.checksum(self.new) - self.table.checksum(self.old)
+        old, new = self.checksums()
+        return new - old
 
 
 class TransactionCommit(msgspec.Struct, gc=False):

@@ -164,12 +164,12 @@ class PostgresSource:
         if memo_of(stream).compared and not causes:
             causes = ["there was a migration"]
         if not (cause := self._doubt or "; ".join(causes)):
-            return SlotFollower(catalogue, stream, held, shape, 0, slot)
+            return SlotFollower(catalogue, stream, held, shape, None, slot)
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
             raise ShapeChanged(shape.difference(found.shape))
         self._doubt, self._unequal_lanes = "", {}
-        return SlotFollower(catalogue, stream, held, found.shape, found.lsn, slot)
+        return SlotFollower(catalogue, stream, held, found.shape, found.snapshot, slot)
 
     def _answer(
         self, follower: SlotFollower, catalogue: TableCatalogue, slot: Slot, stream: Stream
@@ -178,7 +178,7 @@ class PostgresSource:
         if self._asked_lsn >= max(stream.applied[0], follower.summed_lsn):
             cause = "an old row may be only a key"
             found, self._unequal_lanes = compare_sums(catalogue, slot, stream, cause)
-            follower.summed_lsn = found.lsn
+            follower.summed_lsn = found.snapshot.lsn
         follower.asked_lsn, follower.unequal_lanes = self._asked_lsn, self._unequal_lanes
 
     def _receive(self, slot: Slot, follower: SlotFollower, stream: Stream) -> None:
