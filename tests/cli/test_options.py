@@ -133,3 +133,21 @@ def test_a_fleet_off_loopback_needs_tls_or_to_be_told_plainly(words, monkeypatch
     run(new_token(), "--plaintext")
     run(new_admin_token(is_encrypted=True))
     assert len(started) == 2
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "backup s3://bucket/monday --dir shop",
+        "dump gs://bucket/rows.parquet --dir shop",
+        "ingest a.csv s3://bucket/b.csv --dir shop",
+        "replay out.parquet --model m --events s3://bucket/e --queries q",
+        "down --dir s3://bucket/shop",
+    ],
+)
+def test_a_url_is_not_taken_for_a_local_path(
+    line: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    assert "is a URL" in str(CliRunner().invoke(app, line.split()).exception)
+    assert not list(tmp_path.iterdir())

@@ -82,6 +82,11 @@ def test_gcn_gets_the_last_weight_of_a_vertexs_self_loops_as_in_pyg(pair, tmp_pa
     assert sorted(np.ravel(pq.read_table("graph/edges")["attributes"].to_pylist())) == [1, 1, 2, 5]
 
 
+def test_a_graph_is_not_saved_in_a_folder_that_is_named_after_a_url():
+    with pytest.raises(graphtide.InvalidInput, match="is a URL"):
+        graphtide.save_graph(Data(torch.ones(2, 3), torch.tensor([[0], [1]])), "s3://bucket/graph")
+
+
 def test_pairs_whose_weights_differ_are_directed():
     data = Data(
         torch.randn(2, 3), torch.tensor([[0, 1], [1, 0]]), edge_weight=torch.tensor([1.0, 2])

@@ -6,13 +6,17 @@ pays for what is imported here.
 
 import signal
 import sys
-from typing import Annotated
+from collections.abc import Callable
+from functools import wraps
+from pathlib import Path
+from typing import Annotated, Any
 
 import typer
 
 from graphtide.cli import bulk, cluster, compiling, fleet, plan, replay, replicas, verify, writers
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.errors import Error
+from graphtide.protocol.local_paths import require_local
 
 DATA = "Data in and out"
 SEVERAL_MACHINES = "On several machines"
@@ -43,26 +47,39 @@ def _options(
     """Those that come before any command."""
 
 
-app.command()(cluster.up)
-app.command()(cluster.status)
-app.command()(cluster.down)
-app.command()(replicas.resize)
-app.command()(replicas.rollout)
-app.command()(verify.verify)
-app.command()(compiling.compile)
-app.command()(cluster.rotate_tokens)
+def _add(command: Callable[..., None], **details: Any) -> None:
+    """None of its paths may be a URL."""
+
+    @app.command(**details)
+    @wraps(command)
+    def with_local_paths(**values: object) -> None:
+        for value in values.values():
+            for each in value if isinstance(value, list) else [value]:
+                if isinstance(each, Path):
+                    require_local(each)
+        command(**values)
+
+
+_add(cluster.up)
+_add(cluster.status)
+_add(cluster.down)
+_add(replicas.resize)
+_add(replicas.rollout)
+_add(verify.verify)
+_add(compiling.compile)
+_add(cluster.rotate_tokens)
 app.add_typer(writers.app, name="writers")
-app.command(rich_help_panel=DATA)(bulk.ingest)
-app.command(rich_help_panel=DATA)(bulk.dump)
-app.command(rich_help_panel=DATA)(bulk.backup)
-app.command(rich_help_panel=DATA, cls=replay.Command)(replay.replay)
-app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.token)
-app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.node)
-app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.ready)
-app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.init)
-app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.load)
-app.command(rich_help_panel=SEVERAL_MACHINES)(plan.plan)
-app.command(hidden=True)(cluster.watchdog)
+_add(bulk.ingest, rich_help_panel=DATA)
+_add(bulk.dump, rich_help_panel=DATA)
+_add(bulk.backup, rich_help_panel=DATA)
+_add(replay.replay, rich_help_panel=DATA, cls=replay.Command)
+_add(fleet.token, rich_help_panel=SEVERAL_MACHINES)
+_add(fleet.node, rich_help_panel=SEVERAL_MACHINES)
+_add(fleet.ready, rich_help_panel=SEVERAL_MACHINES)
+_add(fleet.init, rich_help_panel=SEVERAL_MACHINES)
+_add(fleet.load, rich_help_panel=SEVERAL_MACHINES)
+_add(plan.plan, rich_help_panel=SEVERAL_MACHINES)
+_add(cluster.watchdog, hidden=True)
 
 
 def main() -> None:

@@ -11,6 +11,7 @@ import torch
 from graphtide.cluster.graph_files import TABLES, write_batch
 from graphtide.cluster.inventory import SAVED_LIST, list_files, new_list_id
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.local_paths import require_local
 from graphtide.protocol.schema import Schema, VertexType
 from graphtide.pyg import conventions
 from graphtide.pyg.exporter import only_invalid_input
@@ -33,6 +34,7 @@ def save_graph(
     pass the `model` and the same options; a model without tables needs only `direction`, `omit`
     and `keep`. With `keep`, each edge is saved with the example's `edge_time`, in Unix seconds.
     """
+    require_local(folder)
     with only_invalid_input("save the graph"):
         layout = (
             _layout(example, options)
