@@ -27,7 +27,6 @@ from graphtide.connectors.prefixes import MAX_TRAIL_BYTES
 from graphtide.log.messages import MAX_BOOKMARK_BYTES, AddSources
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
-from graphtide.metadata import loaded_files
 from graphtide.model.files import stand_in
 from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.tokens import Role
@@ -280,21 +279,38 @@ def test_second_copies_and_replacements_are_applied(
     assert targets(rig, src) == expected
 
 
-def test_a_connectors_rows_are_not_doubled(timed: Rig, tmp_path: Path) -> None:
+def followed_edges(timed: Rig) -> tuple[int, np.datetime64]:
+    """The source and the time of two edges that a connector may have given."""
+
     async def follow() -> None:
         async with connected(access(timed.folder, None, None), Role.WRITE) as log:
             known = (await ask_until_answered(log, AddSources({}, []))).sources
             await ask_until_answered(log, AddSources({"kafka/views": True}, list(known)))
 
-    def file(name: str, time: np.datetime64) -> Path:
-        return append(tmp_path / name, f"src,dst,time\n{src},1,{time}\n{src},2,{time}\n")
-
     asyncio.run(follow())
     timed.client.add_edges([src := next(VERTICES)] * 2, [1, 2], time=(time := now()))
-    assert "already has 2 of the 2 edges" in as_admin(timed, file("0.csv", time))
+    return src, time
+
+
+def two_edges(path: Path, src: int, time: np.datetime64) -> Path:
+    return append(path, f"src,dst,time\n{src},1,{time}\n{src},2,{time}\n")
+
+
+def test_a_connectors_rows_are_not_doubled(timed: Rig, tmp_path: Path) -> None:
+    src, time = followed_edges(timed)
+    assert "already has 2 of the 2" in as_admin(timed, two_edges(tmp_path / "0.csv", src, time))
     assert targets(timed, src) == [1, 2]
-    assert "Ingested 2 rows" in as_admin(timed, file("1.csv", time - HOUR))
-    assert "Ingested 2 rows" in ingest(timed, file("2.csv", time - 2 * HOUR))
+    assert "Ingested 2 rows" in as_admin(timed, two_edges(tmp_path / "1.csv", src, time - HOUR))
+    said, warned = start(timed, two_edges(tmp_path / "2.csv", src, time - 2 * HOUR)).communicate()
+    assert b"not compared with the edges from kafka/views" in warned
+    assert b"Ingested 2 rows" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may not look at the graph")
+def test_nor_does_a_write_token_double_them(timed: Rig, tmp_path: Path) -> None:
+    src, time = followed_edges(timed)
+    ingest(timed, two_edges(tmp_path / "0.csv", src, time))
+    assert targets(timed, src) == [1, 2]
 
 
 def test_a_file_may_begin_with_the_only_edge_of_another(rig: Rig, tmp_path: Path) -> None:
@@ -342,7 +358,9 @@ def test_pipes_and_files_are_judged_together_for_edges_both_ways(
         monkeypatch.setattr("graphtide.connectors.files._JsonLines.whole", lambda _: None)
     (first, second), src, dst = forms.split(), next(VERTICES), next(VERTICES)
     with ExitStack() as stack:
-        assert "listed both ways" in as_admin(rig, given(first, src, dst), given(second, dst, src))
+        said = as_admin(rig, given(first, src, dst), given(second, dst, src))
+    assert "listed both ways" in said
+    assert ("were applied" in said) == (second != "file")
     assert targets(rig, src) == [dst] * (second != "file")
 
 
@@ -414,6 +432,28 @@ def test_a_shorter_file_is_applied_only_if_it_is_no_copy(
     assert targets(rig, src) == sorted([*range(400), *shorter * (1000 in shorter)])
 
 
+@pytest.mark.parametrize(
+    ("suffix", "edges", "copied"),
+    [("parquet", 9, 9), ("csv", 9, 5), ("parquet", 0, 0), ("csv", 0, 0)],
+)
+def test_a_copy_is_known_though_its_edges_follow_many_vertices(
+    rig: Rig, tmp_path: Path, suffix: str, edges: int, copied: int
+) -> None:
+    """A file of only vertices may be meant again, if it is Parquet or is shorter."""
+
+    def file(name: str, vertices: int, edges: int, suffix: str) -> Path:
+        rows = f"2,{src},,[{' 1' * WIDTH}]\n" * vertices + f"0,{src},1,\n" * edges
+        path = append(tmp_path / f"{name}.csv", f"op,src,dst,features\n{rows}")
+        pq.write_table(pyarrow.csv.read_csv(path), path.with_suffix(".parquet"))
+        return path.with_suffix(f".{suffix}")
+
+    src = next(VERTICES)
+    assert "Ingested" in as_admin(rig, file("original", 1001 + (not edges), edges, "csv"))
+    copy = file("copy", 1001, copied, suffix)
+    assert ("Ingested" if not edges else " begins ") in as_admin(rig, copy)
+    assert targets(rig, src) == [1] * edges
+
+
 def test_nor_is_a_copy_applied_that_ends_within_a_line(rig: Rig, tmp_path: Path) -> None:
     text = "src,dst\nV,1\nV,2\nV,34\nV,5\n".replace("V", str(next(VERTICES)))
     as_admin(rig, append(tmp_path / "0.csv", text), "--batch-rows", 3)
@@ -440,16 +480,15 @@ def test_the_largest_bookmark_fits() -> None:
     assert len(Bookmark(3, *fields).encoded()) <= MAX_BOOKMARK_BYTES
 
 
-def test_repeats_are_applied_if_only_vertices_were_loaded(
-    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def without_files_of_edges(_):
-        yield set()
-
-    monkeypatch.setattr(loaded_files, "_records", without_files_of_edges)
-    rig.client.add_edges([src := next(VERTICES)] * 2, [1, 2])
-    as_admin(rig, append(tmp_path / "0.csv", f"src,dst\n{src},2\n{src},1\n"))
-    assert targets(rig, src) == [1, 1, 2, 2]
+def test_repeats_are_applied_if_only_vertices_were_loaded(tmp_path: Path) -> None:
+    (vertices := tmp_path / "graph/vertices").mkdir(parents=True)
+    append(vertices / "0.csv", f"id,features\n1,{' 0.5' * WIDTH}\n")
+    options = local.Options(graph=vertices.parent, workers=1, cores=1, watchdog=False)
+    with local.running(folder := tmp_path / "cluster", options), connect(folder) as client:
+        loaded = Rig(folder, client, [])
+        as_admin(loaded, append(tmp_path / "0.csv", "order,src,dst\na,1,2\nb,1,3\n"))
+        as_admin(loaded, append(tmp_path / "1.csv", "order,src,dst\nc,1,3\nd,1,2\n"))
+        assert targets(loaded, 1) == [2, 2, 3, 3]
 
 
 @pytest.mark.xfail(strict=True, reason="the graph does not keep where an edge came from")

@@ -278,7 +278,6 @@ async def _ingest_all(
         choices_after,
         open_input,
         refuse_mirrored,
-        refuse_mirrored_pipe,
         settled_choices,
     )
     from graphtide.connectors.growing import files_being_written, finished_bytes
@@ -304,9 +303,7 @@ async def _ingest_all(
         with open_input(path, choices) as source:
             use = source.use()
             if not path.is_file():
-                ingester.balances = await asyncio.to_thread(
-                    refuse_mirrored_pipe, source, schema, ingester.balances
-                )
+                await ingester.refuse_mirrored_pipe(source)
             name = _input_name(path, writer)
             is_meant = writer is not None  # even if it is a copy
             with finished_bytes(path, source, written) as size_bytes:

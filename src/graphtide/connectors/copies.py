@@ -12,14 +12,15 @@ Earlier releases sampled more updates, or a file's bytes. Their aliases are stil
 
 import asyncio
 import re
-from collections.abc import Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection
+from contextlib import AbstractContextManager, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import xxhash
 
-from graphtide.connectors.files import InputBuffer, open_input
+from graphtide.connectors.files import InputBuffer, open_input, scanned
 from graphtide.connectors.ingest import Ingester, writer_name
 from graphtide.connectors.stored_edges import StoredEdges
 from graphtide.log.connection import Log
@@ -64,8 +65,7 @@ async def refuse_copy(
             with opened() as source:
                 await _require_other_rows(ingester, source, others)
         if others := alike - {writer}:
-            with opened() as source:
-                await _refuse_earlier_copy(ingester, source, others)
+            await _refuse_earlier_copy(ingester, opened, others)
     if writer not in known:  # or each growth takes a name
         await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
         await _take_alias(log, samples[:_SAMPLE_ROWS][-1], writer)
@@ -108,12 +108,19 @@ def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
     with open_bytes(path) as file:
         text: bytes = file.read(_SAMPLE_BYTES)
     # Today's table of vertices often begins with all of yesterday's, and Parquet never grows.
-    if text.startswith(MAGIC) and (batch.op == Op.SET_FEATURES).all():
+    if text.startswith(MAGIC) and _has_only_vertices(source, batch, schema):
         return _samples_of_bytes(path)
     ends = range(1, min(len(batch.op), _OLD_SAMPLE_ROWS) + 1)
     samples = [pack(*slices_at(batch, schema, [end])) for end in ends]
     # Other files may begin with the same update, so a file of only one is known by its text.
     return samples if len(samples) != 1 else [*samples, text.removesuffix(b"\n") + b"\n"]
+
+
+def _has_only_vertices(source: InputBuffer, first: Batch, schema: Schema) -> bool:
+    """Without a column dst, all the rows that follow some vertices are of vertices too."""
+    may_have_edges = (use := source.use()) is None or "dst" in use.sources
+    batches = scanned(source, schema) if may_have_edges else ()
+    return all((each.op == Op.SET_FEATURES).all() for each in chain([first], batches))
 
 
 def _samples_of_bytes(path: Path) -> list[bytes]:
@@ -165,14 +172,25 @@ def _alias(sample: bytes) -> str:
     return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
 
 
-async def _refuse_earlier_copy(ingester: Ingester, source: InputBuffer, alike: set[str]) -> None:
+async def _refuse_earlier_copy(
+    ingester: Ingester, opened: Callable[[], AbstractContextManager[InputBuffer]], alike: set[str]
+) -> None:
     """Its rows after the last length that a trail covers cannot be shown to differ."""
-    first = await asyncio.to_thread(_first_updates, source, MOST_ROWS, ingester.schema)
-    if first and Op.ADD_EDGE in first.op and await ingester.may_begin_any(source, alike):
+    with opened() as source:
+        adds_edges = await asyncio.to_thread(_adds_edges, source, ingester.schema)
+    with opened() as source:
+        is_copy = adds_edges and await ingester.may_begin_any(source, alike)
+    if is_copy:
         raise InvalidInput(
             f"{source.name} begins as a longer file does that was ingested, and may be an earlier "
             "copy of it. To apply it all the same, ingest it by itself with a new --writer"
         )
+
+
+def _adds_edges(source: InputBuffer, schema: Schema) -> bool:
+    first = _first_updates(source, MOST_ROWS, schema)  # even if a bad row follows
+    batches = chain([first], scanned(source, schema)) if first else ()
+    return any(Op.ADD_EDGE in each.op for each in batches)
 
 
 async def _require_other_rows(ingester: Ingester, source: InputBuffer, originals: set[str]) -> None:

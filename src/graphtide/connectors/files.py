@@ -197,13 +197,20 @@ def refuse_mirrored_pipe(
 
 def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
     balances: mirrors.Balances = {}
-    with suppress(InvalidInput):  # a bad row is reported in its turn, after the rows before it
-        while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):
-            if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
-                batch = source.peek(rows, schema)
-                source.drop(rows)
-                balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+    for batch in () if source.is_literal else scanned(source, schema):
+        if source.is_literal:
+            break
+        balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
     return {} if source.is_literal else balances
+
+
+def scanned(source: InputBuffer, schema: Schema) -> Iterator[Batch]:
+    """Its batches, up to one with a bad row. That is reported in its turn."""
+    with suppress(InvalidInput):
+        while source.fill(_SCANNED_ROWS) or not source.is_ended:
+            if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
+                yield source.peek(rows, schema)
+                source.drop(rows)
 
 
 def refuse_balanced(

@@ -28,7 +28,7 @@ from graphtide.connectors.exactly_once import (
     TooLarge,
     share_of,
 )
-from graphtide.connectors.files import InputBuffer, refuse_balanced
+from graphtide.connectors.files import InputBuffer, refuse_balanced, refuse_mirrored_pipe
 from graphtide.connectors.growing import (
     leaves_a_trace,
     needs_a_note,
@@ -217,6 +217,17 @@ class Ingester:
             on_progress()
         self.balances = mirrors.total(self.balances, reading.balances)
         self.tally.position = self._sender.position
+
+    async def refuse_mirrored_pipe(self, source: InputBuffer) -> None:
+        """Raise `InvalidInput` if it lists edges both ways, alone or with the other inputs."""
+        try:
+            self.balances = await asyncio.to_thread(
+                refuse_mirrored_pipe, source, self.schema, self.balances
+            )
+        except InvalidInput as error:
+            if not self.tally.rows:
+                raise
+            raise InvalidInput(f"{error}. The inputs before {source.name} were applied") from error
 
     async def has_begun(self, writer: str) -> bool:
         return bool(_decoded(await read_bookmark(self.log, writer)).rows)
