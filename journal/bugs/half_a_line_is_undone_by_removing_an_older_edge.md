@@ -27,7 +27,7 @@ Before an unended `remove_edge`, `ingest` looks the edge up and notes whether it
 A size that is a multiple of 4,096, or a recent change, is only a hint. Learning the time after the write would lose it in a crash, and a write token cannot read the log's cuts.
 
 **Still open.** Half a `clear_edges` or `remove_vertex`, or features for half an id, destroys more than a bookmark can hold. A write token may not look up a `remove_edge`.
-The next run names each and fails once, as it does for half an edge that 0.6.0 applied. `test_half_a_clearing_takes_no_other_edges` is expected to fail.
+The next run names each and fails once, as it does for half an edge that 0.6.0 applied.
 
 ## In 0.8.0
 
@@ -35,3 +35,18 @@ Nothing changed. We considered leaving an unended line if it cannot be undone. `
 So that rule would stop finished files, and additions would still need undoing. It could delete only the lookup before a `remove_edge`.
 
 That lookup has a gap too. If another writer removes the edge that half a line took, before the line grows, its removal finds nothing, and the edge is then put back.
+
+## In 0.9.0
+
+**Fix.** An unended `clear_edges` is looked up too. If it finds one copy and the model's edges have no attributes, the bookmark can hold that copy, and it is put back. If it finds none, the next run does not fail.
+Each edge that is put back is now named in a warning, since another writer may have asked to remove it.
+
+**Test.** `test_half_a_clearing_takes_no_other_edges`, and `test_so_is_the_edge_that_half_a_clearing_took`, which kills runs before and after their writes.
+
+**Cost.** One more batch and one question for such a file. A cleared edge that is put back has the same gap as a removed one.
+
+**Still open.** Several cleared copies, a removed vertex, features for half an id, and any removal under a write token. `test_half_an_id_removes_no_other_vertex` is expected to fail.
+
+**Options.** `remove_vertex,1` must be applied, since it may be a finished file. To undo it, all the vertex's edges and features would have to be kept for as long as the file could grow, which is for ever.
+That would keep the data of every vertex that a finished file removes last. Nor can the gap be closed: the graph is the same whether or not another writer's removal found nothing.
+The count of such removals does not say which edge they meant, and misses a removed vertex.

@@ -18,6 +18,11 @@
 
 **Test.** `test_one_number_among_many_does_not_make_a_column_of_times`, and the test after it.
 
-**Still open.** The index is still refused, since taking it for ids [made old edges new](unnamed_index_of_unix_times_is_taken_for_ids.md). `test_an_unnamed_index_of_large_numbers_has_ids` is expected to fail.
+**Not fixed.** The index is still refused, since taking it for ids [made old edges new](unnamed_index_of_unix_times_is_taken_for_ids.md).
 
 **Options.** Judging only the first rows would miss times that begin later. A whole file or frame whose unused numbers all look like times is ambiguous, and is still refused.
+
+## In 0.9.0
+
+The code is unchanged, and the refusal is now intended. A frame whose unnamed index has such ids equals one whose index has Unix times, in names, types and values. So whatever reads the one makes the other's old edges new.
+The caller says which it is by dropping or naming the index. `test_users_say_that_an_index_of_large_numbers_has_ids` replaces the expected failure.

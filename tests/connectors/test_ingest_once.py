@@ -155,11 +155,29 @@ def test_half_a_removal_is_reported(rig: Rig, tmp_path: Path) -> None:
     assert (process.returncode, targets(rig, src)) == (1, [])
 
 
-@pytest.mark.xfail(strict=True, reason="a bookmark has no room for all that it removes")
-def test_half_a_clearing_takes_no_other_edges(rig: Rig, tmp_path: Path) -> None:
-    src, path = next(VERTICES), tmp_path / "0.csv"
-    for more in f"op,src,dst\n0,{src},1\n4,{src},1", "2\n":
-        as_admin(rig, append(path, more))
+def test_half_a_clearing_takes_no_other_edges(
+    rig: Rig, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    src = next(VERTICES)
+    grow(rig, tmp_path / "0.csv", [f"op,src,dst\n0,{src},1\n4,{src},1", "2\n"], -1, True)
+    assert targets(rig, src) == [1]
+    assert f"with src {src} and dst 1. That edge is put back" in caplog.text
+
+
+def test_half_a_clearing_of_several_copies_is_reported(
+    rig: Rig, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    rig.client.add_edges([src := next(VERTICES)] * 2, [1, 1])
+    assert "Ingested" in as_admin(rig, path := append(tmp_path / "0.csv", f"op,src,dst\n4,{src},1"))
+    assert (as_admin(rig, append(path, "2\n")), targets(rig, src)) == ("1", [])
+    assert "cannot be taken back" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bookmark has no room for it")
+def test_half_an_id_removes_no_other_vertex(rig: Rig, tmp_path: Path) -> None:
+    rig.client.add_edges([src := next(VERTICES)], [1])
+    for more in f"op,src\nremove_vertex,{src}", "2\n":
+        as_admin(rig, append(tmp_path / "0.csv", more))
     assert targets(rig, src) == [1]
 
 
@@ -188,6 +206,16 @@ def test_it_is_put_back_once_with_its_time(
     timed.client.add_edges([src] * 4, [1, 1, 12, 123], time=[older, newer, newer, newer])
     grow(timed, tmp_path / "0.csv", [f"op,src,dst\n1,{src},1", "2", "3\n"], fatal, is_sent)
     assert (targets(timed, src), times_at(timed, src)) == ([1, 1, 12], [newer, newer, older])
+
+
+@pytest.mark.parametrize(("fatal", "is_sent"), [(0, True), (1, False), (1, True)])
+def test_so_is_the_edge_that_half_a_clearing_took(
+    timed: Rig, tmp_path: Path, fatal: int, is_sent: bool
+) -> None:
+    src, older, newer = next(VERTICES), now() - 2 * HOUR, now() - HOUR
+    timed.client.add_edges([src] * 4, [1, 12, 123, 123], time=[older, newer, older, newer])
+    grow(timed, tmp_path / "0.csv", [f"op,src,dst\n4,{src},1", "2", "3"], fatal, is_sent)
+    assert (targets(timed, src), times_at(timed, src)) == ([1, 12], [newer, older])
 
 
 def test_a_removal_that_grows_in_an_unused_cell_takes_the_oldest(

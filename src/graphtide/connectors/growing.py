@@ -3,7 +3,7 @@
 While a program has it open for writing, that line is left for later. Otherwise it is applied, and
 if it does grow, `ingest` puts the whole line in its place. A removal finds one certain copy only by
 its time, so such a line's edge is never left to get its time from the cluster. If the line removes
-an edge, that is first looked up, so that it can be put back.
+or clears an edge, that is first looked up, so that it can be put back.
 """
 
 import os
@@ -43,7 +43,11 @@ def finished_bytes(
 def needs_a_note(batch: Batch) -> bool:
     """Whether its last update can be undone, but only with more than its own line says."""
     op, time = batch.op[-1:].tolist(), batch.time[-1:].tolist()
-    return bool(op == [Op.REMOVE_EDGE] or (op, time) == ([Op.ADD_EDGE], [NO_TIME]))
+    return ends_in_a_removal(batch) or (op, time) == ([Op.ADD_EDGE], [NO_TIME])
+
+
+def ends_in_a_removal(batch: Batch) -> bool:
+    return batch.op[-1:].tolist() in ([Op.REMOVE_EDGE], [Op.CLEAR_EDGES])
 
 
 def with_last_time(batch: Batch, time: int) -> Batch:
@@ -65,15 +69,19 @@ def leaves_a_trace(half: Batch, whole: Batch) -> bool:
     return NO_TIME in half.time if undoing(half) else not is_set_again
 
 
-def trace_of(half: Batch, schema: Schema) -> str:
-    """What the user must be told then."""
+def trace_of(half: Batch, schema: Schema, is_put_back: bool = False) -> str:
+    """What the user must be told then, or if an edge that it removed `is_put_back`."""
     src, dst = (ids[0] & (MAX_TYPED_ID if schema.is_typed else MAX_ID) for ids in half[1:3])
     ids = f"src {src}" + f" and dst {dst}" * bool(are_edges(half.op)[0])
-    outcome = (
-        "It had no time, so the oldest such edge is removed in its place: check any that are left"
-        if undoing(half)
-        else "That cannot be taken back: write again what it removed or replaced"
-    )
+    if is_put_back:
+        outcome = "That edge is put back: remove it if another writer has since asked to"
+    elif undoing(half):
+        outcome = (
+            "It had no time, so the oldest such edge is removed in its place: check any that are "
+            "left"
+        )
+    else:
+        outcome = "That cannot be taken back: write again what it removed or replaced"
     return (
         f"it was applied when only half of it had been written, as {Op(half.op[0]).name.lower()} "
         f"with {ids}. {outcome}"

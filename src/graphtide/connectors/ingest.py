@@ -30,6 +30,7 @@ from graphtide.connectors.exactly_once import (
 )
 from graphtide.connectors.files import InputBuffer, refuse_balanced, refuse_mirrored_pipe
 from graphtide.connectors.growing import (
+    ends_in_a_removal,
     leaves_a_trace,
     needs_a_note,
     trace_of,
@@ -157,7 +158,7 @@ class _Part(NamedTuple):
 
     def record(self) -> bytes:
         # A removal means the oldest copy, and another writer may have taken the one that was noted.
-        is_removal = Op.REMOVE_EDGE in self.batch.op[-1:]
+        is_removal = ends_in_a_removal(self.batch)
         batch = self.batch if is_removal else with_last_time(self.batch, self.bookmark.unended_time)
         return encode(concatenated([*self.undoing, batch]) if self.undoing else batch)
 
@@ -294,9 +295,11 @@ class Ingester:
             return part
         if rows > 1:
             return await _Part.of(reading, old.first_row, rows - 1, old.abandoned)
-        if part.batch.op[0] == Op.REMOVE_EDGE:
+        if ends_in_a_removal(part.batch):
             if not self._stored or (times := await self._stored.copies_of(part.batch)) is None:
                 return part
+            if Op.CLEAR_EDGES in part.batch.op and (len(times) > 1 or self.schema.attribute_width):
+                return part  # a bookmark has room for only one time
             oldest = min(times.tolist(), default=NO_TIME)
             noted = msgspec.structs.replace(old, unended_time=oldest, finds=len(times) > 0)
             return part._replace(bookmark=noted)
@@ -406,6 +409,9 @@ class Ingester:
             # Said first, since a crash must not hide it.
             logger.error("%s: row %d: %s", reading.source.name, row, trace_of(half, self.schema))
             self.tally.false_rows += 1
+        elif last.finds and (*half.src, *half.dst) != (*part.batch.src, *part.batch.dst):
+            trace = trace_of(half, self.schema, is_put_back=True)
+            logger.warning("%s: row %d: %s", reading.source.name, row, trace)
         await writer.move(part.bookmark.encoded())
         self.tally.rows += 1
         return await self._apply(reading, writer, part)
