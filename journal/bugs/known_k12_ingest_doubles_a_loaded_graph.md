@@ -31,3 +31,13 @@ A write token may not look, so beside a connector it [gets only a warning](write
 
 **Still open.** With only a write token, the loaded graph's rows are known just by how their files begin. `test_nor_are_they_with_a_write_token` is expected to fail.
 A file whose first 1,000 rows are mostly new is not searched further.
+
+## In 0.9.0
+
+[Pipes are now judged with the other inputs](two_pipes_list_each_edge_both_ways.md), and [a copy is known though it begins with vertices](copy_that_begins_with_vertices_doubles_its_edges.md). The rest stays open, for these reasons:
+
+- A file that repeats a client's edges has the same rows as a file of second copies, and the graph is the same before both. The contract says that each such row adds a copy.
+- A write token may not learn whether an edge is stored, and a refusal would tell it. Refusing all its files instead [was tried](write_token_ingests_no_edges_beside_a_connector.md), and so was [waiting for the workers](ingest_waits_for_a_worker_that_is_away.md). Both stopped ordinary use.
+- The first rows of a long list both ways can be those of a list that has each pair once. Only its end tells, and a live stream has none to wait for.
+
+`test_nor_does_a_write_token_double_them` is expected to fail. It has the case that `test_a_connectors_rows_are_not_doubled` lost in 0.7.0.

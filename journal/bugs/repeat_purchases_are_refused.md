@@ -20,3 +20,9 @@
 
 **Options.** Beside loaded edges, a file of repeats can have the same bytes as a part of the loaded list, so it is ambiguous, and `--writer` says which it is.
 Hashes of the loaded edges would tell those from what `ingest` wrote, and would serve a write token too. But they grow with the graph, and would let any token test for an edge.
+
+## In 0.9.0
+
+The code is unchanged. Any rule that applies a file of repeats also applies an equal part of the loaded list, and [doubles it](known_k12_ingest_doubles_a_loaded_graph.md).
+Only repeats of edges that came later could be told apart, by storing each edge's origin. That would change every snapshot, and was not tried.
+`test_repeats_are_applied_if_only_vertices_were_loaded` loads a real graph again, in place of a mock.

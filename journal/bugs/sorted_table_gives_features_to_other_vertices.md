@@ -11,3 +11,8 @@
 **Test.** `test_an_index_is_sorted_with_its_rows` in `tests/connectors/test_text_files.py` is expected to fail.
 
 **Options.** Refusing the note would stop `frame.set_index("id").to_parquet(...)` and `pyarrow.table(frame)` for all consecutive ids, which the manual allows.
+
+## In 0.9.0
+
+We tried believing the note only of a live frame. That stopped a plain `to_parquet` of a frame with consecutive ids, and `test_a_parquet_files_index_is_read_and_its_unused_columns_are_not` failed, so it was undone.
+The two tables are also equal in memory and as Arrow streams, metadata included. So any rule either refuses the ordinary one, or reads the sorted one as pandas itself does.

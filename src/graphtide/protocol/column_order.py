@@ -52,6 +52,12 @@ class Caption(NamedTuple):
         return (are_alike and first <= second) or bool(_SURELY_SOURCE.match(first))
 
 
+def has_target_first(text: str) -> bool:
+    """Whether a line of any form speaks of a target, and only then of a source."""
+    ends = re.findall(r"\b(source|target)\b", text.lower())
+    return ends[:1] == ["target"] and "source" in ends
+
+
 def may_have_source_last(captions: Iterable[Caption]) -> bool:
     """A line such as SNAP's FromNodeId and ToNodeId shows that the others are no headers."""
     doubts, is_settled = False, False

@@ -14,7 +14,7 @@ from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
 from graphtide.protocol.column_choices import ColumnChoices
-from graphtide.protocol.column_order import Caption, may_have_source_last
+from graphtide.protocol.column_order import Caption, has_target_first, may_have_source_last
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.time_texts import LIKE_A_DATE
 
@@ -275,18 +275,21 @@ def _has_row_names(header: _Line, rows: list[_Line], texts: list[str]) -> bool:
 
 def _comments(texts: list[str]) -> Iterator[_Line]:
     """Without their marks, and any label such as "Columns:"."""
-    return (_labelled(text)[1] for text in filter(is_comment, texts))
+    return (_unmarked(text.rpartition(": ")[2]) for text in filter(is_comment, texts))
 
 
-def _labelled(text: str) -> tuple[str, _Line]:
-    label, _, rest = text.rpartition(": ")
-    return label, _split([rest.lstrip("#% \t")], 0)
+def _unmarked(text: str) -> _Line:
+    return _split([text.lstrip("#% \t")], 0)
 
 
 def _captions(texts: list[str]) -> Iterator[Caption]:
-    for label, line in map(_labelled, texts):
-        if len(line.cells) == len(line.filled) == 2 and not line.values:
-            yield Caption(label, line.cells[0], line.cells[1], line.separator == SPACES)
+    """Names may follow a label, or with a separator come before a remark."""
+    for text in texts:
+        label, _, rest = text.replace(" = ", ": ").rpartition(": ")
+        before = _unmarked(label)
+        for own, line in [(label, _unmarked(rest))] + [("", before)] * (before.separator != SPACES):
+            if len(names := line.filled) == 2 and not line.values:
+                yield Caption(own, names[0], names[1], line.separator == SPACES)
 
 
 def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) -> list[str]:
@@ -299,7 +302,7 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
         return list(min(best))
     is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
     if choices.has_header is not False and len(first.cells) == 2:
-        is_reversed |= may_have_source_last(_captions(texts))
+        is_reversed |= any(map(has_target_first, texts)) or may_have_source_last(_captions(texts))
     if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"
