@@ -234,11 +234,12 @@ def test_two_names_with_one_capital_are_not_passed_over(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(
     "labels",
-    ["a,b,c", "order 8,order 9,order 10", "ann,bob,ann", "2026-01-30,2026-01-31,2026-02-01"],
+    ["a,b,c", ",,", "order 8,order 9,order 10", "ann,bob,ann", "2026-01-30,2026-01-31,2026-02-01"],
 )
 def test_small_ids_may_be_the_sums_of_those_above(tmp_path: Path, labels: str) -> None:
     content = "name,src,dst\n{},1,2\n{},2,3\n{},3,5\n".format(*labels.split(","))
     assert read(tmp_path / "0.csv", content.encode()).dst.tolist() == [2, 3, 5]
+    assert read(tmp_path / "0.txt", b"1 2\n2 3\n3 5\n").dst.tolist() == [2, 3, 5]
 
 
 def test_a_first_row_of_values_is_no_header(tmp_path: Path) -> None:

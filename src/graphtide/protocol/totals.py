@@ -51,7 +51,7 @@ def without_totals(
 def _stands_out(label: bytes, others: list[bytes]) -> bool:
     """Whether it may say "total" in any language. Letters and numbers only count the rows."""
     own, *words = (re.sub(rb"\d", b"", each) for each in (label, *others))
-    return label not in others if not label else len(own) > 2 and own not in words
+    return bool(others) and own not in words and (len(own) > 2 or not label)
 
 
 def _sums(table: pa.Table, names: Sequence[str]) -> np.ndarray:
