@@ -26,11 +26,24 @@ from graphtide.protocol.tokens import Role, password, role_granted, token_finger
 _SHEDDING_INTERVAL_S = 0.05
 
 
+class _Admin:
+    """One that is passed through. It takes two descriptors, as a guest does."""
+
+    held_bytes = 0  # nothing is read from either end while the other is behind
+
+    def __init__(self, stay: asyncio.Timeout) -> None:
+        self._stay = stay
+
+    def drop(self) -> None:
+        if not self._stay.expired():
+            self._stay.reschedule(0)
+
+
 class Proxy:
     """Whoever listens on `address` sends each caller `greeting`, and gives it to `attend`."""
 
     def __init__(
-        self, node: str, token: str, address: Address, server_port: int, max_guests: int
+        self, node: str, token: str, address: Address, server_port: int, max_clients: int
     ) -> None:
         host, port = address
         server_url = host_and_port(inner_host(host), server_port)
@@ -39,7 +52,7 @@ class Proxy:
         self._server = endpoint_of(server_url, token)
         self._appends = Appends(self.log)
         self._tls = server_context(token)
-        self._parties = Parties(max_guests)
+        self._parties = Parties(max_clients)
         greeter = wire.Greeter(secrets.token_hex(8), token_fingerprint(token))
         self._info = wire.info(node, port, server_port, greeter)
         self.greeting = b"" if self._tls else self._info
@@ -65,9 +78,9 @@ class Proxy:
             connection.send(self._info)
         line = await connection.read_line()
         role = self._role_of(wire.parse_login(line))
-        caller.release()  # `Parties` bounds the guests, who must not take the nodes' places
+        caller.release()  # `Parties` bounds those who have logged in
         if role is Role.ADMIN:
-            await connection.splice(line, self._server, HANDSHAKE_S)
+            await self._pass_through(line, caller.host, connection)
         else:
             await self._serve_guest(role, caller.host, connection)
 
@@ -77,6 +90,11 @@ class Proxy:
         if role is None or not (is_system or login.user == USERS[role]):
             raise wire.Violation("Authorization Violation")
         return role
+
+    async def _pass_through(self, login: bytes, host: str, connection: Connection) -> None:
+        async with asyncio.timeout(None) as stay:
+            with self._parties.joined(Role.ADMIN, host, _Admin(stay)):
+                await connection.splice(login, self._server, HANDSHAKE_S)
 
     async def _serve_guest(self, role: Role, host: str, connection: Connection) -> None:
         login = USERS[Role.ADMIN], password(self._token)

@@ -15,7 +15,7 @@ from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import Schema
 
-MAX_GUESTS = 16_384  # or a third of the descriptors that the process may have, since each takes two
+MAX_CLIENTS = 16_384  # or two fifths of the process's descriptors, since each takes two
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +32,8 @@ async def _run(config: ProxyConfig) -> None:
     crash_on_failed_callbacks()
     address = config.host, config.port
     listener = Listener.at("log", *address)
-    max_guests = min(MAX_GUESTS, descriptor_limit() // 3)
-    proxy = Proxy(config.node, config.token, address, config.server_port, max_guests)
+    max_clients = min(MAX_CLIENTS, descriptor_limit() * 2 // 5)
+    proxy = Proxy(config.node, config.token, address, config.server_port, max_clients)
     listener.greeting = proxy.greeting
     listener.start(proxy.attend)
     await proxy.run(_read_schema(Registry(proxy.log)))

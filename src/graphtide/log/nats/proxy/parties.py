@@ -1,7 +1,7 @@
-"""Sharing a proxy among its guests. No I/O, and time is an argument.
+"""Sharing a proxy among its clients. No I/O, and time is an argument.
 
-A *party* is the guests of one role from one host. When something runs short, the party that has the
-most goes without. So however many connections a reader opens, it stops no writer or other host.
+A *party* is the clients of one role from one host. When something runs short, the party that has
+the most goes without. So however many connections one opens, it stops no other role or host.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ _SEQUENCER_PLACES, _SEQUENCER_LOST_S = 2048, 0.3
 
 
 class PartyMember(Protocol):
-    """A guest's connection."""
+    """A guest's connection, or that of an admin who is passed through."""
 
     @property
     def held_bytes(self) -> int: ...
