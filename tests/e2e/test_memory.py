@@ -56,7 +56,10 @@ def test_a_crash_loop_is_named_and_stops_growth_but_not_removals(rig: Rig) -> No
     stores += [pid for pid in rig.node("worker-0").pids if b"node.store" in _command(pid)]
     send(stores, signal.SIGSTOP)  # so that no restart gets its snapshot, and catches up
     try:
-        for _ in range(CRASH_LOOP_RESTARTS):
+        for restart in range(CRASH_LOOP_RESTARTS):
+            if restart == CRASH_LOOP_RESTARTS - 1:  # on crowded cores they change by themselves
+                pids = [pid for node in local.status(rig.folder).nodes for pid in node.pids]
+                send([pid for pid in pids if b"node.sequencer" in _command(pid)], signal.SIGKILL)
             _kill_and_await_successor(rig)
         eventually(lambda: "worker-0 is in a crash loop" in local.status(rig.folder).warnings)
         status = CliRunner().invoke(app, ["status", "--dir", str(rig.folder)])

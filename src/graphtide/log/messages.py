@@ -315,6 +315,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     oldest_tables: int = 0  # replicas with a lower `Layout.tables` are gone, and must not apply it
     pace_bytes_per_s: int = 0  # at which the next sequencer is to accept writes, or 0 for any
     backlog_additions: int = ANY_ROOM  # there are at most so many in `backlog_bytes`
+    caught_up_epochs: dict[int, int] = {}  # by replica. Only restarts since make a crash loop
 
     @property
     def first_batch(self) -> int:

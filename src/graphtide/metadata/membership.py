@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from graphtide.log.registry import Entry, Registry
+from graphtide.log.sequencer.admission import CRASH_LOOP_RESTARTS
 from graphtide.protocol.access import Address
 
 _MEMBERS_PREFIX = "members."
@@ -24,6 +25,8 @@ class Member(msgspec.Struct, frozen=True):
     replaced_for: str = ""  # what was wrong with the last holder, if that was a straggler
     replaced_node: str = ""  # and that straggler's node
     kernel: str = ""  # its boot id, which the containers of one machine share
+    # The replica's epoch at each of the last few changes of holder, up to its own. Oldest first
+    restart_epochs: tuple[int, ...] = ()
 
     @property
     def host(self) -> str:
@@ -47,6 +50,12 @@ class Membership(NamedTuple):
         return max(
             (at for assignment, at in self.revisions.items() if assignment[0] == replica), default=0
         )
+
+    def restart_epochs(self, assignment: tuple[int, int]) -> tuple[int, ...]:
+        """For the `Member` that takes this assignment next."""
+        if (last := self.members.get(assignment)) is None:
+            return ()
+        return (*last.restart_epochs, self.epoch(assignment[0]))[-CRASH_LOOP_RESTARTS:]
 
 
 async def set_member(

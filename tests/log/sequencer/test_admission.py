@@ -95,7 +95,8 @@ def test_writes_go_on_while_a_worker_is_missing_until_the_backlog_is_at_its_boun
 def test_a_worker_of_many_cores_may_come_back_to_a_backlog_for_each():
     admission = Admission(1 << 60)
     admission.workers = {0: 1}
-    admission.note_members({(0, 0): Member("worker-0", "first", ("", 0), ("", 0), cores=8)})
+    member = Member("worker-0", "first", ("", 0), ("", 0), cores=8)
+    admission.note_members({(0, 0): member}, {(0, 0): 1})
     admission.note_cut(1, 1 << 30, now_s=0)
     assert admission.is_open(1 << 30, now_s=0) and admission.room(now_s=0)
     admission.note_cut(2, 1, now_s=0)

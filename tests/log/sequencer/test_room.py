@@ -1,7 +1,6 @@
 """Writes that grow the graph are admitted only while the workers have room for them."""
 
 import numpy as np
-import pytest
 
 from graphtide.log.messages import Enquiry, Probe, Progress, Room, Verdict
 from graphtide.log.sequencer.admission import (
@@ -14,7 +13,7 @@ from graphtide.log.sequencer.admission import (
     Admission,
 )
 from graphtide.log.sequencer_client import SequencerStatus
-from graphtide.metadata.membership import Member
+from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.status import warnings_of
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check, count_additions, encode
@@ -28,12 +27,15 @@ class Cluster:
 
     def __init__(self, replicas=1):
         self.cuts, self.now_s, self._offset, self._replicas = [], 0.0, 0, replicas
+        self._membership = Membership({}, {})
+        self.register()
         self.take_over()
 
     def take_over(self):
         self.admission = Admission(1 << 40)
-        self.admission.note_serving(dict.fromkeys(range(self._replicas), 2))
         self.leader = new_leader(self.cuts, self.now_s, self.admission)
+        self.admission.note_members(*self._membership)
+        self.admission.note_serving(dict.fromkeys(range(self._replicas), 2))
 
     def report(self, position, *rooms, replica=0):
         for partition, additions in enumerate(rooms):
@@ -49,9 +51,15 @@ class Cluster:
         return verdicts(self._cut())
 
     def restart(self, times):
-        for incarnation in range(times + 1):
-            member = Member("w1", str(incarnation), ("", 0), ("", 0))
-            self.admission.note_members({(0, 1): member})
+        """The sequencer sees only the last of them."""
+        for _ in range(times):
+            self.register()
+        self.admission.note_members(*self._membership)
+
+    def register(self):
+        revision, epochs = self._membership.revision + 1, self._membership.restart_epochs((0, 1))
+        member = Member("w1", str(revision), ("", 0), ("", 0), restart_epochs=epochs)
+        self._membership = Membership({(0, 1): member}, {(0, 1): revision})
 
     def answer(self):
         self.leader.receive("r", Enquiry(), self.now_s)
@@ -128,7 +136,7 @@ def test_a_crash_loop_is_named_and_stops_growth_until_some_replica_has_caught_up
     cluster = Cluster(replicas=2)
     cluster.restart(CRASH_LOOP_RESTARTS - 1)
     assert cluster.write(1) == [DONE]
-    cluster.restart(0)
+    cluster.restart(1)
     assert cluster.write(1, 0) == [WAIT, DONE]
     assert cluster.answer().reason == "w1 is in a crash loop"
     cluster.report(2, 100, 100, replica=1)
@@ -137,14 +145,33 @@ def test_a_crash_loop_is_named_and_stops_growth_until_some_replica_has_caught_up
     assert cluster.answer().crash_looping == ()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new_sequencer_forgets_a_crash_loop.md")
 def test_a_crash_loop_outlives_the_sequencer():
     cluster = Cluster()
     cluster.restart(CRASH_LOOP_RESTARTS)
     assert cluster.answer().crash_looping == ("w1",)
     cluster.take_over()
-    cluster.restart(0)  # it only learns who the members are
+    assert (cluster.write(1), cluster.answer().crash_looping) == ([WAIT], ("w1",))
+    cluster.report(0, 100, 100)
+    cluster.take_over()
+    assert (cluster.write(1), cluster.answer().crash_looping) == ([DONE], ())
+
+
+def test_restarts_count_though_no_sequencer_saw_them():
+    cluster = Cluster()
+    cluster.report(0, 100, 100)
+    for _ in range(CRASH_LOOP_RESTARTS):
+        assert cluster.answer().crash_looping == ()
+        cluster.register()
+        cluster.take_over()
     assert cluster.answer().crash_looping == ("w1",)
+
+
+def test_catching_up_ends_a_crash_loop_even_while_the_log_is_full():
+    cluster = Cluster()
+    cluster.restart(CRASH_LOOP_RESTARTS)
+    cluster.admission.why_full = lambda _: "the log is full"
+    cluster.report(0, 100, 100)
+    assert cluster.answer().crash_looping == ()
 
 
 def test_a_worker_that_catches_up_between_its_deaths_is_named_and_stops_no_write():

@@ -14,7 +14,7 @@ once. Removals need no room, and have some of the backlog to themselves.
 
 import bisect
 import math
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
@@ -57,6 +57,8 @@ class PartitionHolder(Protocol):
     def incarnation(self) -> str: ...
     @property
     def cores(self) -> int: ...
+    @property
+    def restart_epochs(self) -> Sequence[int]: ...
 
 
 class _Step(NamedTuple):
@@ -67,7 +69,7 @@ class _Step(NamedTuple):
 
 
 class Admission:
-    """Judges by what one sequencer has seen since it took over, and by the backlog it inherited."""
+    """Judges by what one sequencer has seen since it took over, and by what it inherited."""
 
     def __init__(
         self,
@@ -80,6 +82,7 @@ class Admission:
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
+        self.caught_up_epochs: dict[int, int] = {}  # as in `Cut`. Replaced, never changed
         self._max_log_bytes = max_log_bytes
         self._health = health or LogHealth()
         self.outline = outline or GraphOutline()
@@ -93,7 +96,8 @@ class Admission:
         self._measured_additions = 0  # that had been applied when that limit was reported
         self._members: Mapping[tuple[int, int], PartitionHolder] = {}
         self._cores = 1  # of the smallest worker, which sets the pace of a replay
-        self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
+        self._epochs: dict[int, int] = {}  # by replica
+        self._restarts: dict[tuple[int, int], int] = {}  # since the replica last caught up
         self._recoveries: dict[tuple[int, int], deque[float]] = {}  # the times of the last few
         self._applied_bytes = 0  # by the best replica, when one was last whole
         self._applied_additions = 0  # likewise
@@ -148,16 +152,26 @@ class Admission:
     def note_serving(self, workers: dict[int, int]) -> None:
         """These replicas serve now, each with so many workers."""
         self.workers = workers
+        known = self.caught_up_epochs
+        self.caught_up_epochs = {replica: known[replica] for replica in workers if replica in known}
+        self._count_restarts()
         self._forget_others()
 
-    def note_members(self, members: Mapping[tuple[int, int], PartitionHolder]) -> None:
-        """These processes hold the replicas' partitions now."""
+    def note_members(
+        self,
+        members: Mapping[tuple[int, int], PartitionHolder],
+        revisions: Mapping[tuple[int, int], int],
+    ) -> None:
+        """These processes hold the replicas' partitions now, by records of these revisions."""
         for assignment, member in members.items():
             if self._members.get(assignment, member).incarnation != member.incarnation:
-                self._restarts[assignment] += 1
                 self._reports.pop(assignment[0], None)  # they still say that it has caught up
         self._members = members
         self._cores = min((member.cores for member in members.values()), default=1)
+        self._epochs = {
+            key[0]: revisions[key] for key in sorted(revisions, key=revisions.__getitem__)
+        }
+        self._count_restarts()
         self._forget_others()
 
     def note_cut(self, position: int, size_bytes: int, now_s: float, additions: int = 0) -> None:
@@ -180,6 +194,7 @@ class Admission:
 
     def is_open(self, stored_bytes: int, now_s: float, has_giant: bool = False) -> bool:
         """Whether to accept writes now, each when the `pacer` gives it its turn."""
+        self._note_recoveries(now_s)
         position = self._best_position(now_s)
         self._has_whole_replica = position is not None
         waiting = None if position is None else self._first_after(position)
@@ -281,10 +296,6 @@ class Admission:
         rooms = {
             replica: room for replica, live in self._whole(now_s) if (room := least_room(live))
         }
-        recovered = [assignment for assignment in self._restarts if assignment[0] in rooms]
-        self._forget_restarts(recovered)
-        for assignment in recovered:
-            self._recoveries.setdefault(assignment, deque(maxlen=RELAPSES)).append(now_s)
         if rooms:
             prompt = [room for room in rooms.values() if not self._lags(room.position, now_s)]
             least = min(
@@ -295,6 +306,26 @@ class Admission:
             self._most_additions = self._measured_additions + least.additions
             self._price = EdgePrice.highest([room.price for room in rooms.values()])
         return bool(rooms)
+
+    def _note_recoveries(self, now_s: float) -> None:
+        for replica, live in self._whole(now_s):
+            epoch = self._epochs.get(replica, 0)
+            if epoch > self.caught_up_epochs.get(replica, epoch) and least_room(live):
+                for assignment in (each for each in self._restarts if each[0] == replica):
+                    self._recoveries.setdefault(assignment, deque(maxlen=RELAPSES)).append(now_s)
+                self.caught_up_epochs = self.caught_up_epochs | {replica: epoch}
+                self._count_restarts()
+
+    def _count_restarts(self) -> None:
+        """A replica that is new here begins with none."""
+        epochs = {replica: at for replica, at in self._epochs.items() if replica in self.workers}
+        since = self.caught_up_epochs = epochs | self.caught_up_epochs
+        self._restarts = {
+            assignment: restarts
+            for assignment, member in self._members.items()
+            if assignment[0] in epochs
+            and (restarts := sum(at >= since[assignment[0]] for at in member.restart_epochs))
+        }
 
     def _lags(self, position: int, now_s: float, by_s: float = MAX_LAG_S) -> bool:
         waiting = self._first_after(position)
@@ -312,16 +343,9 @@ class Admission:
     def _forget_others(self) -> None:
         """Drop what is known of replicas that do not serve. Those that are joining report again."""
         serving = {assignment for assignment in self._members if assignment[0] in self.workers}
-        self._forget_restarts(
-            [assignment for assignment in self._restarts if assignment not in serving]
-        )
         self._recoveries = {key: each for key, each in self._recoveries.items() if key in serving}
         for replica in self._reports.keys() - self.workers.keys():
             del self._reports[replica]
-
-    def _forget_restarts(self, assignments: list[tuple[int, int]]) -> None:
-        for assignment in assignments:
-            del self._restarts[assignment]
 
     def _backlog_exceeds(self, by_bytes_per_core: int = 0) -> bool:
         """What is allowed in an outage."""

@@ -240,6 +240,7 @@ class Leader:
         admission.inherit(
             state.position, state.backlog_bytes, state.room, now_s, state.backlog_additions
         )
+        admission.caught_up_epochs = state.caught_up_epochs
         admission.pacer.inherit(state.pace_bytes_per_s, now_s)
 
     def note_stored(
@@ -352,6 +353,7 @@ class Leader:
             oldest_tables=self._tables.oldest_tables,
             pace_bytes_per_s=self._admission.pacer.lasting_bytes_per_s,
             backlog_additions=self._admission.backlog_additions + draft.additions,
+            caught_up_epochs=self._admission.caught_up_epochs,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))

@@ -157,7 +157,8 @@ class WorkerProcess:
         addresses = (config.host, rendezvous.port), read_address
         last = seen.members.get(assignment.key)
         replaced = (cause, last.node) if last and (cause := self._requests.last_cause(last)) else ()
-        member = partial(Member, kernel=boot_id())(
+        restarts = seen.restart_epochs(assignment.key)
+        member = partial(Member, kernel=boot_id(), restart_epochs=restarts)(
             config.node, self._incarnation, *addresses, read_index_port, config.cores, *replaced
         )
         ownership = Ownership(self._registry, assignment, member, workers)
