@@ -9,6 +9,7 @@ import contextlib
 import logging
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import AbstractContextManager
 
 import msgspec
 
@@ -91,6 +92,15 @@ async def append_cut(log: Log, index: int, record: bytes, timeout_s: float) -> b
     except Conflict:
         return False
     return True
+
+
+def watching_cuts(
+    log: Log, on_stored: Callable[[int, bytes], None]
+) -> AbstractContextManager[None]:
+    """Hear of each record's index and bytes as the stream's leader has stored them."""
+    return log.subscription(
+        ORDER.announcements, lambda message: on_stored(as_record(message).sequence, message.body)
+    )
 
 
 async def confirm_cut(log: Log, index: int, clock_ms: int) -> None:

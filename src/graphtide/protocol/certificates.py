@@ -21,7 +21,12 @@ _VALID_FROM, _VALID_UNTIL = datetime(1950, 1, 1, tzinfo=UTC), datetime(9999, 12,
 def new_admin_token(is_encrypted: bool, *, is_for_folder: bool = False) -> str:
     """With a certificate in it, all that is given the token uses TLS."""
     token = new_token(is_for_folder=is_for_folder)
-    if not is_encrypted:
+    return with_authority(token) if is_encrypted else token
+
+
+def with_authority(token: str) -> str:
+    """This admin token, with its certificate even if it came without."""
+    if tls.is_encrypted(token):
         return token
     return tls.with_certificate(token, _authority(token).public_bytes(serialization.Encoding.DER))
 

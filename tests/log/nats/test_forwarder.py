@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import resource
 import socket
+import subprocess
 from collections.abc import Iterator
+from functools import partial
 
 import psutil
 import pytest
@@ -13,13 +16,14 @@ from graphtide.log.connection import USERS, address_of, connect, endpoint_of
 from graphtide.log.nats.link import Link
 from graphtide.log.registry import Registry
 from graphtide.node.listener import raise_descriptor_limit
-from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.certificates import new_admin_token, with_authority
 from graphtide.protocol.errors import Unauthorized
+from graphtide.protocol.tls import client_context
 from graphtide.protocol.tokens import Role, narrow, password
 from tests.log.rig import NODES, LogCluster
 from tests.protocol.test_addresses import newest_loopback
 
-DESCRIPTORS = 256  # of the first server's parent: room for 16 strangers at a port, and 64 admins
+DESCRIPTORS = 256  # of the first server's parent: room for 16 strangers at a port
 
 
 @pytest.fixture(scope="module", params=[False, True], ids=["plain", "TLS"])
@@ -77,6 +81,16 @@ def test_a_crowd_gets_in_though_it_is_larger_than_any_bound_of_the_forwarders(cl
     assert all(process.poll() is None for process in cluster.processes.values())
 
 
+def test_routes_have_the_checksums_of_tls_even_in_a_cluster_without_it(cluster):
+    """The servers have made their streams, and so get through to each other this way."""
+    (host, port), context = (
+        address_of(cluster.urls[0]),
+        client_context(with_authority(cluster.token)),
+    )
+    with socket.create_connection((host, port + ROUTE_OFFSET), 20) as plain:
+        context.wrap_socket(plain).close()
+
+
 def test_a_weaker_token_is_told_that_it_is_refused(cluster):
     async def log_in() -> None:
         proxy = endpoint_of(cluster.urls[0], cluster.token)
@@ -87,20 +101,36 @@ def test_a_weaker_token_is_told_that_it_is_refused(cluster):
         asyncio.run(log_in())
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=TimeoutError,
-    reason="journal/bugs/admins_overflow_exhausts_the_proxy.md",
-)
-def test_nearly_as_many_admins_get_in_as_a_process_has_descriptors(cluster):
-    """Last, since it lowers the proxy's limit for good."""
-    proxy = psutil.Process(cluster.processes[NODES[0], "proxy"].pid)
-    proxy.rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+def test_more_admins_than_a_node_has_descriptors_for_shut_out_no_reader_or_writer(
+    cluster, monkeypatch
+):
+    """Last, since the node starts again under the limit, by which it then sets all its bounds."""
+    limit = partial(resource.setrlimit, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+    monkeypatch.setattr(subprocess, "Popen", partial(subprocess.Popen, preexec_fn=limit))
+    cluster.stop(NODES[0])
+    cluster.start(NODES[0])
+    proxy = endpoint_of(cluster.urls[0], cluster.token)
 
-    async def gather() -> None:
-        async with contextlib.AsyncExitStack() as admins:
-            for _ in range(DESCRIPTORS * 4 // 5):
-                admin = await asyncio.wait_for(connect(cluster.urls[:1], cluster.token), 5)
-                admins.push_async_callback(admin.close)
+    async def crowd(stack: contextlib.AsyncExitStack) -> None:
+        async def log_in(role: Role) -> Link:
+            link = Link(USERS[role], password(narrow(cluster.token, role)))
+            stack.callback(link.abort)
+            await link.open(proxy, 20)
+            return link
 
-    asyncio.run(gather())
+        for _ in range(DESCRIPTORS // 2):  # more than the forwarder takes
+            stack.push_async_callback((await connect(cluster.urls[:1], cluster.token)).close)
+        writer = await log_in(Role.WRITE)
+        for _ in range(DESCRIPTORS // 2):
+            with contextlib.suppress(ConnectionError):  # it may be the admin that is dropped
+                await log_in(Role.ADMIN)
+            await asyncio.sleep(0.005)
+        for role in Role.READ, Role.WRITE:
+            await (await connect(cluster.urls[:1], narrow(cluster.token, role))).close()
+        assert not writer.closed.is_set()
+
+    async def run() -> None:
+        async with asyncio.timeout(120), contextlib.AsyncExitStack() as stack:
+            await crowd(stack)
+
+    asyncio.run(run())

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from graphtide.log.cuts import append_cut
 from graphtide.log.messages import Enquiry, Mark, Probe, ReplyTo
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
@@ -39,6 +40,20 @@ def test_a_restarted_sequencer_does_not_take_the_cuts_of_its_last_run_for_its_ow
             ]
             assert await lead(log, [Probe(None), Probe(None)]) == []
 
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        asyncio.run(scenario())
+
+
+def test_a_cut_that_was_damaged_on_its_way_acknowledges_nothing(tmp_path, monkeypatch):
+    def append_damaged(log, index, record, timeout_s):
+        damaged = record[:-1] + bytes([record[-1] ^ 1])
+        return append_cut(log, index, damaged if index == 2 else record, timeout_s)
+
+    async def scenario():
+        async with asyncio.timeout(60), cluster.connected() as log:
+            assert await lead(log, [Mark(0, 1), Mark(0, 1)]) == [1]
+
+    monkeypatch.setattr("graphtide.node.sequencer.process.append_cut", append_damaged)
     with LogCluster(tmp_path, sequencers=False) as cluster:
         asyncio.run(scenario())
 

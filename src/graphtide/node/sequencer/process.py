@@ -26,6 +26,7 @@ from graphtide.log.cuts import (
     confirm_cut,
     read_cuts,
     read_log_start,
+    watching_cuts,
 )
 from graphtide.log.graph_outline import GraphOutline, watching_outline
 from graphtide.log.health import (
@@ -105,6 +106,7 @@ class Sequencer:
         self._is_last_resort = False  # its node was already unfit when it took over
         self._alarm_s = -math.inf  # when it last learned of one
         self._patience = Patience()
+        self._announced = 0, b""  # the index and bytes of the last record that it heard of
 
     async def run(self) -> None:
         """Never returns."""
@@ -218,6 +220,7 @@ class Sequencer:
         with contextlib.ExitStack() as stack:
             on_stored = functools.partial(self._on_stored, leader, admission)
             stack.enter_context(watching_stored(self._log, on_stored))
+            stack.enter_context(watching_cuts(self._log, self._on_announced))
             on_request = functools.partial(self._on_request, leader)
             for subject in (READERS_SUBJECT, WRITERS_SUBJECT, NODES_SUBJECT):
                 stack.enter_context(self._log.subscription(subject, on_request))
@@ -238,6 +241,9 @@ class Sequencer:
 
     def _on_growth(self, growth: Growth) -> None:
         self._health.note_growth(growth, self._now())
+
+    def _on_announced(self, index: int, record: bytes) -> None:
+        self._announced = index, record
 
     def _on_alarm(self, _: str) -> None:
         self._alarm_s = self._now()
@@ -278,12 +284,15 @@ class Sequencer:
         """Try until the stream has a record at the cut's index, and say whether it is this cut.
 
         False also once this node is unfit to lead. The cut may then be stored, as after a crash.
+        A confirmation is not enough, since the record may have been damaged on its way. Readers
+        take such a one for garbage.
         """
         record = encode_cut(cut)
         while self._is_last_resort or not self._log.is_unfit(self._config.node):
             try:
                 await self._make_sure_of_log()
-                if await append_cut(self._log, cut.index, record, _APPEND_PATIENCE_S):
+                is_stored = await append_cut(self._log, cut.index, record, _APPEND_PATIENCE_S)
+                if is_stored and self._announced == (cut.index, record):
                     return True
             except NoAnswer as error:
                 logger.debug("appending cut %d again: %s", cut.index, error)
@@ -365,7 +374,7 @@ class Sequencer:
 
     async def _count_restarts(self, admission: Admission) -> None:
         async for membership in watch_membership(Registry(self._log)):
-            admission.note_members(membership.members)
+            admission.note_members(membership.members, membership.revisions)
 
 
 def served_tables(topology: Topology, described: Schema, first: str) -> ServedTables:

@@ -15,7 +15,8 @@ from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.link import LONGEST_HANDSHAKE_S, Endpoint
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend
-from graphtide.log.nats.server.settings import route_password, server_identity
+from graphtide.log.nats.server.settings import has_tls_routes, route_password, server_identity
+from graphtide.protocol.certificates import with_authority
 from graphtide.protocol.tls import identity_contexts, is_encrypted
 from graphtide.protocol.tokens import password
 
@@ -50,14 +51,14 @@ class Forwarder:
 def forwarders(config: ServerConfig, max_admins: int) -> dict[int, Forwarder]:
     """By port. Routes have their own, so no crowd of admins can keep them out."""
     token, host = config.token, inner_host(config.host)
-    accepting = dialling = None
-    if is_encrypted(token):
-        accepting, dialling = identity_contexts(token, server_identity(config))
+    secure = identity_contexts(with_authority(token), server_identity(config))
+    of_admins = secure if is_encrypted(token) else (None, None)
+    of_routes = secure if has_tls_routes(config) else (None, None)
     ports = [
-        (config.port, password(token), max_admins),
-        (config.route_port, route_password(token), math.inf),
+        (config.port, password(token), max_admins, of_admins),
+        (config.route_port, route_password(token), math.inf, of_routes),
     ]
     return {
         port: Forwarder(Endpoint(host, port, dialling), secret, accepting, most)
-        for port, secret, most in ports
+        for port, secret, most, (accepting, dialling) in ports
     }

@@ -14,6 +14,7 @@ from graphtide.log.nats.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
 from graphtide.log.nats.server.accounts import ACCOUNT, streams_account
 from graphtide.protocol.access import host_and_port
 from graphtide.protocol.certificates import host_identity
+from graphtide.protocol.tls import is_encrypted
 from graphtide.protocol.tokens import password
 
 SYSTEM_ACCOUNT = "SYSTEM"
@@ -41,6 +42,12 @@ def server_binary() -> Path:
 def server_environment() -> dict[str, str]:
     """Settings of the Go runtime, which `journal/log-cpu.md` measures."""
     return {"GOMAXPROCS": "2", "GOGC": "40"}  # it caches what it has written in the last 10 s
+
+
+def has_tls_routes(config: ServerConfig) -> bool:
+    """Raft has no checksums, so a follower would keep what a network had damaged. TLS has."""
+    hosts = config.host, *(host for host, _ in config.peers)
+    return is_encrypted(config.token) or any(dialled_host(host) == host for host in hosts)
 
 
 def server_identity(config: ServerConfig) -> bytes:
@@ -94,6 +101,9 @@ def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles |
     if tls_files is not None:
         identity, authority = tls_files
         tls = {"cert_file": identity, "key_file": identity, "min_version": "1.3", "timeout": 5}
-        settings["tls"] = tls | {"handshake_first": True}
         settings["cluster"]["tls"] = tls | {"ca_file": authority}
+        if is_encrypted(config.token):
+            settings["tls"] = tls | {"handshake_first": True}
+        else:  # only the checksums are wanted, so a peer may be reached under any name
+            settings["cluster"]["tls"]["insecure"] = True
     return msgspec.json.format(msgspec.json.encode(settings))

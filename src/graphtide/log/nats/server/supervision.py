@@ -60,6 +60,7 @@ from graphtide.log.nats.server.route_login import RouteLogin
 from graphtide.log.nats.server.routes import BEACON_BYTES, HEARTBEATS_PER_BEACON, RouteWatch
 from graphtide.log.nats.server.settings import (
     TlsFiles,
+    has_tls_routes,
     server_binary,
     server_environment,
     server_identity,
@@ -614,7 +615,7 @@ async def _spawn(
             return f"/dev/fd/{descriptors[-1]}"
 
         tls_files = None
-        if tls.is_encrypted(config.token):
+        if has_tls_routes(config):
             identity = server_identity(config)
             tls_files = TlsFiles(path_of(identity), path_of(timeless_authority(config.token)))
         return await asyncio.create_subprocess_exec(
