@@ -175,3 +175,19 @@ def test_full_workers_take_over_only_from_full_ones_and_no_further_past_the_limi
         return [WorkerStatus(node="w", pid=1, incarnation="x", **fields)]
 
     assert (too_small(at(new), at(old)) is None) == takes_over
+
+
+def test_workers_that_withhold_their_rows_are_not_healthy():
+    def amiss(withheld):
+        workers = [
+            WorkerStatus(
+                node=str(key), pid=1, incarnation="", host="", cores=1, assignment=Assignment(*key)
+            )
+            for key in TOPOLOGY.assignments()
+        ]
+        for each in workers:
+            each.serving, each.stale, each.withheld = True, False, withheld
+        answers = status.Answers(workers=workers)
+        return status._amiss_among_workers(TOPOLOGY, answers, status.NO_ROSTER)
+
+    assert (amiss(withheld=False), amiss(withheld=True)) == (None, "fresh rows in replica 0")

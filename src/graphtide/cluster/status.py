@@ -281,7 +281,7 @@ def _amiss_among_workers(topology: Topology, answers: Answers, roster: Roster) -
     serving = {
         each.assignment.key: each for each in answers.workers if each.assignment and each.serving
     }
-    fresh = {assignment for assignment, worker in serving.items() if not worker.stale}
+    fresh = {assignment for assignment, worker in serving.items() if worker.gives_fresh_rows}
     held_up = {
         assignment[0]
         for name, assignment in roster.assignments.items()
