@@ -40,6 +40,11 @@ def test_vertices_leave_both_replicas_and_the_snapshots_keep_their_edges(tmp_pat
             rig.spared = IDS[3:5]
             change_list(rig, lambda listed: listed.with_leaving(IDS[:3]))
             eventually(lambda: split_in_all(rig) == 2 * 2)
+        rig.spared = IDS[:0]
+        for vertex in IDS[3:5]:  # each gets new edges as it is removed, and so stays listed
+            rig.write(Updates([Op.REMOVE_VERTEX] + [Op.ADD_EDGE] * 119, [vertex] * 120, IDS))
+            for _ in range(10):
+                rig.write()
         rig.check_all_is_there()
         assert rig.audit().findings == []
         rig.kill()

@@ -45,10 +45,12 @@ class Ray:
         for host in hosts:
             self._start(host)
 
-    def kill(self, host: str) -> None:
-        self.signal(host, signal.SIGSTOP)
+    def kill(self, host: str) -> float:
+        """Returns when the machine fell silent, which is some time before it has been killed."""
+        stopped_s = self.signal(host, signal.SIGSTOP)
         self.signal(host, signal.SIGKILL)
         self._machines.pop(host).wait()
+        return stopped_s
 
     def has_ended(self, host: str) -> bool:
         """Whether Ray has given up on this machine."""
@@ -58,10 +60,13 @@ class Ray:
         """As a dead head does by default."""
         shutil.rmtree(self._root / "gcs")
 
-    def signal(self, host: str, number: signal.Signals) -> None:
-        for process in self._processes(host):
+    def signal(self, host: str, number: signal.Signals) -> float:
+        """Returns when it began to send, by `time.monotonic`."""
+        processes, began_s = self._processes(host), time.monotonic()
+        for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.send_signal(number)
+        return began_s
 
     def dead(self) -> list[str]:
         return [host for host in MACHINES if host not in self._machines]
@@ -307,8 +312,7 @@ def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
     await_healthy(folder)
     lost = nodes(folder, "worker")[0].host
     with full_cores():
-        ray.kill(lost)
-        began_s = time.monotonic()
+        began_s = ray.kill(lost)
         eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {lost, ""}) == 2)
         took_s = time.monotonic() - began_s
     ray.start(lost)

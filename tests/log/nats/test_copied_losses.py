@@ -1,6 +1,7 @@
 """Real servers, several of which lack the same records, as after one has copied another's loss."""
 
 import asyncio
+import contextlib
 import re
 
 import msgspec
@@ -9,6 +10,7 @@ import pytest
 from graphtide.log.connection import connect
 from graphtide.log.cuts import LOG_START_KEY
 from graphtide.log.nats.server.disk import TRUST_FILE
+from graphtide.log.nats.server.files import last_sequences
 from graphtide.log.nats.server.raft import hand_over_streams
 from graphtide.log.nats.streams import BARRIER_KEY, REGISTRY, SHARDS
 from graphtide.log.registry import Registry
@@ -94,14 +96,24 @@ class ReaderIsStuck(Exception):
 
 
 @pytest.mark.xfail(
-    raises=ReaderIsStuck, reason="journal/bugs/trusting_short_copies_does_not_resume_writes.md"
+    strict=True,
+    raises=ReaderIsStuck,
+    reason="journal/bugs/trusting_short_copies_does_not_resume_writes.md",
 )
 def test_a_reader_gets_past_batches_that_no_copy_has(tmp_path):
+    def has_batches():
+        return any(map(last_sequences, tmp_path.rglob("streams/shard?/msgs/*.blk")))
+
     async def scenario(_cluster, history):
         await history.write(5)
         for shard in SHARDS:
             await shard.trim(history.log, (await shard.health(history.log)).last_sequence + 1)
         await all_copies_current(history.log)
+        for _ in range(200):  # a copy counts as current before it has applied the trim
+            with contextlib.suppress(FileNotFoundError):
+                if not has_batches():
+                    break
+            await asyncio.sleep(0.1)
         try:
             await asyncio.wait_for(read_labels(history.log, 0, max(history.labels)), 3)
         except TimeoutError as error:

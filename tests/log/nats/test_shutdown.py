@@ -3,12 +3,15 @@
 import asyncio
 import shutil
 import signal
+import time
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
+from graphtide.log.nats.server.gate import Gatekeeper
 from graphtide.log.nats.server.quorum import Question, ShutdownRecord
 from graphtide.log.nats.server.shutdown import ShutdownRecords
 from tests.log import rig
@@ -25,6 +28,7 @@ from tests.log.nats.test_wrong_disks import (
 from tests.log.rig import NODES
 
 AWAY, KEEPER, RESTARTED = NODES
+LEASE_S = 15  # of a record, where a test must outwait it. The default does not fit in a test
 
 
 def models(make_records):
@@ -87,6 +91,15 @@ def test_a_records_life_counts_from_before_its_node_ended(asked_s, is_returned):
         peer = replace(OWN, node="b", question=Question(question), shutdown=shutdown)
         records.hear(replace(OWN, heartbeat=100 + now_s), [peer], now_s)
     assert bool(records.kept) == is_returned
+
+
+@pytest.mark.parametrize(("age_s", "is_taken"), [(200, True), (301, False), (-400, False)])
+def test_a_node_judges_a_records_age_itself_in_case_its_keeper_was_frozen(age_s, is_taken):
+    keeper = Gatekeeper(Mock(), Mock(), 2, Question(2), record_life_s=300)
+    record = ShutdownRecord(Question(1), {}, made_s=time.time() - age_s)
+    gate, peer = Mock(returned_record=Mock(return_value=None)), replace(OWN, kept={"a": record})
+    asyncio.run(keeper._take_record(gate, "a", [peer]))
+    gate.returned_record.assert_called_once_with("a", [peer] * is_taken)
 
 
 def test_trust_waits_only_for_a_keeper_that_has_not_answered(tmp_path):
@@ -160,7 +173,7 @@ def test_trust_that_a_returned_record_made_needless_is_not_kept_for_a_later_star
 def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(rig, "ServerConfig", partial(rig.ServerConfig, record_life_s=15))
+    monkeypatch.setattr(rig, "ServerConfig", partial(rig.ServerConfig, record_life_s=LEASE_S))
 
     async def scenario(cluster, history):
         await until_all_verified(cluster)
@@ -170,7 +183,10 @@ def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(
         cluster.signal(signal.SIGSTOP, KEEPER)
         for node in RESTARTED, AWAY:
             (tmp_path / node / TRUST_FILE).touch()
+        began_s = time.monotonic()
         cluster.start(RESTARTED, AWAY)
+        await new_server_of(cluster, RESTARTED)
+        assert time.monotonic() - began_s > LEASE_S, "the record may outlive this start"
         await history.write(50)
         cluster.kill(RESTARTED, AWAY)
         put_back_disk(cluster, RESTARTED)
