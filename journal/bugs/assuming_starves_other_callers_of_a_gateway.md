@@ -12,5 +12,13 @@
 
 **Cost.** A client has at most 192 questions of one kind open on a link, where it had 256.
 
-**The limit.** The second case stays. Those requests have the same token, address and size as the backlog's, and each has a connection of its own, so nothing tells the two callers apart.
-The case `alike at a gateway` in `tests/node/worker/test_answers.py` is expected to fail. Callers at different addresses share a lane too: telling those apart would take a new field in each question.
+**Second fix, in 0.9.0.** Callers at different addresses still shared a lane. Now each question has an *origin*: a hash of the HTTP caller's address, or of the client's connection to a relay.
+Within a lane, origins take turns at the worker, and no origin takes all of the lane's places on the link.
+An origin is not a lane of its own. If it were, a gateway's callers at 100 addresses would take all places again, and 100 turns for each of another client's.
+
+Its tests are the case `origin` in `tests/node/worker/test_answers.py`, the second in `tests/client/test_question_links.py`, and `test_a_gateways_questions_say_which_address_they_are_for`.
+It costs 8 bytes in each question, and a new format of reads.
+
+**The limit.** Two callers at one address, as behind a load balancer, still share a queue for reads of about one size. No fix can exist at the gateway.
+Their requests have the same token, address and size, and each has a connection of its own. So 101 requests of one caller look exactly like 100 of one and 1 of another.
+The case `alike at a gateway` in `tests/node/worker/test_answers.py` is expected to fail.

@@ -16,8 +16,12 @@ from graphtide.client.read import questions
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.gateway import arrow_streams
+from graphtide.gateway.app import make_app
+from graphtide.gateway.backend import Backend
+from graphtide.gateway.channel import nearby
 from graphtide.gateway.messages import ARROW
 from graphtide.model.files import stand_in
+from graphtide.protocol.questions import Question
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
@@ -113,6 +117,26 @@ def test_all_of_it_works_over_http(copies: Rig) -> None:
     assert features == copies.client.features([1]).features.tolist()
     assert curl.get("/v1/vertices/7001/edges", role=Role.WRITE).status == 403
     assert curl.post("/v1/features", {"ids": ["1"]}, role=Role.WRITE).status == 403
+
+
+def test_a_gateways_questions_say_which_address_they_are_for(copies: Rig, monkeypatch) -> None:
+    access, origins, encode = resolve(copies.folder, None), [], Question.encode
+    monkeypatch.setattr(Question, "encode", lambda *a: origins.append(a[0].origin) or encode(*a))
+
+    async def run() -> list[int]:
+        app = make_app(backend := Backend(access), nearby({}), access.token)
+        running, last = asyncio.create_task(backend.run()), []
+        for port, host in enumerate(["10.0.0.1", "10.0.0.2", "10.0.0.1"]):
+            scope = {"type": "http", "method": "GET", "path": "/v1/vertices/1/edges"}
+            scope |= {"query_string": b"timeout=30", "client": (host, port)}
+            scope["headers"] = [(b"authorization", f"Bearer {access.token}".encode())]
+            await app(scope, asyncio.Queue().get, asyncio.Queue().put)
+            last.append(origins[-1])
+        running.cancel()
+        return last
+
+    first, second, third = asyncio.run(run())
+    assert first == third != second
 
 
 def test_sharded_replicas_list_the_edges_of_split_vertices_at_one_position(tmp_path) -> None:

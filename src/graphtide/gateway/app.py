@@ -11,6 +11,7 @@ from starlette.responses import Response
 from starlette.routing import Route, Router
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from graphtide.client.read.questions import ORIGIN
 from graphtide.gateway import messages
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.channel import Hold
@@ -92,6 +93,7 @@ class _Handler:
             if self.role is not None:
                 await authorize(request, self.token, self.role)
             began_s = time.monotonic()
+            ORIGIN.set(hash(request.client and request.client.host))
             response = await self.endpoint(request)
         except HTTPException as refusal:
             response = _refusal(refusal)

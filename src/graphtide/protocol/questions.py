@@ -37,7 +37,7 @@ SHARDED = (
     "`graphtide resize --workers 1` changes that"
 )
 
-HEADER = struct.Struct("<IqBIqI")  # the body's bytes, the ticket, and then as `Question`
+HEADER = struct.Struct("<IqBIqIq")  # the body's bytes, the ticket, and then as `Question`
 _REPLY = struct.Struct("<BB6xqq")  # as `Reply`
 _COUNT = struct.Struct("<q")
 _EDGE_LIST = struct.Struct("<qq")
@@ -70,15 +70,16 @@ class Question(NamedTuple):
     at_least: int
     body: bytes
     range: int = 0  # of one of its ids, which says what replica to ask first
+    origin: int = 0  # by this a gateway or a relay tells apart those whom it asks for
     caller: int = 0  # not sent. By this a server tells its connections apart
 
     @property
     def lane(self) -> tuple[int, int, int]:
-        """Lanes take turns. A gateway is one caller for many, so topics and sizes do too."""
+        """Lanes take turns, and so do the origins within one."""
         return self.caller, self.topic, len(self.body).bit_length() // 3
 
     def encode(self, ticket: int) -> bytes:
-        return HEADER.pack(len(self.body), ticket, *self[:3], self.range) + self.body
+        return HEADER.pack(len(self.body), ticket, *self[:3], self.range, self.origin) + self.body
 
 
 class Reply(NamedTuple):

@@ -49,7 +49,7 @@ STALE, BUSY = 1, 2  # an answer's flags
 UNSURE = 2  # beside STALE in a relayed row: the relay cannot reach every replica
 UNPROVEN = 4  # in a relayed row: its worker's clock may have stood still unnoticed
 
-FORMAT = b"GTr4"
+FORMAT = b"GTr5"
 GREETING = struct.Struct("<4s32sII")  # format, digest of the token, replica, partition
 # Ids that follow, whether eager, position watched for or ticket, deadline.
 REQUEST = struct.Struct("<I?xxxqd")

@@ -93,13 +93,17 @@ ALIKE_AT_A_GATEWAY = pytest.param(
     {"body": b"\1" * 8000},
     id="alike at a gateway",
     marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/assuming_starves_other_callers_of_a_gateway.md"
+        strict=True,
+        raises=AssertionError,
+        reason="journal/bugs/assuming_starves_other_callers_of_a_gateway.md",
     ),
 )
 
 
 @pytest.mark.parametrize(
-    "other", [{"caller": 2}, {"topic": Topic.EDGES}, {"body": b""}, ALIKE_AT_A_GATEWAY], ids=str
+    "other",
+    [{"caller": 2}, {"topic": Topic.EDGES}, {"body": b""}, {"origin": 2}, ALIKE_AT_A_GATEWAY],
+    ids=str,
 )
 @on_loop
 async def test_a_backlog_of_dear_questions_makes_no_other_lose_its_turn(other, monkeypatch):

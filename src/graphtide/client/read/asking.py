@@ -29,7 +29,7 @@ MAX_OPEN = 256  # questions on one link
 RELAYS_TRIED = 2
 
 _CHECKS_AT_ONCE = 10
-_OPEN_PER_FREE_PLACE = 3  # in one lane
+_OPEN_PER_FREE_PLACE = 6  # in one lane, where those of the asking origin count twice
 
 
 class QuestionLink(ServerChannel):
@@ -40,15 +40,16 @@ class QuestionLink(ServerChannel):
         self._unfit_until_s = 0.0
         self._tickets = itertools.count()
         self._open: dict[int, tuple[float, Callable[[Reply], None]]] = {}  # with when each left
-        self._lanes: Counter[Hashable] = Counter()  # of those
+        self._lanes: Counter[Hashable] = Counter()  # of those, and of each lane's origins
         self._gathered: list[bytes] = []  # they wait for the pacer, or for the first connection
         self._last_was_shared = False
         self._is_checking = False
 
     def can_be_asked(self, question: Question) -> bool:
-        """No lane's backlog takes all the places, so another always gets its turn at the server."""
-        free = MAX_OPEN - len(self._open)
-        return self.is_up and self._lanes[question.lane] < _OPEN_PER_FREE_PLACE * free
+        """No lane takes all the places, and no origin all of a lane's, so others get turns."""
+        free, lane = MAX_OPEN - len(self._open), question.lane
+        taken = self._lanes[lane] + self._lanes[lane, question.origin]
+        return self.is_up and taken < _OPEN_PER_FREE_PLACE * free
 
     @property
     def is_late(self) -> bool:
@@ -62,13 +63,14 @@ class QuestionLink(ServerChannel):
 
     def ask(self, question: Question, hear: Callable[[Reply], None]) -> None:
         def close(reply: Reply) -> None:
-            self._lanes[lane] -= 1
-            if not self._lanes[lane]:
-                del self._lanes[lane]
+            for key in keys:
+                self._lanes[key] -= 1
+                if not self._lanes[key]:
+                    del self._lanes[key]
             hear(reply)
 
-        ticket, lane = next(self._tickets), question.lane
-        self._lanes[lane] += 1
+        ticket, keys = next(self._tickets), (lane := question.lane, (lane, question.origin))
+        self._lanes.update(keys)
         self._open[ticket] = time.monotonic(), close
         self._gathered.append(question.encode(ticket))
         self._pacer.expect(overlapping=len(self._open) > 1 or self._last_was_shared)

@@ -8,6 +8,7 @@ import asyncio
 import math
 import time
 from collections.abc import Iterator
+from contextvars import ContextVar
 from functools import partial
 
 import numpy as np
@@ -35,6 +36,8 @@ from graphtide.protocol.questions import (
 )
 from graphtide.protocol.reads import STALE, UNPROVEN
 from graphtide.protocol.schema import Schema
+
+ORIGIN = ContextVar("ORIGIN", default=0)  # of this task's questions. A gateway sets it
 
 _ASK_AGAIN_S = 0.2  # while the log is silent. After 2 s of replies, a server's own word counts
 _ERRORS: dict[int, type[Error]] = {
@@ -136,7 +139,8 @@ class Questions:
         ranges = [*dict.fromkeys(self._owners(ids, self._replica_set.slices.ranges).tolist())]
         furthest = max(ranges, key=self._seen.__getitem__)  # whose home can answer without waiting
         at_least = max(question.at_least, self._seen[furthest])
-        reply = await self.asker.ask(question._replace(at_least=at_least, range=furthest), deadline)
+        question = question._replace(at_least=at_least, range=furthest, origin=ORIGIN.get())
+        reply = await self.asker.ask(question, deadline)
         if reply.outcome != Outcome.DONE:
             reason = reply.body.decode(errors="replace")
             if reply.outcome == Outcome.LATER:

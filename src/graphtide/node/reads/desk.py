@@ -138,7 +138,7 @@ class QuestionConnection(asyncio.Protocol):
         received, desk = self._received, self._desk
         if not self._wire or len(received) < HEADER.size:
             return False
-        size, ticket, *fields, id_range = HEADER.unpack_from(received)
+        size, ticket, *fields, id_range, origin = HEADER.unpack_from(received)
         self._expect(size * (size > _BUFFER_BYTES))
         if size > MAX_QUESTION_BYTES or (
             self._arriving_bytes and desk.arriving_bytes > MAX_HELD_BYTES
@@ -147,9 +147,8 @@ class QuestionConnection(asyncio.Protocol):
             return False
         if len(received) < HEADER.size + size or self._unsent_bytes() > _BUFFER_BYTES:
             return False
-        question = Question._make(
-            [*fields, bytes(received[HEADER.size : HEADER.size + size]), id_range, id(self)]
-        )
+        body = bytes(received[HEADER.size : HEADER.size + size])
+        question = Question._make([*fields, body, id_range, origin, id(self)])
         del received[: HEADER.size + size]
         self._expect(0)
         held_bytes = size + _BYTES_FOR_A_QUESTION

@@ -213,9 +213,10 @@ class _Desk:
 
     def pass_on(self, question: Question, reply: Callable[[Reply], None]) -> None:
         """Questions are not merged. One is held for long enough to hear a worker's reason."""
+        own = question._replace(origin=hash((question.caller, question.origin)))
 
         async def ask() -> None:
-            reply(await self.asker.ask(question, time.monotonic() + LONGEST_HOLD_S))
+            reply(await self.asker.ask(own, time.monotonic() + LONGEST_HOLD_S))
 
         self._asking.add(task := asyncio.create_task(ask()))
         task.add_done_callback(self._asking.remove)

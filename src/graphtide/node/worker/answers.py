@@ -5,7 +5,7 @@ whether or not a window is running. Any other question goes to a thread, which a
 two windows. That thread rests in proportion to how long it has held the windows up.
 
 Callers take turns at that thread. So do each caller's topics and sizes of question, since a gateway
-or a relay is one caller for many.
+or a relay is one caller for many. Within those, so do the origins that it asks for.
 """
 
 import asyncio
@@ -109,13 +109,13 @@ class Answerer:
         if reply:
             job.reply(reply)
             return
-        lane = job.question.lane
-        self._slow.put(lane, (job, mark, patiently))
-        self._loop.call_later(job.until_s - time.monotonic(), self._put_off, lane, job.until_s)
+        place = job.question.lane, job.question.origin
+        self._slow.put(*place, (job, mark, patiently))
+        self._loop.call_later(job.until_s - time.monotonic(), self._put_off, *place, job.until_s)
 
-    def _put_off(self, lane: Hashable, until_s: float) -> None:
+    def _put_off(self, lane: Hashable, origin: int, until_s: float) -> None:
         """On time, so that the caller has asked again by the end of the thread's rest."""
-        while overdue := self._slow.withdraw(lane, lambda each: each[0].until_s <= until_s):
+        while overdue := self._slow.withdraw(lane, origin, lambda each: each[0].until_s <= until_s):
             job, mark, _ = overdue
             job.reply(_later(_NO_TIME, mark))
 

@@ -8,39 +8,58 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 
+class _Turns(dict[Hashable, T]):
+    """Its keys are in the order of their turns."""
+
+    def __init__(self, served: Hashable = None) -> None:
+        self._served = served
+
+    def take_turn(self) -> Hashable:
+        """The key that had the last turn goes behind those that have been added since."""
+        if self._served in self:
+            self[self._served] = self.pop(self._served)
+        self._served = next(iter(self))
+        return self._served
+
+
 class FairQueue(Generic[T]):
-    """Items wait in *lanes*, which take turns. Any thread may put, and one may get."""
+    """*Lanes* take turns, and so do the *origins* within one. Any thread may put, and one get."""
 
     def __init__(self) -> None:
-        self._lanes: dict[Hashable, deque[T]] = {}  # in the order of their turns. None is empty
-        self._served: Hashable = None
+        self._lanes = _Turns[_Turns[deque[T]]]()  # nothing in it is empty
+        self._origin: Hashable = None  # of the last item, whose lane may have been emptied
         self._changed = threading.Condition()
 
-    def put(self, lane: Hashable, item: T) -> None:
+    def put(self, lane: Hashable, origin: Hashable, item: T) -> None:
         with self._changed:
-            self._lanes.setdefault(lane, deque()).append(item)
+            origins = self._lanes.setdefault(lane, _Turns(self._origin))
+            origins.setdefault(origin, deque()).append(item)
             self._changed.notify()
 
     def get(self) -> T:
-        """Blocks. The lane of the last item goes behind those that have been opened since."""
+        """Blocks."""
         with self._changed:
             self._changed.wait_for(lambda: self._lanes)
-            if self._served in self._lanes:
-                self._lanes[self._served] = self._lanes.pop(self._served)
-            self._served = next(iter(self._lanes))
-            return self._pop(self._served)
+            lane = self._lanes.take_turn()
+            self._origin = self._lanes[lane].take_turn()
+            return self._pop(lane, self._origin)
 
     def get_if_any(self) -> T | None:
         with self._changed:
             return self.get() if self._lanes else None
 
-    def withdraw(self, lane: Hashable, is_overdue: Callable[[T], bool]) -> T | None:
-        """The lane's first item, if it is overdue. That does not use up the lane's turn."""
+    def withdraw(
+        self, lane: Hashable, origin: Hashable, is_overdue: Callable[[T], bool]
+    ) -> T | None:
+        """The origin's first item in the lane, if it is overdue. That uses up no turn."""
         with self._changed:
-            items = self._lanes.get(lane)
-            return self._pop(lane) if items and is_overdue(items[0]) else None
+            items = self._lanes[lane].get(origin) if lane in self._lanes else None
+            return self._pop(lane, origin) if items and is_overdue(items[0]) else None
 
-    def _pop(self, lane: Hashable) -> T:
-        if len(items := self._lanes[lane]) == 1:
+    def _pop(self, lane: Hashable, origin: Hashable) -> T:
+        origins = self._lanes[lane]
+        if len(items := origins[origin]) == 1:
+            del origins[origin]
+        if not origins:
             del self._lanes[lane]
         return items.popleft()
