@@ -82,6 +82,17 @@ def test_a_dead_letter_does_not_keep_the_edge_of_its_old_row(make: Make, tmp_pat
     assert dsts(scene) == []
 
 
+def test_no_entry_of_a_plain_record_is_applied_if_one_is_too_far_ahead(make: Make) -> None:
+    scene = make(PLAIN, schema=TIMED)
+    scene.entries = [PLAIN, replace(PLAIN, dst="c", time="due")]
+    letters = scene.keep_dead_letters()
+    for latest_time, expected in (10, []), (20, [2, 3]):  # it is sent again
+        scene.cluster.latest_time = latest_time
+        scene.topic.publish(None, {"a": 1, "b": 2, "at": 5, "c": 3, "due": 15})
+        scene.follow()
+        assert (dsts(scene), len(letters)) == (expected, 1)
+
+
 def test_a_zombie_writes_no_letter_for_a_record_that_was_applied(make: Make) -> None:
     scene, letters = scene_with(make, 15)
     with closing(scene.open(0)) as zombie:

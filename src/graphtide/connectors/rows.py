@@ -7,7 +7,8 @@ A value is what JSON or Arrow gives, or PostgreSQL's text for it.
 
 import reprlib
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -155,11 +156,14 @@ class BatchBuilder:
         decode(record, self.schema)  # the log's readers would pass over a batch that they refuse
         return record
 
+    def require_time(self, time: int, is_old_row: bool = False) -> None:
+        """Raises `TooFarAhead`. An old row came with an earlier record."""
+        if (not is_old_row and self.was_refused(time)) or not self.accepts_time(time):
+            raise TooFarAhead(too_far_ahead(np.array([time])).reason)
+
     def _add_times(self, times: list[int], is_old_row: bool = False) -> None:
-        """For the updates that are about to be added. An old row came with an earlier record."""
-        latest = max(times)
-        if (not is_old_row and self.was_refused(latest)) or not self.accepts_time(latest):
-            raise TooFarAhead(too_far_ahead(np.array(times)).reason)
+        """For the updates that are about to be added."""
+        self.require_time(max(times), is_old_row)
         self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
 
     def _take_times(self, updates: int) -> Int64s:
@@ -226,6 +230,14 @@ class RowMapper:
                     problem = error
         if problem:
             raise problem
+
+    def times_in(self, row: Row) -> Iterator[int]:
+        """Those of its edges, as far as they are valid."""
+        for entry in self.entries:
+            if isinstance(entry, Edges) and entry.time:
+                with suppress(KeyError, InvalidInput):
+                    if None not in (row[entry.src], row[entry.dst]):
+                        yield _time_of(entry, entry.time, row[entry.time])
 
 
 def is_unchanged(entry: MappingEntry, old: Row, new: Row) -> bool:

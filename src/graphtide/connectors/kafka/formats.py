@@ -86,6 +86,9 @@ class _Inserts(RowMapper):
             raise InvalidInput(f"{error}, or list it in the entry's `ignore`") from error
         if self.lacks_time(out.schema) and self._has_an_edge(row):
             refuse_times(row, self._unjudged)
+        # A record that is too far ahead may be sent again, so no entry of it may be applied.
+        if len(self.entries) > 1 and (time := max(self.times_in(row), default=NO_TIME)) != NO_TIME:
+            out.require_time(time)
         self.change(None, row, out)
 
     def lacks_time(self, schema: Schema) -> bool:
