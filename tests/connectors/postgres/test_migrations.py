@@ -8,7 +8,7 @@ import pytest
 
 from tests.cluster.waiting import eventually
 from tests.connectors.following import dead_letters
-from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, partition, views
+from tests.connectors.postgres.shop import EDGES, ROLE, VERTICES, Shop, partition, views
 from tests.e2e.rig import PATIENCE_S, WIDTH
 
 LOOSE = "CREATE TABLE loose (LIKE views INCLUDING ALL); ALTER TABLE loose REPLICA IDENTITY FULL;"
@@ -411,9 +411,6 @@ def test_a_row_that_outlives_its_vertex_takes_no_other_rows_edge(shop: Shop, bac
 
 NO_KEY = "ALTER TABLE views DROP CONSTRAINT views_pkey;"
 OTHER_KEY = "ALTER TABLE views ADD PRIMARY KEY (n, month, a)"
-IS_MISTAKEN = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/postgres_orphan_is_mistaken_for_an_equal_row.md"
-)
 
 
 @pytest.mark.parametrize(
@@ -422,9 +419,10 @@ IS_MISTAKEN = pytest.mark.xfail(
         (f"{NO_KEY} {OTHER_KEY} DEFERRABLE;", "ALTER TABLE views ADD note text"),
         ("", NO_KEY + OTHER_KEY),
         ("", "ALTER TABLE views ADD note text DEFAULT ''"),
-        pytest.param(NO_KEY, "ALTER TABLE views ADD note text DEFAULT ''", marks=IS_MISTAKEN),
+        (NO_KEY, "ALTER TABLE views ADD note text DEFAULT ''"),
+        (NO_KEY, "ALTER TABLE views RENAME month TO moon"),
     ],
-    ids=["deferrable key", "new key", "new column", "new column and no key"],
+    ids=["deferrable key", "new key", "new column", "new column and no key", "renamed"],
 )
 def test_an_orphan_is_told_from_a_row_with_an_equal_edge(
     shop: Shop, before: str, after: str
@@ -442,6 +440,37 @@ def test_an_orphan_is_told_from_a_row_with_an_equal_edge(
     assert shop.graph() == expected
     shop.run(again + "DELETE FROM views WHERE n = 2")
     shop.assert_in_step(connector)
+
+
+def test_an_orphan_leaves_no_listing_that_hides_a_later_rows_delete(shop: Shop) -> None:
+    connector = shop.follow(entries=EDGES + REMOVING)
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    assert shop.catches_up(connector), connector.output()
+    shop.kill(connector)
+    shop.run("ALTER TABLE views ADD muted bool DEFAULT false; DELETE FROM views")
+    shop.run("INSERT INTO views VALUES (2, 1, v(1), v(2), NULL); DELETE FROM views")
+    shop.assert_in_step(shop.follow(entries=EDGES + REMOVING))
+
+
+def test_an_orphan_stays_one_in_another_partition_and_its_replacement_is_none(shop: Shop) -> None:
+    shop.run("DELETE FROM views WHERE n NOT IN (2, 3)")
+    connector = shop.follow(entries=EDGES + REMOVING)
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    shop.run("UPDATE views SET month = 2")
+    assert shop.catches_up(connector) and not shop.graph().edges
+    shop.run("DELETE FROM views WHERE n = 2; INSERT INTO views VALUES (11, 1, v(1), v(2))")
+    shop.run("INSERT INTO views VALUES (12, 1, v(1), v(3)); UPDATE views SET month = 3 - month")
+    shop.run("DELETE FROM views WHERE n = 3")
+    shop.assert_in_step(connector)
+
+
+def test_looking_for_orphans_reads_only_the_mapped_columns(shop: Shop) -> None:
+    """The others may be large."""
+    shop.run(f"{ROLE} GRANT SELECT (n) ON views TO SLOT")
+    mapping = shop.mapping(EDGES + REMOVING).replace("postgres@", f"{shop.slot}@")
+    assert shop.catches_up(connector := shop.connectors.start(mapping))
+    shop.run("REVOKE SELECT (n) ON views FROM SLOT; DELETE FROM users WHERE id = v(1)")
+    assert shop.catches_up(connector), connector.output()
 
 
 def test_a_vertex_is_removed_just_after_a_key_of_edges_is_renamed(shop: Shop) -> None:

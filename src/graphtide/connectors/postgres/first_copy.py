@@ -184,7 +184,7 @@ class FirstCopy:
         out = BatchBuilder(self._destination.schema, self._destination.accepts_time)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
         count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
-        held_rows = HeldRows([table], self._held.counts)
+        held_rows = HeldRows([table], self._held.listings)
         for number, rows in enumerate(read_rows(self._database, table, max(1, count), markers)):
             letters, held = list[_Letter](), Counter[HeldEdge]()
             for row in rows:

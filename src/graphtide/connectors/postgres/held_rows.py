@@ -4,11 +4,13 @@ Any other bad row is as bad when it is deleted, and needs no record. But a time 
 ahead becomes allowed, and an *orphan*, whose edge went with a vertex, was always valid.
 
 Rows with equal edges need not be told apart: whichever changes first stands for the held one.
-But an orphan's edge must stay removed, so it is listed by its whole row, and again by any primary
-key. Either listing identifies it: a migration of the columns or of the key leaves the other.
+But an orphan's edge must stay removed, and no migration may hide an orphan. So orphans are counted
+by their edge alone, and it is their *twins* that are listed: later rows with an equal edge.
+A twin that is no longer recognised counts as an orphan, so its edge stays while such a row does.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -20,55 +22,139 @@ from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead, is_unchanged
 from graphtide.protocol.errors import InvalidInput
 
+_DIGEST_BYTES = 8
+
 
 class HeldEdge(NamedTuple):
     table: int  # its oid
-    digest: bytes  # of the entry, and of the row's values for it
+    digest: bytes  # of the entry, and of the row's values for it. Orphans and twins add to that.
     is_doubtful: bool = False  # 0.7.0 listed updates without old rows so. They match no row now.
+
+    def orphans(self) -> "HeldEdge":
+        return HeldEdge(self.table, self.digest + b"o")
 
 
 Steps = dict[HeldEdge, int]  # how many more of each are held after a change
 
 
-class HeldRows:
-    """It only reads `counts`. The caller adds each change's steps to them."""
+class Departure(NamedTuple):
+    """The delete of a row that may be on its way to another partition."""
 
-    def __init__(self, tables: list[MappedTable], counts: Counter[HeldEdge]) -> None:
-        self._counts = counts
+    row: Row
+    steps: Steps
+
+
+class Listings:
+    """How many there are of each."""
+
+    def __init__(self) -> None:
+        self.counts = Counter[HeldEdge]()
+        self.twins = defaultdict[HeldEdge, set[HeldEdge]](set)  # by their edge
+        self.plain = 0  # those with a bare digest, among which are any orphans that 0.8.0 listed
+
+    def add(self, steps: Steps) -> None:
+        for listing, step in steps.items():
+            if count := self.counts.pop(listing, 0) + step:
+                self.counts[listing] = count
+            if len(listing.digest) == _DIGEST_BYTES:
+                self.plain += step
+            elif len(listing.digest) == 2 * _DIGEST_BYTES:
+                edge = HeldEdge(listing.table, listing.digest[:_DIGEST_BYTES])
+                (self.twins[edge].add if count else self.twins[edge].discard)(listing)
+                if not self.twins[edge]:
+                    del self.twins[edge]
+
+
+class HeldRows:
+    """It only reads `listings`. The caller adds each change's steps to them."""
+
+    def __init__(self, tables: list[MappedTable], listings: Listings) -> None:
+        self._listings, self._counts = listings, listings.counts
         self._parts = {id(part.mapper.entries[0]): part for part in parts_of(tables)}
 
     def change(
-        self, mapper: RowMapper, old: Row | None, new: Row | None, out: BatchBuilder
+        self,
+        mapper: RowMapper,
+        old: Row | None,
+        new: Row | None,
+        out: BatchBuilder,
+        moved: Departure | None = None,
     ) -> tuple[Steps, InvalidInput | None]:
-        """As `RowMapper.change`, but it returns what that would raise."""
+        """As `RowMapper.change`, but it returns what that would raise. An insert may be `moved`."""
         steps = Counter[HeldEdge]()
         problem = None
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
-            if self._counts and old and isinstance(entry, Edges):
-                if listed := [x for x in orphan_listings(part, old) if x in self._counts]:
-                    steps.subtract(listed)
-                    if new and is_unchanged(entry, old, new):
-                        steps.update(orphan_listings(part, new))
-                        continue
+            if (self._counts or moved) and isinstance(entry, Edges):
+                before, taken = self._unlist(part, old, moved, steps)
+                if taken and before and new and is_unchanged(entry, before, new):
+                    by_edge, *by_row = self._orphan_listings(part, new, also_by_row=True)
+                    steps.update([by_edge] if by_edge in taken else by_row)
+                    continue
+                if old and (self._release(part, old, taken, steps) or taken):
                     removed = None
-                if (held := _edge_of(part, old)) in self._counts:
-                    steps[held], removed = steps[held] - 1, None
+                equals = self._orphan_listings(part, new) if new else []
+                if new and any(self._counts[each] + steps[each] for each in equals):
+                    steps.update(_twin_listings(part, new))
             try:
                 part.mapper.change(removed, new, out)
             except InvalidInput as error:
                 problem = error
                 if new and isinstance(error, TooFarAhead):
-                    steps[_edge_of(part, new)] += 1
+                    steps[edge_of(part, new)] += 1
         return dict(steps), problem
 
-    def removal(self, orphans: Counter[HeldEdge]) -> Steps:
-        """Of a vertex, given all the rows that it leaves. Some may be listed already."""
-        return {edge: max(0, count - self._counts[edge]) for edge, count in orphans.items()}
+    def removal(self, rows: Counter[HeldEdge]) -> Steps:
+        """Of a vertex, given the edges of all the rows that it leaves. Now they are all orphans."""
+        steps: Steps = {}
+        for edge, count in rows.items():
+            others = edge, *self._listings.twins.get(edge, ())
+            steps |= {each: -self._counts[each] for each in others if each in self._counts}
+            steps[edge.orphans()] = max(0, count) - self._counts[edge.orphans()]
+        return steps
 
     def truncation(self, tables: tuple[MappedTable, ...]) -> Steps:
         oids = {table.oid for table in tables}
         return {edge: -count for edge, count in self._counts.items() if edge.table in oids}
+
+    def _unlist(
+        self, part: MappedTable, old: Row | None, moved: Departure | None, steps: Counter[HeldEdge]
+    ) -> tuple[Row | None, list[HeldEdge]]:
+        """Returns the row as it was, and the listings that it had if it was an orphan."""
+        if moved:
+            listings = self._orphan_listings(part, moved.row, also_by_row=True)
+            return moved.row, [each for each in listings if each in moved.steps]
+        if not old:
+            return None, []
+        may_be_twin = self._listings.twins and edge_of(part, old) in self._listings.twins
+        twins = self._listed(_twin_listings(part, old)) if may_be_twin else []
+        taken = [] if twins else self._listed(self._orphan_listings(part, old))
+        steps.subtract(twins + taken)
+        return old, taken
+
+    def _release(
+        self, part: MappedTable, old: Row, taken: list[HeldEdge], steps: Counter[HeldEdge]
+    ) -> bool:
+        """Whether it stands for a row that was too far ahead. A `removal` unlists such orphans."""
+        if not self._listings.plain or (edge := edge_of(part, old)).orphans() in taken:
+            return False
+        steps.subtract(held := self._listed([edge]))
+        return bool(held)
+
+    def _orphan_listings(
+        self, part: MappedTable, row: Row, also_by_row: bool = False
+    ) -> list[HeldEdge]:
+        """By its edge, and then as 0.8.0 made them: by its whole row, and by any primary key."""
+        listings = [edge_of(part, row).orphans()]
+        if also_by_row or self._listings.plain:
+            cells = {name: row[name] for name in part.readable if row.get(name) is not None}
+            listings.append(edge_of(part, row, cells))
+            if part.primary_key and all(name in cells for name in part.primary_key):
+                listings.append(edge_of(part, row, [cells[name] for name in part.primary_key]))
+        return listings
+
+    def _listed(self, listings: Iterable[HeldEdge]) -> list[HeldEdge]:
+        return [each for each in listings if each in self._counts]
 
 
 def parts_of(tables: list[MappedTable]) -> list[MappedTable]:
@@ -76,22 +162,27 @@ def parts_of(tables: list[MappedTable]) -> list[MappedTable]:
     return [replace(x, mapper=RowMapper([entry])) for x in tables for entry in x.mapper.entries]
 
 
-def orphan_listings(part: MappedTable, row: Row) -> list[HeldEdge]:
-    """Nulls are left out, so that a new column without a default changes nothing."""
-    cells = {name: row[name] for name in part.readable if row.get(name) is not None}
-    listings = [_edge_of(part, row, cells)]
-    if part.primary_key and all(name in cells for name in part.primary_key):
-        listings.append(_edge_of(part, row, [cells[name] for name in part.primary_key]))
-    return listings
-
-
 def may_hold_rows(table: MappedTable) -> bool:
     return any(isinstance(each, Edges) and each.time for each in table.mapper.entries)
 
 
-def _edge_of(part: MappedTable, row: Row, *more: object) -> HeldEdge:
+def edge_of(part: MappedTable, row: Row, *more: object) -> HeldEdge:
     """It is stored, so it must not change."""
     [entry] = part.mapper.entries
     assert isinstance(entry, Edges)
     meaning = [entry.columns, entry.kind, entry.time_unit, part.checksum(row), *more]
     return HeldEdge(part.oid, xxhash.xxh3_64_digest(msgspec.json.encode(meaning)))
+
+
+def _twin_listings(part: MappedTable, row: Row) -> list[HeldEdge]:
+    """By its whole row and by any primary key, so that either may be migrated.
+
+    Nulls are left out, so that a new column without a default changes nothing.
+    """
+    cells = {name: row[name] for name in sorted(row) if row[name] is not None}
+    identities: list[object] = [cells]
+    if part.primary_key and all(name in cells for name in part.primary_key):
+        identities.append([(name, cells[name]) for name in part.primary_key])
+    edge = edge_of(part, row)
+    digests = (xxhash.xxh3_64_digest(msgspec.json.encode(each)) for each in identities)
+    return [HeldEdge(edge.table, edge.digest + each) for each in digests]

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from psycopg.errors import DuplicateTable, InsufficientPrivilege, InvalidSchemaName
 
 from graphtide.connectors.postgres.connection import Database
-from graphtide.connectors.postgres.held_rows import HeldEdge, Steps
+from graphtide.connectors.postgres.held_rows import HeldEdge, Listings, Steps
 from graphtide.connectors.postgres.memo import MOST_HELD, memo_of
 from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.streams import BEGINNING, Offset, SourceError, Stream
@@ -42,7 +42,7 @@ class HeldTable:
     """For one connection, which has the slot's lock. Any call may raise `SourceError`."""
 
     def __init__(self, database: Database, slot: str) -> None:
-        self.counts = Counter[HeldEdge]()
+        self.listings = Listings()
         self._database = database
         self._table = OwnTable(database, f"{slot}_held", _PURPOSE)
         self._total = 0
@@ -104,7 +104,7 @@ class HeldTable:
 
     def complete(self, held: Counter[HeldEdge]) -> None:
         """After `load`, list those that it lacks of the edges that were held at the bookmark."""
-        listed = self.counts.copy()
+        listed = self.listings.counts.copy()
         for offset, steps in self._later.items():
             if offset < self._bookmarked:
                 listed.update(steps)
@@ -128,9 +128,7 @@ class HeldTable:
 
     def _count(self, steps: Steps) -> None:
         self._total += sum(steps.values())
-        for edge, step in steps.items():
-            if count := self.counts.pop(edge, 0) + step:
-                self.counts[edge] = count
+        self.listings.add(steps)
 
     @contextmanager
     def _committing(self) -> Iterator[None]:

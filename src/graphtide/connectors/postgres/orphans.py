@@ -11,7 +11,7 @@ from psycopg.errors import UndefinedColumn
 
 from graphtide.connectors.mapping import Edges, Vertices
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
-from graphtide.connectors.postgres.held_rows import HeldEdge, orphan_listings, parts_of
+from graphtide.connectors.postgres.held_rows import HeldEdge, edge_of, parts_of
 from graphtide.connectors.postgres.lookahead import Lookahead
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.slot import Slot
@@ -30,7 +30,7 @@ from graphtide.protocol.json_updates import Kind
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 
-_Step = tuple[int, HeldEdge, int]  # the LSN of a commit or else 0, a row, and how many came
+_Step = tuple[int, HeldEdge, int]  # the LSN of a commit or else 0, a row's edge, and how many came
 
 
 def may_have_orphans(tables: list[MappedTable]) -> bool:
@@ -101,7 +101,7 @@ class Orphans:
 
     def _count(self, part: MappedTable, row: Row, lsn: int, step: int) -> None:
         for vertex in self._histories.keys() & self._ends(part, row):
-            self._histories[vertex] += ((lsn, each, step) for each in orphan_listings(part, row))
+            self._histories[vertex].append((lsn, edge_of(part, row), step))
 
     def _present_rows(
         self, vertices: Collection[SurveyedVertex]
@@ -113,7 +113,7 @@ class Orphans:
             for end, column in enumerate([entry.src, entry.dst]):
                 ids = [each.id for each in vertices if types[end] in (None, each.type)]
                 try:
-                    rows = find_rows(self._catalogue.database, part, column, ids, part.readable)
+                    rows = find_rows(self._catalogue.database, part, column, ids)
                 except UndefinedColumn as error:
                     raise ShapeChanged(f"a column of {part.name} was renamed or dropped") from error
                 for row in rows:

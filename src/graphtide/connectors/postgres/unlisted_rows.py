@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import TableCatalogue
-from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, may_hold_rows
+from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, Listings, may_hold_rows
 from graphtide.connectors.postgres.memo import memo_of
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import (
@@ -31,7 +31,7 @@ def edges_ahead(
     found = Counter[HeldEdge]()
     if not tables or destination.accepts_time(MAX_TIME):
         return found
-    judge = HeldRows(catalogue.tables, Counter())
+    judge = HeldRows(catalogue.tables, Listings())
     discarded = BatchBuilder(destination.schema, destination.sender.latest_time.__ge__)
 
     def held(table: MappedTable, rows: Iterable[Row | None]) -> Iterator[HeldEdge]:
