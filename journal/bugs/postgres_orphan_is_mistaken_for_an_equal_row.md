@@ -1,18 +1,20 @@
-# A row that outlived its vertex was mistaken for another
+# A row that outlived its vertex was mistaken for another (partly open)
 
-**Found by.** The tester of the fixes to connectors, before 0.8.0 was released.
+**Found by.** The tester of the fixes to connectors.
 
-**How it showed.** With `remove_vertex`, a deleted row's edge stayed if its table's primary key was deferrable, or had been added since a vertex was removed. After a change of the key, an orphan's delete took a newer row's edge.
+**How it showed.** With `remove_vertex`, a migration changed the columns of a table without a lasting primary key. The delete of [an orphan](postgres_orphan_of_a_removed_vertex_takes_anothers_edge.md) then took a newer row's equal edge.
 
-**Cause.** [An orphan](postgres_orphan_of_a_removed_vertex_takes_anothers_edge.md) was listed by the primary key of the moment, or else by its edge alone.
+**Cause.** 0.8.0 listed an orphan by its whole row and by its key, as far as the role could read them. An orphan that fitted neither listing counted as an ordinary row.
 
-**Fix.** It is listed by its whole row, and again by any primary key. Either listing identifies it, so it survives a change of the key or of the columns.
+**Fix.** Orphans are counted by their edge alone, which no migration of other columns changes. What is listed by its whole row and key is a *twin*: a row that comes with an equal edge while there are such orphans.
+A twin comes from the slot, so all its columns count, whatever the role may read. Any other row with that edge is an orphan. The listings of 0.8.0 are still honoured.
 
-**Test.** `test_an_orphan_is_told_from_a_row_with_an_equal_edge` in `tests/connectors/postgres/test_migrations.py`.
+**Test.** `test_an_orphan_is_told_from_a_row_with_an_equal_edge` in `tests/connectors/postgres/test_migrations.py`, and the seeded histories in `tests/connectors/postgres/test_listings.py`.
 
-**Cost.** A lookup reads all the columns that the role may read. An orphan with a key has two entries. A migration can leave one of them listed for good.
+**Cost.** While any row is listed, each inserted row takes one more digest, or three if a row is too far ahead or was listed by 0.8.0. Speed was not measured. An orphan has one entry in place of two.
 
-**Still open.** If a migration changes an orphan's columns, and it has no lasting key that is not deferrable, its delete takes an equal edge, as in 0.7.0. That is the test's expected failure.
-If another row equals it in every column that the role may read, the first of their deletes counts as the orphan's. The edge then stays until both are deleted, where 0.7.0 removed it at the first.
+**Still open.** If a migration changes a twin's columns while its orphan exists, and it has no lasting key, it counts as the orphan. Deleting it first leaves its edge until the orphan is deleted too. That is the expected failure in `test_listings.py`.
+The error now has one direction: no row loses its edge, and no edge outlasts the rows that equal it. 0.8.0 was right in this order of the deletes, and took the twin's edge in the other.
+A migration may give either row any values without sending them, so neither the slot nor the table shows which one was deleted.
 
-**Options.** The whole row alone would forget every orphan at a new column with a default. Undoing the listing would bring back a wrong graph that needs no migration.
+**Options.** Requiring a primary key would refuse tables of events that have always been followed, and a key can be migrated too. Stopping at each migration of a table with orphans would stop a valid source.

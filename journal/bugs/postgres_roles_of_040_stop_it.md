@@ -14,4 +14,7 @@
 
 **The upgrade.** A slot of 0.6.0 or earlier whose mapping has a `time` needs `CREATE` once, at its first row that is too far ahead. Going on without the list would let that row's delete take another's edge.
 So the grant is a step of the upgrade. Without it the connector stops before that row, says what to grant, and then goes on with nothing lost.
-`test_an_earlier_releases_role_is_asked_for_the_right_to_make_the_list` in `tests/connectors/postgres/test_held_rows.py` shows that. An update without its old row no longer needs the table.
+`test_an_earlier_releases_role_is_asked_for_the_right_to_make_the_list` in `tests/connectors/postgres/test_held_rows.py` shows that, and its case without the grant is expected to fail. An update without its old row no longer needs the table.
+
+**Options.** The list has no other place. A bookmark has a byte to spare, a temporary table ends with its connection, and a file would not reach the process that takes over on another machine.
+Keeping the slot from passing the row would hold the server's log until the row's time is allowed, which may be never.

@@ -16,3 +16,4 @@ The memo says that this was done, together with the new total. Until a bookmark 
 **Still open.** A row whose time became allowed before the upgrade is not found, and that case of the test is expected to fail. An earlier release that read the row early set it aside, and one that read it late added it. Both leave the same tables, slot and memo.
 
 **Options.** Only the graph tells those two apart, but a write token cannot read edges, and other sources may have equal ones. The dead-letter file may be on another machine, and does not show whether the row was sent again or its edge added by hand. Listing such a row would double its edge at its next update.
+Stopping at the upgrade would have to stop every slot whose mapping has a time, since any row may be such a one, and nothing that the connector can read would show that they had been mended.

@@ -175,3 +175,14 @@ def test_an_unused_time_stops_a_topic_and_does_not_make_dead_letters_of_it(make:
     scene.entries = [replace(entry, ignore=["sent"])]
     scene.follow()
     assert (dsts(scene), letters) == ([2, 3], [("offset 1", "there is no column 'a'")])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/kafka_plain_topic_misses_a_date_in_another_language.md",
+)
+def test_an_unused_time_in_another_language_stops_a_topic(make: Make) -> None:
+    scene = make(Edges(src="a", dst="b"), schema=TIMED)
+    scene.topic.publish(None, {"a": 1, "b": 3, "jour": "31 janvier 2026"})
+    assert "jour holds a date or time" in stop_of(scene)

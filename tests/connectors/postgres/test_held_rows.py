@@ -174,8 +174,14 @@ def test_a_row_that_an_earlier_release_set_aside_takes_no_other_rows_edge(
     assert dsts_after(shop, "UPDATE views SET note = 1;" * 2) == [1, 2, 3, 4]
 
 
+NEEDS_A_GRANT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/postgres_roles_of_040_stop_it.md"
+)
+
+
+@pytest.mark.parametrize("is_granted", [True, pytest.param(False, marks=NEEDS_A_GRANT)])
 def test_an_earlier_releases_role_is_asked_for_the_right_to_make_the_list(
-    shop: Shop, follow: Follow, monkeypatch: pytest.MonkeyPatch
+    shop: Shop, follow: Follow, monkeypatch: pytest.MonkeyPatch, is_granted: bool
 ) -> None:
     shop.run(f"{ROLE} GRANT SELECT ON views TO SLOT")
     mapping = shop.mapping(TIMED_EDGES).replace("postgres@", f"{shop.slot}@")
@@ -186,8 +192,11 @@ def test_an_earlier_releases_role_is_asked_for_the_right_to_make_the_list(
     shop.run("REVOKE CREATE ON SCHEMA public FROM SLOT")
     (connector := follow(10)).check_running()
     shop.run(insert(1, 1))
-    assert "Grant the role CREATE" in connector.last_words()
-    shop.run("GRANT CREATE ON SCHEMA public TO SLOT")
+    if is_granted:
+        assert "Grant the role CREATE" in connector.last_words()
+        shop.run("GRANT CREATE ON SCHEMA public TO SLOT")
+    else:
+        assert shop.catches_up(connector), connector.output()
     follow(20)
     assert dsts_after(shop, insert(2, 1) + "DELETE FROM views WHERE n = 1") == [1]
 
