@@ -2,7 +2,7 @@
 
 **Found by.** A fixer of the connectors, by reading. A test with a mock of the broker confirms it.
 
-**How it shows.** The model has `keep`, and a plain entry names no `time`. A record has `"31 janvier 2026"` in an unused column whose name suggests no time. The connector does not stop, so the edge gets the clock's time and counts as new.
+**How it shows.** The model has `keep`, and a plain entry names no `time`. A record has `"31 de enero de 2026"` in an unused column whose name suggests no time. The connector does not stop, so the edge gets the clock's time and counts as new.
 
 **Cause.** A file is refused if half of a column's cells look like a day, some words and a year. A record has only one cell, so it is judged by the stricter pattern, which knows English months.
 

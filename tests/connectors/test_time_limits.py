@@ -184,5 +184,5 @@ def test_an_unused_time_stops_a_topic_and_does_not_make_dead_letters_of_it(make:
 )
 def test_an_unused_time_in_another_language_stops_a_topic(make: Make) -> None:
     scene = make(Edges(src="a", dst="b"), schema=TIMED)
-    scene.topic.publish(None, {"a": 1, "b": 3, "jour": "31 janvier 2026"})
-    assert "jour holds a date or time" in stop_of(scene)
+    scene.topic.publish(None, {"a": 1, "b": 3, "dia": "31 de enero de 2026"})
+    assert "dia holds a date or time" in stop_of(scene)
