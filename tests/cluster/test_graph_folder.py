@@ -2,6 +2,7 @@
 
 import gzip
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 
 import pyarrow as pa
@@ -155,6 +156,22 @@ def test_a_link_or_a_copy_does_not_double_edges(tmp_path: Path) -> None:
     latest.unlink()
     shutil.copy(original, original.with_name("a (1).parquet"))
     with pytest.raises(InvalidInput, match="a file twice"):
+        loaded(tmp_path)
+
+
+@pytest.mark.parametrize("last", [0, 1])
+@pytest.mark.parametrize("is_text", [False, True])
+def test_nor_does_a_copy_that_is_compressed(tmp_path: Path, is_text: bool, last: int) -> None:
+    """A file that differs, if only in its last unused cell, is none."""
+    (edges := tmp_path / "edges").mkdir()
+    a, b = (pa.table({"src": [1] * 99, "dst": range(99), "x": [0] * 98 + [x]}) for x in (0, last))
+    if is_text:
+        a.to_pandas().to_csv(edges / "a.csv")
+        b.to_pandas().to_csv(edges / "a.csv.gz")
+    else:
+        pq.write_table(a, edges / "a.parquet")
+        pq.write_table(b, edges / "b.parquet", 7, compression="zstd")
+    with nullcontext() if last else pytest.raises(InvalidInput, match="a file twice"):
         loaded(tmp_path)
 
 

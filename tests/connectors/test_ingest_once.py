@@ -482,6 +482,16 @@ def test_a_copy_is_known_though_its_edges_follow_many_vertices(
     assert targets(rig, src) == [1] * edges
 
 
+@pytest.mark.parametrize("gaps", [(0, 1), (1, 0), (1, 2)])
+def test_blank_lines_do_not_hide_a_copy(rig: Rig, tmp_path: Path, gaps: tuple[int, int]) -> None:
+    src = next(VERTICES)
+    for gap in gaps:
+        lines = (f'{{"src": {src}, "dst": {dst}}}\n' + "\n" * gap for dst in range(5))
+        said = ingest(rig, append(tmp_path / f"{gap}.jsonl", "".join(lines)))
+    assert " begins " in said
+    assert targets(rig, src) == [*range(5)]
+
+
 def test_nor_is_a_copy_applied_that_ends_within_a_line(rig: Rig, tmp_path: Path) -> None:
     text = "src,dst\nV,1\nV,2\nV,34\nV,5\n".replace("V", str(next(VERTICES)))
     as_admin(rig, append(tmp_path / "0.csv", text), "--batch-rows", 3)

@@ -9,7 +9,7 @@ Whatever else is wrong raises `InvalidInput` naming the file, the reason, and th
 """
 
 import dataclasses
-import filecmp
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import accumulate, groupby
@@ -22,6 +22,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
+from graphtide.cluster.graph_copies import find_copy
 from graphtide.cluster.graph_folder import TABLES as TABLES
 from graphtide.cluster.graph_folder import (
     children_on_disk,
@@ -249,15 +250,15 @@ def _lists(values: Float32s, widths: Int64s, chosen: Bools) -> pa.Array:
 
 def _refuse_copies(folder: Path, pieces: list[FilePiece]) -> None:
     """A link such as `latest.parquet`, or a file that was downloaded twice, would double edges."""
-    by_size: dict[tuple[int, int], list[FilePiece]] = {}
-    for piece in (each for each in pieces if each.first_row == 0):
-        by_size.setdefault((piece.type, piece.path.stat().st_size), []).append(piece)
-    seen: dict[int, Path] = {}
-    for piece in (each for alike in by_size.values() if len(alike) > 1 for each in alike):
-        [number] = fingerprints([piece])
-        other = seen.setdefault(number, piece.path)
-        if other != piece.path and filecmp.cmp(other, piece.path, shallow=False):
-            first, second = other.relative_to(folder), piece.path.relative_to(folder)
+    rows = Counter[Path]()
+    for piece in pieces:
+        rows[piece.path] += piece.rows * (piece.path.suffix == ".parquet")  # of text, only a guess
+    alike: dict[tuple[Path, int], list[Path]] = {}
+    for path, count in rows.items():
+        alike.setdefault((path.parent, count), []).append(path)
+    for paths in alike.values():
+        if len(paths) > 1 and (found := find_copy(paths)):
+            first, second = (each.relative_to(folder) for each in found)
             raise InvalidInput(
                 f"{folder} has a file twice, as {first} and {second}, which would double its "
                 "edges. Remove one, or put the rows in one file if that is meant"

@@ -253,26 +253,35 @@ class Ingester:
     async def may_begin_any(self, source: InputBuffer, writers: set[str]) -> bool:
         """Whether one of those has sent more rows than this input has, with the same trail."""
         alike = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
-        reading, taken = _Reading(source, self.schema), 0
+        reading = _Reading(source, self.schema)
         doubtful = int(source.unended_bytes > 0)  # a copy may have been made within its last line
         while alike:
             held = await reading.gather(1 + doubtful, self._batch_rows + doubtful)
-            alike = [each for each in alike if each.first_row + each.rows > taken + held]
-            if held <= doubtful:
+            least = reading.taken.updates + min(held, doubtful)  # a blank line does not count
+            alike = [each for each in alike if each.first_row + each.rows > least]
+            if held <= doubtful or not alike:
                 break
             await reading.take(held - doubtful)
-            taken, trail = taken + held - doubtful, reading.taken.trail
+            trail = reading.taken.trail
             alike = [each for each in alike if trail.startswith(each.trail[: len(trail)])]
         return bool(alike)
 
     async def _first_match(self, reading: _Reading, ends: list[tuple[int, int]]) -> int:
-        """The first of these numbers of rows at which it has the checksum beside it. Or else 0."""
-        taken = 0
+        """The first of these numbers of rows at which it has the checksum beside it. Or else 0.
+
+        They are counted with its blank lines and without, since the original may have had none.
+        """
+        taken, checksums = 0, set(ends)
         with contextlib.suppress(InvalidInput):  # those rows were all valid
-            for end, expected in ends:
-                taken += await self._skip(reading, end - taken, lambda _: None)
-                if taken == end > 0 and reading.taken.checksum == expected:
-                    return end
+            while steps := [
+                end - at for end, _ in ends for at in (taken, reading.taken.updates) if end > at
+            ]:
+                if not (rows := await self._skip(reading, min(steps), lambda _: None)):
+                    break
+                taken += rows
+                for count in taken, reading.taken.updates:
+                    if (count, reading.taken.checksum) in checksums:
+                        return count
         return 0
 
     async def _within_room(self, reading: _Reading, last: Bookmark, rows: int) -> _Part:
