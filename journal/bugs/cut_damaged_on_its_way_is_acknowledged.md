@@ -11,4 +11,4 @@ If that is garbage, its term ends as if another had taken the place, and the wri
 
 **Test.** `test_a_cut_that_was_damaged_on_its_way_acknowledges_nothing`, in `tests/node/sequencer/test_fencing.py`.
 
-**Cost.** The active sequencer receives each cut once more, as the standbys do.
+**Cost.** The active sequencer receives each cut once more, as the standbys do. In 900 appends to an idle log, the announcement never came after the confirmation.

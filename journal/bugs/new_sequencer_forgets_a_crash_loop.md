@@ -13,7 +13,7 @@ Catching up is now also noticed while the log is full. Before, a crash loop coul
 **The rare failure** of `test_a_crash_loop_is_named_and_stops_growth_but_not_removals` fits this cause. That test kills a worker exactly three times, over about 15 s, and a standby takes over after about half a second of silence.
 One takeover in that time lost the count, and the warning never came. That run's logs are gone, so this is an inference. Another guess was wrong: with the stores paused, a restarted worker does not catch up from its own disk.
 
-**Test.** That test now kills all sequencers before the third restart, and fails every time without the fix in the same way. `tests/log/sequencer/test_room.py` has the logic.
+**Test.** That test now kills all sequencers before the third restart, and with 0.8.0 it then failed in the same way. `tests/log/sequencer/test_room.py` has the logic.
 
 **Cost.** Log format 14. A cut is a few bytes longer for each replica. Restarts by `down` and `up` count too, if the worker never catches up in between.
 
