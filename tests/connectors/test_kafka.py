@@ -601,6 +601,9 @@ def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_r
     apply_one(1)
     connector.kill()
     forget([name], rig.folder)
+    broker.expire(topic, "graphtide")
+    as_edges = text.replace("[[updates]]", '[[edges]]\nsrc = "dst"\ndst = "src"')
+    assert "is not the one with which" in connectors.start(as_edges).last_words()
     commit(broker, topic, 1, "1")  # as if it had been killed before its last commit
     text = text.replace(ONLY, ONLY + 'start = "committed"')
     assert "has forgotten how far" in connectors.start(text).last_words()

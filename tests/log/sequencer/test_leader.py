@@ -422,6 +422,16 @@ def test_a_name_is_used_either_with_a_bookmark_or_without(is_same_cut):
     assert first + verdicts(step(leader, 0)) == [done, done, taken, taken, done]
 
 
+def test_a_batch_whose_bookmark_was_forgotten_does_not_bring_its_name_back():
+    leader = new_leader([])
+    leader.has_all_bookmarks = True
+    for request in MoveBookmark("i", b"", b"1"), Forget("i", erase=False):
+        leader.receive("r", request, 0)
+        assert verdicts(step(leader, 0)) == [Verdict.DONE]
+    commit_as(leader, 1, ["i", "~0-a"], is_bookmarked=True)
+    assert verdicts(step(leader, 0)) == [Verdict.TAKEN, Verdict.DONE]
+
+
 def test_of_two_new_sources_in_one_cut_the_second_hears_of_the_first():
     leader = new_leader([])
     leader.has_all_bookmarks = True

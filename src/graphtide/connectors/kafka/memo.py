@@ -1,5 +1,6 @@
 """What a partition keeps in its bookmark, and how that of an earlier release is read. No I/O."""
 
+import base64
 import math
 from collections.abc import Iterable
 from itertools import combinations, islice
@@ -70,6 +71,19 @@ def read_memo(stored: Any) -> PartitionMemo:
     fields = stored or [0]
     sample = fields[_EARLIER_SAMPLE] if len(fields) > _EARLIER_SAMPLE else None
     return PartitionMemo(b"", fields[0], sample and RecordSample(*sample))
+
+
+def as_metadata(bookmark: OffsetBookmark) -> str:
+    """Text for a group to keep with its offset."""
+    return base64.b64encode(msgspec.msgpack.encode(bookmark)).decode()
+
+
+def from_metadata(text: str | None) -> OffsetBookmark | None:
+    """None if another program, or a release before 0.9.0, committed that offset."""
+    try:
+        return msgspec.msgpack.decode(base64.b64decode(text or ""), type=OffsetBookmark)
+    except (ValueError, msgspec.DecodeError):
+        return None
 
 
 def in_order(entries: list[MappingEntry], schema: Schema) -> list[MappingEntry]:

@@ -18,8 +18,10 @@ from graphtide.connectors.kafka.losses import Loss, place_of
 from graphtide.connectors.kafka.memo import (
     EVERYWHERE,
     PartitionMemo,
+    as_metadata,
     digest_of,
     digest_of_ignored,
+    from_metadata,
     in_order,
     read_memo,
     require_mapping,
@@ -64,7 +66,7 @@ class KafkaPartition:
                 failure.callback(self._state.close)
             self.stream = self._open_stream()
             self.stream.uphold_dead_letters({self._name}, self._letter_place)
-            saved = self.stream.saved
+            self._earlier = saved = self.stream.saved  # or else what the group has kept of it
             self._has_begun = bool(saved and saved.has_begun)
             self._first, self._sequence = self._choose_start()
             self._next = self._first
@@ -131,9 +133,9 @@ class KafkaPartition:
         return self._trimmed()
 
     def to_commit(self) -> TopicPartition | None:
-        """With the batch's sequence, which shows later whether that batch was the last."""
+        """With the bookmark, to go on from if the cluster forgets it after its last batch."""
         saved = self.stream.saved
-        return TopicPartition(*self._key, saved.end[0], str(saved.sequence)) if saved else None
+        return TopicPartition(*self._key, saved.end[0], as_metadata(saved)) if saved else None
 
     def close(self) -> None:
         self.stream.close()
@@ -175,7 +177,12 @@ class KafkaPartition:
             return committed if is_set_by_hand else saved.end[0], 0
         if (forgotten := self.stream.forgotten_sequence()) >= 0:
             self._has_begun = True
-            if not self._state and (is_set_by_hand or self._committed.metadata == str(forgotten)):
+            kept = from_metadata(self._committed.metadata)
+            if kept and (kept.sequence, kept.end[0]) == (forgotten, committed):
+                if not self.stream.shares_origin(kept):
+                    raise another_source(self._name)
+                self._earlier = kept
+            if not self._state and (is_set_by_hand or self._earlier):
                 return committed, forgotten
             advice = "Follow the topic into an empty cluster" if self._state else _BY_HAND
             raise SourceError(
@@ -206,7 +213,7 @@ class KafkaPartition:
         return read_memo(first.memo).partitions if first else 0
 
     def _first_memo(self) -> PartitionMemo:
-        topics, topic, saved = self._group.topics, self._key[0], self.stream.saved
+        topics, topic, saved = self._group.topics, self._key[0], self._earlier
         digest = digest_of(self._entries, self._group.destination.schema)
         memo = read_memo(saved.memo) if saved else PartitionMemo(digest, self._first_partitions())
         if saved:

@@ -581,10 +581,13 @@ class Leader:
     def _judge_identity(self, claim: Claim, seen_ms: int, draft: _Draft) -> Outcome | None:
         """None if a new batch may be applied under it."""
         identity = claim.identity
-        if self._bookmark_of(identity.writer, draft) and not claim.is_bookmarked:
+        has_bookmark = self._bookmark_of(identity.writer, draft)
+        if has_bookmark and not claim.is_bookmarked:
             return Outcome(Verdict.TAKEN)
         if outcome := self._recall(identity, draft):
             return outcome
+        if claim.is_bookmarked and not has_bookmark and not is_session(identity.writer):
+            return Outcome(Verdict.TAKEN)  # it was forgotten, and would come back as a client's
         if self._may_predate_a_refusal(claim):
             return Outcome(Verdict.WITHDRAWN)
         if identity in draft.withdrawn or self._state.is_outdated(identity, seen_ms):
