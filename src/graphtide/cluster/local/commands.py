@@ -178,9 +178,11 @@ def rotate_tokens(
         _refuse_older_nodes(folder)
         if not adds_tls:
             load_config(folder.config_file).require_tls()  # before anything is stopped
+        launch.require_all_in_reach(folder, load_config(folder.config_file))
         report("stopping the nodes", None)
         _shut_down(folder)
         config = load_config(folder.config_file).with_new_token(adds_tls=adds_tls)
+        launch.require_all_in_reach(folder, config)  # Ray may just have left a machine
         save_config(config, folder.config_file)
         _up(folder, DEFAULTS, report, timeout_s)
     _end_replacement(folder, report, timeout_s)

@@ -7,7 +7,7 @@ from graphtide.cluster.config import ClusterConfig, Placement
 from graphtide.cluster.cores import affordable_cores
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
-from graphtide.cluster.ray.placement import fit_copies, fit_cores, place_log
+from graphtide.cluster.ray.placement import Machine, fit_copies, fit_cores, place_log
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.protocol.errors import ClusterError
@@ -46,8 +46,26 @@ def stop_nodes(address: str, folder: ClusterFolder, config: ClusterConfig) -> No
 
     with joined(address, folder, config.name) as ray:
         ray.stop_all()
-        reached = {machine.host for machine in ray.machines()}
+        machines = ray.machines()
+    if missed := _out_of_reach(machines, folder, config):
+        logger.warning("nodes may still run on %s: start Ray there, and run `down` again", missed)
+
+
+def require_all_in_reach(folder: ClusterFolder, config: ClusterConfig) -> None:
+    """For new tokens. A node outlives Ray, and would go on serving whoever has the old ones."""
+    if config.ray:
+        from graphtide.cluster.ray.actors import joined
+
+        with joined(config.ray, folder, config.name) as ray:
+            machines = ray.machines()
+        if missed := _out_of_reach(machines, folder, config):
+            raise ClusterError(
+                f"Ray cannot stop the nodes on {missed}, so the tokens have not been changed. "
+                "Start Ray there. If a worker's machine is gone, run `up`, which replaces it"
+            )
+
+
+def _out_of_reach(machines: list[Machine], folder: ClusterFolder, config: ClusterConfig) -> str:
     hosts = {node.placement.host for node in config.log_nodes}
     hosts |= {worker.host for worker in load_pool(folder).workers}
-    if missed := ", ".join(sorted(hosts - reached)):
-        logger.warning("nodes may still run on %s: start Ray there, and run `down` again", missed)
+    return ", ".join(sorted(hosts - {machine.host for machine in machines}))
