@@ -18,6 +18,8 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.topology import Design, Topology, change_topology, store_model
 from graphtide.model.files import read_program, save_program, stand_in
+from graphtide.protocol.compatibility import as_loaded
+from graphtide.protocol.conventions import IN_EITHER_ORDER
 from graphtide.protocol.schema import Schema
 from tests.log.helpers import record
 from tests.log.rig import LogCluster
@@ -42,14 +44,15 @@ def test_undirected_edges_are_found_in_either_order_only_after_what_format_7_wro
         asyncio.run(scenario(cluster))
 
 
-def upgraded_after_a_rollout(folder, old, of_model):
+def upgraded_after_a_rollout(folder, old, of_model, of_layout=()):
     """The schema of a cluster in which a model with these conventions had taken over."""
     model = save_program(msgspec.structs.replace(read_program(stand_in()), conventions=of_model))
 
     async def scenario(cluster):
         async with asyncio.timeout(60), cluster.connected() as log:
             registry = Registry(log)
-            design = Design(1, 1, await store_model(registry, model), 16)
+            name = await store_model(registry, model)
+            design = Design(1, 1, name, 16, tables=len(of_layout), conventions=of_layout)
             loaded = Topology().with_load_begun().with_first_replicas(Design(1, 1, "first", 16), 0)
             joined = loaded.with_successors(design)
             await change_topology(registry, lambda _: joined.handed_over(joined.newest))
@@ -76,7 +79,9 @@ def test_removals_are_those_of_the_undirected_model_that_format_10_rolled_out(tm
 
 SAVED = (("edges", "undirected"), ("features", "16 of x"), ("kinds of edge", "left out"))
 UNKNOWABLE = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/upgraded_undirected_graph_keeps_removed_edges.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/upgraded_undirected_graph_keeps_removed_edges.md",
 )
 
 
@@ -86,7 +91,9 @@ UNKNOWABLE = pytest.mark.xfail(
         (SAVED, False, 256),
         (SAVED[:1], False, 0),
         pytest.param(SAVED[:2], False, 0, id="saved without edges"),
-        pytest.param(SAVED, True, 256, marks=UNKNOWABLE),
+        (SAVED, True, 256),
+        (SAVED[:2], True, 0),
+        pytest.param(SAVED[:2], False, 256, id="saved with an edge_type", marks=UNKNOWABLE),
     ],
 )
 def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
@@ -108,6 +115,18 @@ def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
 
     with LogCluster(tmp_path, sequencers=False) as cluster:
         assert len(asyncio.run(scenario(cluster)).undirected_kinds) == kinds
+
+
+def test_so_they_are_in_a_restore_of_a_backup_that_it_made():
+    assert as_loaded(Schema(16), SAVED, is_backup=True).undirected_kinds == tuple(range(256))
+    assert as_loaded(Schema(16), SAVED[:2], is_backup=True).undirected_kinds == ()
+
+
+def test_removals_that_a_rollout_has_made_undirected_stay_so_before_the_upgrade(tmp_path):
+    founding = Founding(1, 1, is_restored=True, loaded=Loaded(6, 6))
+    schema = Schema(16, conventions=SAVED)
+    old = Description(schema=schema, storage=Stores(), format=13, founding=founding)
+    assert upgraded_after_a_rollout(tmp_path, old, (), (IN_EITHER_ORDER,)) == schema
 
 
 def test_so_they_are_once_the_first_replicas_have_been_replaced(tmp_path):

@@ -18,12 +18,10 @@ from graphtide.log.registry import Entry, Registry, binding_by, change_record
 from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
 from graphtide.protocol.conventions import (
-    EDGES,
-    KINDS,
-    LEFT_OUT,
-    UNDIRECTED,
+    IN_EITHER_ORDER,
     migrated_conventions,
     of_tables,
+    was_saved_as_undirected,
     with_tables_of,
 )
 from graphtide.protocol.errors import AnotherCluster
@@ -204,7 +202,8 @@ async def upgrade_format(registry: Registry) -> None:
     # nothing of what they `loaded` also called a model so if no example had shown it.
     if model and old.founding and old.founding.loaded:
         kinds = model.undirected_kinds
-    if _was_saved_as_undirected(old):
+    is_saved = old.founding and old.founding.loaded and was_saved_as_undirected(schema.conventions)
+    if is_saved and not await _is_undirected_by_a_rollout(registry):
         kinds = undirected_kinds(schema.edge_types, schema.conventions)
     if kinds and not schema.undirected_kinds:
         position = await last_position(registry.log)
@@ -221,14 +220,10 @@ async def upgrade_format(registry: Registry) -> None:
     await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
 
 
-def _was_saved_as_undirected(old: Description) -> bool:
-    """Whether `save_graph` must have said so. A model that sends messages both ways does too.
-
-    But it alone says that kinds were left out, and only of edges whose direction it records.
-    """
-    recorded = dict(old.schema.conventions)
-    is_loaded = old.founding and old.founding.loaded and not old.founding.is_restored
-    return bool(is_loaded) and (recorded.get(EDGES), recorded.get(KINDS)) == (UNDIRECTED, LEFT_OUT)
+async def _is_undirected_by_a_rollout(registry: Registry) -> bool:
+    """Its replicas then apply that to batches from before the upgrade too, and must go on so."""
+    layouts = (await current_topology(registry)).layouts
+    return any(IN_EITHER_ORDER in each.conventions for each in layouts)
 
 
 async def _rolled_out(registry: Registry) -> Schema | None:

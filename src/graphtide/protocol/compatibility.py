@@ -19,6 +19,7 @@ from graphtide.protocol.conventions import (
     parts_of,
     require_agreement,
     topic,
+    was_saved_as_undirected,
 )
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.keep import keep_text
@@ -68,9 +69,9 @@ def as_loaded(model: Schema, recorded: Conventions, *, is_backup: bool) -> Schem
     """That of a graph which begins with files that agree with the model, and have this record.
 
     A saved graph has each undirected pair in one order, which its users do not know. A backup's
-    edges are also called undirected if they only carry messages both ways, so it says more itself.
+    edges are also called undirected if they only carry messages both ways, so it must say more.
     """
-    has_pairs = not is_backup and (EDGES, UNDIRECTED) in recorded
+    has_pairs = was_saved_as_undirected(recorded) if is_backup else (EDGES, UNDIRECTED) in recorded
     return model.with_conventions(recorded, (IN_EITHER_ORDER,) * has_pairs)
 
 

@@ -94,6 +94,15 @@ def with_tables_of(record: Conventions, model: Conventions) -> Conventions:
     return merged(lasting(record), of_features(model), of_tables(model))
 
 
+def was_saved_as_undirected(record: Conventions) -> bool:
+    """Whether `save_graph` must have said so. A model that sends messages both ways does too.
+
+    But it alone says that kinds were left out, and only of edges whose direction it records.
+    A cluster keeps that, and so do its backups.
+    """
+    return (EDGES, UNDIRECTED) in record and (KINDS, LEFT_OUT) in record
+
+
 def name_parts(parts: Iterable[Part]) -> str:
     """The decision about a type's features."""
     return ", then ".join(f"{width} of {source}" for width, source in parts) or NONE
