@@ -23,6 +23,8 @@
   for a vertex, and op 2 must accept the latter. The same holds for rows in `assuming`, which are not checked.
 - A vertex that was removed before the command began gets the folder's row. Take one history in which it was removed, and one in which it never existed. The contract lets no later snapshot hold its id,
   so once the log is trimmed both clusters hold the same. In the second, the folder's vertex is new and must get its row. That row is of the model that serves, so no read mixes two trainings.
+  A cluster could record that it once had all ids below some number, and so know most removed ones without holding them. That was not built, since it would still guess:
+  a saved graph's ids are row numbers, so the folder has a removed id both if it is out of date and if the training has brought that vertex back. The manual gives the second its row.
   A removal while the command runs is in the log, and is now respected.
 
 **Tests.** `tests/log/sequencer/test_tables.py` and `tests/cluster/test_table_writers.py`, which has an expected failure for each of those two.

@@ -6,8 +6,13 @@
 
 **Cause.** A row now has all of `x`, as it always had for floats, and the limit is for every column.
 
-**Fix.** None yet, and none was tried. Drop that column, or raise the feature limit.
+**Fix.** None. Drop that column, or raise the feature limit. Two were tried in `serve`, with 94110 in a column that a GraphSAGE leaves out.
+
+| attempt | result |
+|---|---|
+| Store zeros in that column | The graph loads, and rows are right. But writing the example's own `x` again is still refused, and a later model that uses the column would get zeros. |
+| Switch off the check of the limit | Rows were within 5e-7 of PyG, even with 1e18. But the contract gives op 2 one limit for all features, unless it is configured otherwise. And a later model that uses the column would be served beyond the limit for which it is exact. |
+
+With `feature_limit=1e5`, which the refusal suggests, rows were within 5e-7 too.
 
 **Test.** `test_a_column_that_the_model_leaves_out_may_be_beyond_the_limit` is expected to fail.
-
-**Options.** A limit for only some columns would not hold for a later model that uses the others.
