@@ -93,6 +93,19 @@ def test_no_entry_of_a_plain_record_is_applied_if_one_is_too_far_ahead(make: Mak
         assert (dsts(scene), len(letters)) == (expected, 1)
 
 
+def test_a_dead_letter_with_two_times_stays_one_in_a_cluster_from_before_it(
+    make: Make, tmp_path: Path
+) -> None:
+    for latest_time in 10, 20:
+        scene, _ = scene_with(make)
+        scene.entries = [PLAIN, replace(PLAIN, dst="c", time="due")]
+        scene.cluster.latest_time = latest_time
+        scene.topic.publish(None, {"a": 1, "b": 2, "at": 15, "c": 3, "due": 16})
+        with closing(DeadLetters(tmp_path / "dead.jsonl")) as scene.destination.dead_letters:
+            scene.follow()
+        assert dsts(scene) == []
+
+
 def test_a_zombie_writes_no_letter_for_a_record_that_was_applied(make: Make) -> None:
     scene, letters = scene_with(make, 15)
     with closing(scene.open(0)) as zombie:
