@@ -8,6 +8,6 @@
 
 **Fix.** That shortcut is gone. The tables count [only if the id's rows have not changed since](postgres_lagging_connector_removes_a_moved_vertex_early.md).
 
-**Test.** `test_later_changes_do_not_decide_whether_a_vertex_is_deleted` in `tests/connectors/postgres/test_migrations.py`.
+**Test.** `test_a_later_bad_row_does_not_stand_in_for_a_deleted_one` and `test_later_changes_do_not_decide_whether_a_vertex_is_deleted` in `tests/connectors/postgres/test_migrations.py`.
 
 **Wrong guess.** Taking the shortcut only for valid rows mended this case, and left the other one.

@@ -381,6 +381,15 @@ def test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row(shop: S
     assert shop.graph() == expected
 
 
+def test_a_later_bad_row_does_not_stand_in_for_a_deleted_one(shop: Shop) -> None:
+    shop.kill(shop.follow())
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    expected = shop.tables()
+    shop.run("INSERT INTO users VALUES (1, v(1), NULL)")
+    assert "--dead-letter" in shop.refusal()
+    assert shop.graph() == expected
+
+
 def test_later_changes_do_not_decide_whether_a_vertex_is_deleted(shop: Shop) -> None:
     shop.kill(shop.follow())
     shop.run("INSERT INTO users VALUES (2, v(2), x(9))")
