@@ -147,7 +147,6 @@ class SequencerState(msgspec.Struct):
     time_ms: int = NO_TIME  # the edges' clock at `position`
     fence: int = 0  # as in the last cut
     caught_up_epochs: dict[int, int] = {}  # likewise
-    future_sessions_left: int = 0  # that may yet be taken though they begin after `clock_ms`
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -177,11 +176,7 @@ class SequencerState(msgspec.Struct):
         """The `sessions_from_ms` that the next cut needs to keep sessions within their limit."""
         if self.sessions <= MAX_SESSIONS:
             return 0
-        sessions = (
-            writer
-            for name, writer in self.active_writers.items()
-            if (start_ms := session_start_ms(name)) is not None and start_ms <= writer.active_ms
-        )
+        sessions = (writer for name, writer in self.active_writers.items() if is_session(name))
         surplus = self.sessions - MAX_SESSIONS * 9 // 10
         return next(islice(sessions, surplus - 1, None)).active_ms + 1
 
@@ -210,11 +205,8 @@ class SequencerState(msgspec.Struct):
         start_ms = session_start_ms(identity.writer)
         if start_ms is None:
             return identity.sequence <= self.tombstones.highest_sequence(identity.writer)
-        if start_ms > self.clock_ms:
-            # It began on the cluster that a backup is of, after that backup. It cannot expire until
-            # the clock has passed its start, so only a limited number of such sessions are taken.
-            return self.future_sessions_left <= 0
-        return start_ms < self._oldest_session_ms()
+        # No client makes a name from the future, and such a session could not be expired.
+        return not self._oldest_session_ms() <= start_ms <= self.clock_ms
 
     def bookmark_of(self, name: str) -> bytes:
         writer = self._writer(name)
@@ -288,15 +280,10 @@ class SequencerState(msgspec.Struct):
         writer = self._pop(name)
         if writer is None:
             writer = Writer(forgotten=self.tombstones.highest_sequence(name))
-            self._count_session(name, clock_ms)
+            self.sessions += is_session(name)
         writer.active_ms = clock_ms
         self.active_writers[name] = writer
         return writer
-
-    def _count_session(self, name: str, clock_ms: int) -> None:
-        if (start_ms := session_start_ms(name)) is not None:
-            self.sessions += 1
-            self.future_sessions_left -= start_ms > clock_ms
 
     def _pop(self, name: str) -> Writer | None:
         return self.active_writers.pop(name, None) or self.idle_writers.pop(name, None)
@@ -305,19 +292,17 @@ class SequencerState(msgspec.Struct):
         """No client writes before the last load has ended, and a late repeat changes no writer."""
         if request.load < self.inherited_by:
             return
-        piece = decode_state(request.writers)
         if request.load > self.inherited_by:
             self.active_writers, self.idle_writers, self.tombstones = {}, {}, Tombstones()
             self.sessions, self.runs, self.inherited_by = 0, 0, request.load
-            # Without a backup's clock, a name does not show that its writes are not in the graph.
-            self.future_sessions_left = MAX_SESSIONS // 2 if piece.clock_ms else 0
+        piece = decode_state(request.writers)
         if len(piece.tombstones):
             self.tombstones.merge(piece.tombstones)
         self.sessions_from_ms = max(self.sessions_from_ms, piece.sessions_from_ms)
         for name, writer in piece.active_writers.items():
             if self._writer(name) is None:
                 writer.active_ms, self.active_writers[name] = clock_ms, writer
-                self._count_session(name, clock_ms)
+                self.sessions += is_session(name)
                 self.runs += len(writer.counts)
 
     def _remember(self, run: Run, position: int, clock_ms: int) -> None:
