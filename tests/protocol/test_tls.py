@@ -59,3 +59,11 @@ def test_secrets_are_kept_in_memory_by_a_python_without_memfd_create(monkeypatch
     with tls.in_memory(b"secret") as descriptor:
         assert Path(f"/dev/fd/{descriptor}").read_bytes() == b"secret"
         assert not os.get_inheritable(descriptor)
+
+
+def test_a_hosts_name_need_not_be_ascii() -> None:
+    pem = certificates.host_identity(new_admin_token(is_encrypted=False), "nœud-é")
+    names = x509.load_pem_x509_certificate(pem).extensions.get_extension_for_class(
+        x509.SubjectAlternativeName
+    )
+    assert [each.value.encode().decode("idna") for each in names.value] == ["nœud-é"]
