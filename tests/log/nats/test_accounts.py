@@ -10,6 +10,7 @@ import pytest
 
 from graphtide.log.connection import SYSTEM_USER, USERS, Log, NoAnswer, connect
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Mark
+from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, STREAMS
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import MODELS_PREFIX, store_model
@@ -122,6 +123,36 @@ def test_the_models_weights_are_read_only_by_the_admin(cluster: LogCluster, role
                 while not await found_by(admin, read):  # one copy may lag
                     pass
                 assert not await found_by(guest, read)
+
+    asyncio.run(asyncio.wait_for(fetch(), 60))
+
+
+@pytest.mark.parametrize("role", [Role.READ, Role.WRITE])
+def test_the_hashes_of_loaded_files_are_only_for_writers(cluster: LogCluster, role: Role) -> None:
+    """They would let a reader confirm a guess of a short file's edges."""
+
+    async def fetch() -> None:
+        async with cluster.connected() as admin, connected_as(cluster, role) as guest:
+            heard: list[Message] = []
+            with (
+                guest.subscription("stored.registry.loaded.>", heard.append),
+                guest.subscription("stored.registry.relays.>", heard.append),
+            ):
+                while len([each for each in heard if "relays" in each.subject]) < 2:
+                    with contextlib.suppress(NoAnswer):
+                        await Registry(admin).put("loaded.1.0", b"digest")
+                        await Registry(admin).put("relays.public", b"")
+            found = [any("loaded" in each.subject for each in heard)]
+            for read in [
+                lambda log: REGISTRY.latest(log, ["description", "loaded.1.0"], 20),
+                lambda log: REGISTRY.scan_keys(log, "loaded.>", 1, 1, 20),
+            ]:
+                while "digest" not in repr(await read(admin)):  # one copy may lag
+                    pass
+                while role is Role.WRITE and "digest" not in repr(await read(guest)):
+                    pass
+                found.append("digest" in repr(await read(guest)))
+            assert role is Role.WRITE or found == [False] * 3
 
     asyncio.run(asyncio.wait_for(fetch(), 60))
 

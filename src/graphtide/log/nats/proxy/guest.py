@@ -58,7 +58,7 @@ class Guest:
     """Made once the caller has shown its token, and the server has accepted the link."""
 
     def __init__(self, role: Role, connection: Connection, server: Link, appends: Appends) -> None:
-        self._allowed = _ALLOWED[role]
+        self._role = role
         self._connection = connection
         self._server = server
         self._appends = appends
@@ -136,14 +136,14 @@ class Guest:
             self._inboxes[subscription] = pattern
         elif pattern == ADVICE_SUBJECT:
             self._for_advice.add(subscription)
-        elif registry_reads.is_announcements(pattern):
+        elif registry_reads.is_announcements(pattern, self._role):
             deliver = functools.partial(self._deliver, subscription)
             self._forwarded[subscription] = self._server.subscribe(pattern, deliver)
         else:
             self._forbid(f'Subscription to "{pattern}"')
 
     async def _publish(self, subject: str, body: bytes, reply: str) -> None:
-        if subject not in self._allowed:
+        if subject not in _ALLOWED[self._role]:
             self._forbid(f'Publish to "{subject}"')
         elif subject in _APPENDS:
             await self._append(subject, body, reply)
@@ -165,7 +165,7 @@ class Guest:
 
     def _read_registry(self, body: bytes, reply: str) -> None:
         try:
-            query = registry_reads.rewrite(body)
+            query = registry_reads.rewrite(body, self._role)
         except InvalidInput:
             self._answer(Message(reply, "", _BAD_REQUEST, b""))
         else:
