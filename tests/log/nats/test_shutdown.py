@@ -10,12 +10,15 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from graphtide import OutcomeUnknown
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.server.gate import Gatekeeper
 from graphtide.log.nats.server.quorum import Question, ShutdownRecord
 from graphtide.log.nats.server.shutdown import ShutdownRecords
+from graphtide.log.writer import LogWriter
 from tests.log import rig
 from tests.log.failures import run
+from tests.log.helpers import record as batch
 from tests.log.nats.raft_model import Model, Violation
 from tests.log.nats.test_holes import until_all_verified
 from tests.log.nats.test_rejoin import OWN
@@ -195,5 +198,41 @@ def test_a_keeper_that_an_operator_gave_up_lets_no_old_disk_vote_when_it_wakes(
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(new_server_of(cluster, RESTARTED), 10)
         cluster.start(AWAY)
+
+    run(tmp_path, scenario)
+
+
+async def trust_an_empty_disk(cluster):
+    cluster.kill(AWAY, RESTARTED)
+    shutil.rmtree(folder := cluster.folder / RESTARTED)
+    folder.mkdir()
+    (folder / TRUST_FILE).touch()
+    cluster.start(RESTARTED)
+    await new_server_of(cluster, RESTARTED)
+
+
+def test_status_names_the_way_out_for_an_empty_disk_that_was_trusted(tmp_path, monkeypatch):
+    monkeypatch.setattr(rig, "ServerConfig", partial(rig.ServerConfig, record_life_s=1))
+
+    async def scenario(cluster, _history):
+        await trust_an_empty_disk(cluster)
+        assert "with an empty disk" in await until_status_says(cluster, "all three log servers")
+        shutil.rmtree(tmp_path / AWAY)
+        cluster.start(AWAY)
+
+    run(tmp_path, scenario)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/trusted_empty_disk_does_not_resume_writes.md",
+    raises=OutcomeUnknown,
+    strict=True,
+)
+def test_writes_resume_once_an_empty_disk_is_trusted(tmp_path, monkeypatch):
+    monkeypatch.setattr(rig, "ServerConfig", partial(rig.ServerConfig, record_life_s=1))
+
+    async def scenario(cluster, history):
+        await trust_an_empty_disk(cluster)
+        history.labels[await LogWriter(history.log).write(batch(0), "other", 0, 8)] = 0
 
     run(tmp_path, scenario)

@@ -158,7 +158,8 @@ class Gatekeeper:
             own, peers = presence(), self._neighbours.present()
             self.gate.hear(own, self.gate.check_names(self._neighbours.present_by_place()))
             if not (awaited := self._awaited(own, peers)):
-                content_s = now()
+                if not (awaited := self._awaited_third_vote(own, peers)):
+                    content_s = now()
             elif await self._may_record_be_out():
                 is_trust_deferred = True
                 awaited += (
@@ -220,6 +221,18 @@ class Gatekeeper:
             return {name: StoredGroup(group.term, NO_ENTRY) for name, group in stored.items()}
         return stored
 
+    def _awaited_third_vote(self, own: Presence, peers: Sequence[Presence]) -> str:
+        """NATS counts the vote of a server without entries only if all vote, trusted or not."""
+        running = [peer for peer in peers if peer.groups]
+        is_empty = bool(own.groups) and not any(g.last_entry[1] for g in own.groups.values())
+        is_log_elsewhere = any(Lineage.of(peer.groups) for peer in running)
+        if not (is_empty and is_log_elsewhere and len(running) < self._peer_count):
+            return ""
+        return (
+            f"all three log servers, since the disk of {own.node} is empty, and its vote counts "
+            "only if all vote. Start the missing node, with an empty disk if its own is lost"
+        )
+
     def _awaited(self, own: Presence, peers: Sequence[Presence]) -> str:
         trust = f"create {self._disk.folder / TRUST_FILE} on {own.node}"
         if self._neighbours.is_left_out:
@@ -239,7 +252,8 @@ class Gatekeeper:
                 f"both other log nodes to answer {own.node}, before it starts its server "
                 f"(answers: {' and '.join(self.gate.answered) or 'none'}; entries applied: "
                 f"{applied}). Start a missing node, with an empty disk if its own is lost. If it "
-                f"is switched off for good, and the disk of {own.node} is not an old copy, {trust}"
+                f"is switched off for good, and the disk of {own.node} is neither empty nor an old "
+                f"copy, {trust}"
             )
         if self._rivals:
             return _dispute([own.node, *self._rivals])
