@@ -1,4 +1,4 @@
-# After a failover, reads waited for a copy that was resting (fixed, with a limit)
+# After a failover, reads waited for a copy that was resting (fixed in part)
 
 **How it showed.** One of two copies was paused. Three reads with a timeout of 0.2 s failed, since the other was two positions behind what their client had seen.
 
@@ -19,4 +19,10 @@ So this is the cause by the code and by a test, and not by that record.
 **Test.** `test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one`. We then paused one of two copies twice, killed one and stalled one, on three full cores.
 Of 21,762 reads none was marked, and none failed at a failover. One with a timeout of 0.5 s failed 4 s after the last recovery, waiting for a position that neither copy had yet.
 
-**The limit.** The other copy must still finish its window and compute one more, or positions would go backwards. A sharded replica is no quicker, since its other workers go on resting.
+**What is open.** The contract says that a copy can be lost without a failed read. But the other copy must still finish its window and compute one more, or positions would go backwards. A sharded replica is no quicker, since its other workers go on resting.
+
+We wrote batches of 200,000 edges to two copies, and paused one of them just as a client first saw a new position. After 3 of 10 such pauses, one read with a timeout of 50 ms failed, since the other copy was one position behind.
+With a timeout of 0.1 s, and pauses at any moment, none failed after 20.
+
+A client that has seen a position may not be given an earlier one. So only the first option above could end this, and it would make every answer older.
+`test_no_read_fails_when_the_copy_that_was_ahead_is_lost`, in `tests/client/test_slices.py`, is expected to fail.

@@ -317,3 +317,22 @@ def test_a_client_that_is_new_or_was_idle_does_not_take_its_server_for_slow(quie
             waits_s *= bool(burst)  # no server has said that it is busy before its first answer
         now_s += quiet_s
     assert 0 < max(waits_s) < 0.1
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/busy_worker_gets_its_relays_stretch_refused.md",
+    raises=Unavailable,
+    strict=False,  # the queue may have shrunk in between
+)
+@on_loop
+async def test_a_busy_worker_gets_no_read_of_another_behind_its_relay_refused(monkeypatch):
+    monkeypatch.setattr(server.RelayServer, "is_busy", False)  # so only a worker can make it so
+    monkeypatch.setattr("graphtide.client.read.relayed.RelayedRoute._patience_s", 600)
+    async with fake_cluster(2, relays=1) as cluster:
+        cluster[0, 1].seconds_per_id = 0.05 / MAX_IDS
+        _, admitted = await flood(cluster, ids_of(1, 2, MAX_IDS))
+        try:
+            await cluster.read(ids_of(0, 2, 5))
+        finally:
+            cluster[0, 1].seconds_per_id = 0
+            await asyncio.gather(*admitted)

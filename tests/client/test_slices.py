@@ -290,6 +290,19 @@ async def test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one(
         await reading
 
 
+@pytest.mark.xfail(
+    reason="journal/bugs/known_k36_losing_one_copy_fails_reads.md", raises=Unavailable, strict=True
+)
+@on_loop
+async def test_no_read_fails_when_the_copy_that_was_ahead_is_lost():
+    """The other is in a window that lasts for longer than the read's timeout."""
+    async with fake_cluster(1, 2) as cluster:
+        await publish(cluster, [9, 7])
+        await cluster.read(IDS[homes(cluster) == 0], at_least=9)
+        cluster[0, 0].kill()
+        await cluster.read(IDS, timeout=0.2)
+
+
 @on_loop
 async def test_an_idle_client_learns_that_a_stale_copy_has_recovered(monkeypatch):
     monkeypatch.setattr("graphtide.client.read.replicas.IDLE_AFTER_S", 0)

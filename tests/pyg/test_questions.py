@@ -80,3 +80,14 @@ def test_features_have_the_width_of_their_type(client):
 def test_what_cannot_be_assumed_is_refused(client, updates, reason):
     with pytest.raises(graphtide.InvalidInput, match=reason):
         client.read([1], type="user", assuming=updates)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/edges_cannot_list_all_of_a_giant.md",
+    raises=graphtide.InvalidInput,
+    strict=True,
+)
+def test_more_edges_are_listed_than_fit_in_one_reply(client, monkeypatch):
+    monkeypatch.setattr("graphtide.protocol.questions.MAX_REPLY_BYTES", 1000)
+    client.add_edges(np.arange(1000, 1100), [999] * 100, kind=KNOWS)
+    assert len(client.edges(999, "user", limit=100).src) == 100

@@ -138,6 +138,18 @@ def test_a_giant_is_scanned_where_it_must_be_but_only_up_to_a_limit(monkeypatch)
     assert np.array_equal(rows, lone.read(ids))
 
 
+@pytest.mark.xfail(
+    reason="journal/bugs/assuming_refuses_reads_near_a_giant.md", raises=Unavailable, strict=True
+)
+def test_a_giant_with_more_arcs_than_fit_at_once_is_read(monkeypatch):
+    monkeypatch.setattr(assuming, "MOST_ARCS", assuming.QUICK_ARCS)
+    model, lone, edge = star("depth 3", 2 * assuming.QUICK_ARCS)
+    with lone.worker.publication.visit() as base:
+        rows = Assumer(model).read(base, ids := np.array([0]), edge)
+    lone.write(edge)
+    assert np.array_equal(rows, lone.read(ids))
+
+
 def test_windows_that_run_back_to_back_let_a_visitor_in_between():
     _, lone, edge = star("depth 2", 5000)
     first, is_done = lone.worker.position, threading.Event()
