@@ -3,7 +3,7 @@
 **Found by.** The review of the promises, as L27.
 
 **How it shows.** On a cluster, a vertex had 1.2M edges. `edges` with a limit of 2M raised `InvalidInput`, and asked for a limit of at most 1,157,049. No call gives the older copies, though the contract says "each stored copy".
-No list is cut short in silence. `graphtide dump` gives all edges.
+No list is cut short in silence.
 
 **Cause.** Each worker lists its part in one reply, of at most 32 MiB, and windows wait while it does.
 
