@@ -1,8 +1,8 @@
 """The reads of the registry that a guest may make. No I/O.
 
-A guest sees only the keys that a client needs to find the workers. A writer also sees those by which
-`ingest` knows a loaded file. The others, such as the models' weights, are the admin's. So every
-read names its keys, and none asks for a record by its number.
+A guest sees only the keys that a client needs to find the workers. A writer also sees those by
+which `ingest` knows a loaded file. The others, such as the models' weights, are the admin's. So
+every read names its keys, and none asks for a record by its number.
 """
 
 import re
