@@ -41,7 +41,10 @@ class _Latest(msgspec.Struct, forbid_unknown_fields=True):
     max_bytes: _Bytes = SCAN_BYTES
 
 
-_DECODERS = [msgspec.json.Decoder(kind) for kind in (_Scan, _Latest)]
+_DECODERS: list[msgspec.json.Decoder[_Scan] | msgspec.json.Decoder[_Latest]] = [
+    msgspec.json.Decoder(_Scan),
+    msgspec.json.Decoder(_Latest),
+]
 
 
 def rewrite(query: bytes, role: Role) -> bytes:
