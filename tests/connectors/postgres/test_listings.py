@@ -2,7 +2,6 @@
 
 import random
 from collections import Counter
-from dataclasses import replace
 
 import pytest
 from psycopg import sql
@@ -77,17 +76,6 @@ def test_a_twin_without_a_key_is_known_after_a_migration() -> None:
     follower.change(None, twin := orphan | {"n": b"2"})
     follower.change(twin | {"note": b"its default"}, None)
     assert not +follower.edges
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/postgres_orphan_that_changes_partition_gets_its_edge_back.md",
-)
-def test_an_orphan_without_an_id_is_known_in_another_partition() -> None:
-    table = replace(Follower(()).table, partition_key=frozenset(["note"]))
-    row = {"a": b"1", "b": b"2", "note": b"new"}
-    assert table.is_move(row, row | {"note": b"archived"})
 
 
 def test_an_orphan_that_080_listed_is_still_known_and_hides_no_later_row() -> None:

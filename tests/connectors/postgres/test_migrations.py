@@ -461,16 +461,28 @@ def test_an_orphan_leaves_no_listing_that_hides_a_later_rows_delete(shop: Shop) 
     shop.assert_in_step(shop.follow(entries=EDGES + REMOVING))
 
 
-def test_an_orphan_stays_one_in_another_partition_and_its_replacement_is_none(shop: Shop) -> None:
-    shop.run("DELETE FROM views WHERE n NOT IN (2, 3)")
+@pytest.mark.parametrize("month", [1, 2], ids=["same partition", "another"])
+def test_a_row_that_replaces_an_orphan_gets_its_edge(shop: Shop, month: int) -> None:
+    shop.run("DELETE FROM views; DROP TABLE month_1;" + partition("views", "early", "0, 1"))
+    shop.run("INSERT INTO views VALUES (2, 0, v(1), v(2))")
+    connector = shop.follow(entries=EDGES + REMOVING)
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    assert shop.catches_up(connector) and not shop.graph().edges
+    shop.run(f"DELETE FROM views; INSERT INTO views VALUES (2, {month}, v(1), v(2))")
+    shop.assert_in_step(connector)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/postgres_orphan_that_changes_partition_gets_its_edge_back.md",
+)
+def test_an_orphan_stays_one_in_another_partition(shop: Shop) -> None:
+    shop.run("DELETE FROM views WHERE n <> 2")
     connector = shop.follow(entries=EDGES + REMOVING)
     shop.run("DELETE FROM users WHERE id = v(1)")
     shop.run("UPDATE views SET month = 2")
     assert shop.catches_up(connector) and not shop.graph().edges
-    shop.run("DELETE FROM views WHERE n = 2; INSERT INTO views VALUES (11, 1, v(1), v(2))")
-    shop.run("INSERT INTO views VALUES (12, 1, v(1), v(3)); UPDATE views SET month = 3 - month")
-    shop.run("DELETE FROM views WHERE n = 3")
-    shop.assert_in_step(connector)
 
 
 def test_looking_for_orphans_reads_only_the_mapped_columns(shop: Shop) -> None:

@@ -18,7 +18,7 @@ from graphtide.connectors.postgres.catalogue import (
     TableCatalogue,
     TableShape,
 )
-from graphtide.connectors.postgres.held_rows import Departure, HeldRows, Steps
+from graphtide.connectors.postgres.held_rows import HeldRows, Steps
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.lookahead import Lookahead
 from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
@@ -101,7 +101,6 @@ class SlotFollower:
         self._net_rows: dict[VertexTable, NetRows] = {}
         self._warning = ""
         self._held, self._held_rows = held, HeldRows(catalogue.tables, held.listings)
-        self._last_delete: tuple[Change, Departure] | None = None  # if the last change unlisted one
         self._mapped = catalogue.tables[0], BEGINNING  # the change that was last given to `_map`
         names = {table.name for table in catalogue.tables}
         stream.uphold_dead_letters(names, lambda: _place_of(*self._mapped))
@@ -159,8 +158,7 @@ class SlotFollower:
         if change.lacks_old_row and is_whole is None:
             self._check_lack(change)
         mapper = self._set_vertices_aside(change)
-        moved = self._departure_of(change)  # then no batch may begin here, and forget that delete
-        if not (moved or self._stream.reach(change.offset, is_boundary=False)):
+        if not self._stream.reach(change.offset, is_boundary=False):
             return
         if change.offset >= self._stream.bookmarked:
             if change.new:
@@ -189,21 +187,7 @@ class SlotFollower:
             reason = "it lacks the old row: give the table and its partitions REPLICA IDENTITY FULL"
             self._reject(change.offset, table, reason, table.as_record(old, new, key=old or ()))
         else:
-            steps = self._map(change.offset, table, mapper, old, new, moved)
-            self._hold(change.offset, steps)
-            if steps and old and new is None:
-                self._last_delete = change, Departure(old, steps)
-
-    def _departure_of(self, change: Change) -> Departure | None:
-        """If it inserts a listed row that the last change has taken from another partition."""
-        last, self._last_delete = self._last_delete, None
-        if not (last and change.new and change.old is None):
-            return None
-        if change.offset == self._stream.bookmarked:  # an earlier release ended a batch here
-            return None
-        delete, departure = last
-        is_next = delete.transaction is change.transaction and delete.table is change.table
-        return departure if is_next and change.table.is_move(departure.row, change.new) else None
+            self._hold(change.offset, self._map(change.offset, table, mapper, old, new))
 
     def _take_commit(self, commit: TransactionCommit) -> None:
         if self._net_rows:
@@ -390,10 +374,9 @@ class SlotFollower:
         mapper: RowMapper,
         old: Row | None,
         new: Row | None,
-        moved: Departure | None = None,
     ) -> Steps:
         self._mapped = table, offset
-        steps, problem = self._held_rows.change(mapper, old, new, self._stream.out, moved)
+        steps, problem = self._held_rows.change(mapper, old, new, self._stream.out)
         if problem:
             self._reject(offset, table, str(problem), table.as_record(old, new))
         return steps

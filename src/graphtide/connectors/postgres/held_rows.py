@@ -37,13 +37,6 @@ class HeldEdge(NamedTuple):
 Steps = dict[HeldEdge, int]  # how many more of each are held after a change
 
 
-class Departure(NamedTuple):
-    """The delete of a row that may be on its way to another partition."""
-
-    row: Row
-    steps: Steps
-
-
 class Listings:
     """How many there are of each."""
 
@@ -73,21 +66,16 @@ class HeldRows:
         self._parts = {id(part.mapper.entries[0]): part for part in parts_of(tables)}
 
     def change(
-        self,
-        mapper: RowMapper,
-        old: Row | None,
-        new: Row | None,
-        out: BatchBuilder,
-        moved: Departure | None = None,
+        self, mapper: RowMapper, old: Row | None, new: Row | None, out: BatchBuilder
     ) -> tuple[Steps, InvalidInput | None]:
-        """As `RowMapper.change`, but it returns what that would raise. An insert may be `moved`."""
+        """As `RowMapper.change`, but it returns what that would raise."""
         steps = Counter[HeldEdge]()
         problem = None
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
-            if (self._counts or moved) and isinstance(entry, Edges):
-                before, taken = self._unlist(part, old, moved, steps)
-                if taken and before and new and is_unchanged(entry, before, new):
+            if self._counts and isinstance(entry, Edges):
+                taken = self._unlist(part, old, steps) if old else []
+                if taken and old and new and is_unchanged(entry, old, new):
                     by_edge, *by_row = self._orphan_listings(part, new, also_by_row=True)
                     steps.update([by_edge] if by_edge in taken else by_row)
                     continue
@@ -117,20 +105,13 @@ class HeldRows:
         oids = {table.oid for table in tables}
         return {edge: -count for edge, count in self._counts.items() if edge.table in oids}
 
-    def _unlist(
-        self, part: MappedTable, old: Row | None, moved: Departure | None, steps: Counter[HeldEdge]
-    ) -> tuple[Row | None, list[HeldEdge]]:
-        """Returns the row as it was, and the listings that it had if it was an orphan."""
-        if moved:
-            listings = self._orphan_listings(part, moved.row, also_by_row=True)
-            return moved.row, [each for each in listings if each in moved.steps]
-        if not old:
-            return None, []
+    def _unlist(self, part: MappedTable, old: Row, steps: Counter[HeldEdge]) -> list[HeldEdge]:
+        """Returns the listings that it had if it was an orphan."""
         may_be_twin = self._listings.twins and edge_of(part, old) in self._listings.twins
         twins = self._listed(_twin_listings(part, old)) if may_be_twin else []
         taken = [] if twins else self._listed(self._orphan_listings(part, old))
         steps.subtract(twins + taken)
-        return old, taken
+        return taken
 
     def _release(
         self, part: MappedTable, old: Row, taken: list[HeldEdge], steps: Counter[HeldEdge]

@@ -32,10 +32,7 @@ _TABLE = """
               WHERE attrelid = c.oid AND contype = 'p' AND NOT condeferrable
                 AND attnum = ANY(conkey) ORDER BY attnum),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
-              AND NOT has_column_privilege(attrelid, attnum, 'SELECT')),
-        ARRAY(SELECT attname::text FROM pg_partitioned_table
-              JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY(partattrs::int2[])
-              WHERE pg_partition_root(partrelid) = c.oid)
+              AND NOT has_column_privilege(attrelid, attnum, 'SELECT'))
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
 """
@@ -64,24 +61,11 @@ class MappedTable:
     is_partitioned: bool = False
     primary_key: tuple[str, ...] = ()
     unreadable: frozenset[str] = frozenset()  # columns that the role may not select
-    partition_key: frozenset[str] = frozenset()  # at any level
 
     @cached_property
     def readable(self) -> list[str]:
         """The columns that are sent, and that the role may select."""
         return sorted(self.unmapped.union(self.mapper.columns) - self.unreadable)
-
-    @cached_property
-    def row_id(self) -> frozenset[str]:
-        """The columns by which a row is known in another partition, if its edges are not all."""
-        columns = frozenset(self.primary_key) - self.partition_key
-        return columns if self.partition_key and columns & self.unmapped else frozenset()
-
-    def is_move(self, deleted: Row, inserted: Row) -> bool:
-        """PostgreSQL sends an update that changes a row's partition as a delete and an insert."""
-        differing = {name for name in inserted if deleted.get(name) != inserted[name]}
-        has_same_id = self.row_id and self.row_id <= inserted.keys() - differing
-        return bool(has_same_id and differing & self.partition_key)
 
     def checksum(self, row: Row | None) -> int:
         """Of the mapped columns. No row has 0.
@@ -127,8 +111,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
     for name, entries in sources.items():
         if not (found := database.execute(_TABLE, [bare_name(name)]).fetchone()):
             raise SourceError(f"there is no table {name}")
-        oid, schema, own_name, is_partitioned, columns, generated, bits, key = found[:8]
-        unreadable, partition_key = map(frozenset, found[8:])
+        oid, schema, own_name, is_partitioned, columns, generated, bits, key, unreadable = found
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
         if missing := [column for column in mapper.columns if column not in columns]:
             raise SourceError(
@@ -146,8 +129,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
             bits,
             is_partitioned=is_partitioned,
             primary_key=tuple(key),
-            unreadable=unreadable,
-            partition_key=partition_key,
+            unreadable=frozenset(unreadable),
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
     return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
