@@ -93,6 +93,20 @@ def test_no_entry_of_a_plain_record_is_applied_if_one_is_too_far_ahead(make: Mak
         assert (dsts(scene), len(letters)) == (expected, 1)
 
 
+@pytest.mark.parametrize(("at", "due"), [(15, 16), (16, 15), ("no time", 15)])
+def test_no_time_of_a_debezium_letter_is_applied_in_a_cluster_from_before_it(
+    make: Make, tmp_path: Path, at: object, due: int
+) -> None:
+    for latest_time in 10, 20:
+        scene = make(entry := replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
+        scene.entries = [entry, replace(entry, dst="c", time="due")]
+        scene.cluster.latest_time = latest_time
+        put(scene, 1, 2, after={"a": 1, "b": 2, "at": at, "c": 3, "due": due})
+        with closing(DeadLetters(tmp_path / "dead.jsonl")) as scene.destination.dead_letters:
+            scene.follow()
+        assert dsts(scene) == []
+
+
 def test_a_dead_letter_with_two_times_stays_one_in_a_cluster_from_before_it(
     make: Make, tmp_path: Path
 ) -> None:

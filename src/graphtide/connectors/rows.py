@@ -48,6 +48,15 @@ class TooFarAhead(InvalidInput):
     """The only refusal that does not hold for good."""
 
 
+def reason_for(problems: list[InvalidInput]) -> str | None:
+    """A record's first problem, and each time that is too far ahead.
+
+    After a restore, only the times that its dead letter names are refused again.
+    """
+    named = problems[:1] + [each for each in problems if isinstance(each, TooFarAhead)]
+    return "; ".join(dict.fromkeys(map(str, named))) or None
+
+
 class BatchBuilder:
     """Updates that wait for a batch. What raises `InvalidInput` has added nothing."""
 

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 from psycopg import sql
@@ -10,6 +11,7 @@ from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, Listings, edge_of
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
+from graphtide.protocol.times import time_text
 from graphtide.protocol.updates import Op, decode
 from tests.protocol.test_times import TIMED
 
@@ -88,3 +90,12 @@ def test_an_orphan_that_080_listed_is_still_known_and_hides_no_later_row() -> No
     follower.change(None, orphan)  # which the listing by the whole row still fits
     follower.change(orphan, None)
     assert follower.edges == {b"2": 1}
+
+
+def test_a_rows_dead_letter_names_each_time_that_is_too_far_ahead() -> None:
+    """After a restore, only those that it names are refused again."""
+    mapper = RowMapper([Edges(src="a", dst="b", time=name, time_unit="ms") for name in "xyz"])
+    held = HeldRows([replace(Follower(()).table, mapper=mapper)], Listings())
+    row = {"a": b"1", "b": b"2", "x": b"15", "y": b"16", "z": b"no time"}
+    _, reason = held.change(mapper, None, row, BatchBuilder(TIMED, lambda _: False))
+    assert all(each in str(reason) for each in (time_text(15), time_text(16), "no time"))

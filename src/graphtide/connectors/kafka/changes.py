@@ -26,7 +26,7 @@ from graphtide.connectors.kafka.keyed_state import NO_EDGES, Keyed, KeyedState, 
 from graphtide.connectors.kafka.keys import has_filler, has_fraction, other_spellings
 from graphtide.connectors.kafka.memo import CHANGES, PartitionMemo
 from graphtide.connectors.mapping import MappingEntry
-from graphtide.connectors.rows import BatchBuilder, Row
+from graphtide.connectors.rows import BatchBuilder, Row, reason_for
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -93,7 +93,7 @@ class DebeziumChanges:
         units = memo.key_units if change.key_units is None else change.key_units
         if (snapshot, change.key_form, units) != (memo.snapshot, memo.key_form, memo.key_units):
             memo = memo._replace(snapshot=snapshot, key_form=change.key_form, key_units=units)
-        problems: list[InvalidInput] = []
+        problems = [change.problem] if change.problem else []
         if self._state:
             offset, held = record.offset() or 0, self._held(change)
             is_unknown = not held and change.op in ("u", "d")
@@ -105,8 +105,7 @@ class DebeziumChanges:
                 self._state.put(offset, key, old, new or _without_edges(record, change, key))
                 problems += found
         problems += self._decoder.set_vertices(change, out)
-        problem = change.problem or next(iter(problems), None)
-        return memo, str(problem) if problem else None
+        return memo, reason_for(problems)
 
     def replay(self, records: Iterable[Message], discarded: BatchBuilder) -> Iterator[Keyed]:
         """What records that have been applied did to the state, which must take each in turn."""

@@ -378,7 +378,7 @@ class SlotFollower:
         self._mapped = table, offset
         steps, problem = self._held_rows.change(mapper, old, new, self._stream.out)
         if problem:
-            self._reject(offset, table, str(problem), table.as_record(old, new))
+            self._reject(offset, table, problem, table.as_record(old, new))
         return steps
 
     def _hold(self, offset: Offset, steps: Steps) -> None:

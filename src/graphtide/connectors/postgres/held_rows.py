@@ -19,7 +19,14 @@ import xxhash
 
 from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.tables import MappedTable
-from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead, is_unchanged
+from graphtide.connectors.rows import (
+    BatchBuilder,
+    Row,
+    RowMapper,
+    TooFarAhead,
+    is_unchanged,
+    reason_for,
+)
 from graphtide.protocol.errors import InvalidInput
 
 _DIGEST_BYTES = 8
@@ -67,10 +74,10 @@ class HeldRows:
 
     def change(
         self, mapper: RowMapper, old: Row | None, new: Row | None, out: BatchBuilder
-    ) -> tuple[Steps, InvalidInput | None]:
-        """As `RowMapper.change`, but it returns what that would raise."""
+    ) -> tuple[Steps, str | None]:
+        """As `RowMapper.change`, but in place of raising it returns a dead letter's reason."""
         steps = Counter[HeldEdge]()
-        problem = None
+        problems = list[InvalidInput]()
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
             if self._counts and isinstance(entry, Edges):
@@ -87,10 +94,10 @@ class HeldRows:
             try:
                 part.mapper.change(removed, new, out)
             except InvalidInput as error:
-                problem = error
+                problems.append(error)
                 if new and isinstance(error, TooFarAhead):
                     steps[edge_of(part, new)] += 1
-        return dict(steps), problem
+        return dict(steps), reason_for(problems[::-1])
 
     def removal(self, rows: Counter[HeldEdge]) -> Steps:
         """Of a vertex, given the edges of all the rows that it leaves. Now they are all orphans."""
