@@ -98,4 +98,4 @@ def test_a_rows_dead_letter_names_each_time_that_is_too_far_ahead() -> None:
     held = HeldRows([replace(Follower(()).table, mapper=mapper)], Listings())
     row = {"a": b"1", "b": b"2", "x": b"15", "y": b"16", "z": b"no time"}
     _, reason = held.change(mapper, None, row, BatchBuilder(TIMED, lambda _: False))
-    assert all(each in str(reason) for each in (time_text(15), time_text(16), "no time"))
+    assert all(each in str(reason) for each in (time_text(15), time_text(16), "z must"))
