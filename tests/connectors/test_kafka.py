@@ -28,6 +28,7 @@ from graphtide.connectors.debezium_settings import section
 from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.memo import from_metadata
 from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.streams import OffsetBookmark
@@ -563,15 +564,19 @@ def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
     assert f"[{partition}] no longer has offset 0" in connectors.start(text).last_words()
 
 
-def committed(broker: Broker, topic: str, partition: int = 0) -> int:
+def last_commit(broker: Broker, topic: str, partition: int = 0) -> TopicPartition:
     with closing(Consumer(broker.settings | {"group.id": topic})) as group:
-        return group.committed([TopicPartition(topic, partition)])[0].offset
+        return group.committed([TopicPartition(topic, partition)])[0]
 
 
-def commit(broker: Broker, topic: str, offset: int, *sequence: str) -> None:
+def committed(broker: Broker, topic: str, partition: int = 0) -> int:
+    return last_commit(broker, topic, partition).offset
+
+
+def commit(broker: Broker, topic: str, offset: int, *metadata: str) -> None:
     broker.expire(topic, "graphtide")
     with closing(Consumer(broker.settings | {"group.id": topic})) as group:
-        group.commit(offsets=[TopicPartition(topic, 0, offset, *sequence)], asynchronous=False)
+        group.commit(offsets=[TopicPartition(topic, 0, offset, *metadata)], asynchronous=False)
 
 
 def in_another_group(text: str) -> str:
@@ -596,6 +601,8 @@ def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_r
         eventually(lambda: connector.check_running() or committed(broker, topic) == offset + 1)
 
     apply_one(0)
+    first_bookmark = last_commit(broker, topic).metadata
+    assert from_metadata(first_bookmark)
     forget(None, rig.folder, idle_hours=0)
     forget([name], rig.folder)  # which would raise, had it gone with the idle ones
     apply_one(1)
@@ -604,7 +611,7 @@ def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_r
     broker.expire(topic, "graphtide")
     as_edges = text.replace("[[updates]]", '[[edges]]\nsrc = "dst"\ndst = "src"')
     assert "is not the one with which" in connectors.start(as_edges).last_words()
-    commit(broker, topic, 1, "1")  # as if it had been killed before its last commit
+    commit(broker, topic, 1, first_bookmark)  # as if it had been killed before its last commit
     text = text.replace(ONLY, ONLY + 'start = "committed"')
     assert "has forgotten how far" in connectors.start(text).last_words()
     commit(broker, topic, 2)

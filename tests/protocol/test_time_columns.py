@@ -262,6 +262,12 @@ def test_a_price_and_a_quantity_are_no_year_and_month() -> None:
     assert as_table(edges("price_cents", [1999]).append_column("quantity", [[1]])) == [NO_TIME]
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="they may be Unix times")
+def test_an_unnamed_index_of_large_numbers_has_ids() -> None:
+    frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_280_472_000, 1_380_472_001])
+    assert as_table(frame) == [NO_TIME] * 3
+
+
 def test_users_say_that_an_index_of_large_numbers_has_ids() -> None:
     frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_280_472_000, 1_380_472_001])
     with pytest.raises(InvalidInput, match=r"the frame's index .* otherwise drop it"):

@@ -25,6 +25,6 @@ def test_a_failed_audit_fails_a_soak(monkeypatch, at_the_end, before_a_kill, unm
     monkeypatch.setattr(soak.flatness, "conditions", lambda _: [])
     monkeypatch.setattr(soak.figures, "cost", lambda *_: None)
 
-    outcome = soak.run(SCENARIO, Mock(), 30, Mock(), None)
+    outcome = soak.run(SCENARIO, Mock(replicas=1), 30, Mock(), None)
     assert [each.name for each in outcome.conditions if not each.is_met] == unmet
     assert outcome.holds == outcome.is_right == (not unmet)
