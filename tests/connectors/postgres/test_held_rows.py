@@ -15,7 +15,7 @@ from graphtide.protocol.times import too_far_ahead
 from tests.connectors import limited
 from tests.connectors.databases import Server, open_server
 from tests.connectors.following import Connector, dead_letters
-from tests.connectors.postgres.shop import EDGES, ROLE, Shop
+from tests.connectors.postgres.shop import EDGES, ROLE, VERTICES, Shop
 from tests.e2e.rig import Rig
 from tests.e2e.test_times import timed_rig
 
@@ -151,6 +151,41 @@ def test_an_update_without_its_old_row_that_waits_for_the_connector_stops_it(
     shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
     follow(20)
     assert dsts_after(shop, "DELETE FROM views") == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/postgres_stops_at_a_harmless_update_without_its_old_row.md",
+)
+@pytest.mark.parametrize("cause", ["features", "key", "upgrade"])
+def test_an_update_without_its_old_row_that_changes_no_edge_does_not_stop_it(
+    shop: Shop, follow: Follow, monkeypatch: pytest.MonkeyPatch, cause: str
+) -> None:
+    shop.run("ALTER TABLE views ADD x real[] DEFAULT x(1)")
+    mapping = shop.mapping(TIMED_EDGES + VERTICES.replace("users", "views").replace('"id"', '"a"'))
+    monkeypatch.setattr(shop, "mapping", lambda _: mapping)
+    if cause == "upgrade":
+        monkeypatch.setenv("COMPARES_NO_UPDATES", "")
+    follow(20)
+    dsts_after(shop, "CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert dsts_after(shop, insert(1, 1, 3) + "UPDATE views SET note = 1") == [1]
+    identity = "ALTER TABLE month_3 REPLICA IDENTITY"
+    if cause == "upgrade":
+        monkeypatch.delenv("COMPARES_NO_UPDATES")
+        shop.run(f"{identity} FULL")
+        follow(20)
+        dsts_after(shop, f"{identity} DEFAULT")
+    updates = {"features": "x = x(2)", "key": "n = 7", "upgrade": "note = 2"}
+    shop.run(f"UPDATE views SET {updates[cause]}")
+    has_stopped = not shop.catches_up(connector := shop.connectors.started[-1])
+    shop.run(f"{identity} FULL")
+    if has_stopped:
+        mapping += re.findall(r'accept_difference = "\w+"', connector.last_words())[0]
+        follow(20)
+    assert dsts_after(shop, insert(2, 1) + "DELETE FROM month_3") == [1]
+    if has_stopped:
+        pytest.fail("it went on only once the difference was accepted")
 
 
 UNKNOWN = pytest.mark.xfail(
