@@ -11,7 +11,7 @@ Otherwise either side may be the newer, so the rollout is refused. `--unchecked`
 
 - For a plain lookup a category is the number of a row. A table of up to 65,536 rows is listed whole, and of a larger one the rows that the example uses. For any other lookup, such as a bag, it is the integers that the example gave it.
 - One integer that differs at every vertex is an id, whose row is replaced, as the manual says. So is a row of zeros.
-- A file from 0.8.0 or earlier has no list, so nothing can be shown, and the rollout is refused. Where neither file says that there are categories, a saved graph's shared rows still do.
+- A file from 0.8.0 or earlier has no list, so nothing can be shown, and the rollout is refused. Where neither file says that there are categories, a saved graph's shared rows still do. [Beside `x`, those are only compared.](rollout_of_old_files_undoes_a_category_beside_x.md)
 
 On real processes, a vertex that was alone in its category was given an unused one. 0.8.0 rolled out the old category, and rows were off by 0.83.
 Now that is refused. A folder with the written category rolls out, and so does the backup from before it, both within 3e-7 of PyG.

@@ -1,6 +1,6 @@
 """A row of features is x, in its own order, and then the tables, whatever the type of x."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -328,11 +328,81 @@ def test_a_category_that_no_vertex_had_in_the_last_training_is_kept(padding):
     )
 
 
-def test_a_category_beside_x_is_compared_too():
-    class ByCountry(Model):
-        def forward(self, x, edge_index, country):
-            return self.conv(torch.cat([x, self.table(country)], dim=1), edge_index)
+class ByCountry(Model):
+    def forward(self, x, edge_index, country):
+        return self.conv(torch.cat([x, self.table(country)], dim=1), edge_index)
 
+
+def of_0_8_0(data):
+    """Two trainings by country, and the schemas of their files, which list nothing."""
+    models = ByCountry(None), ByCountry(None)
+    schemas = [exported(each, data) for each in models]
+    LISTED.clear()
+    return *models, *schemas
+
+
+def test_old_files_roll_out_a_category_beside_x_unless_other_vertices_share_its_rows():
+    data = example(torch.float32)
+    data.country = torch.arange(COUNT) % 3
+    first, second, old, new = of_0_8_0(data)
+    stored, saved = first.rows[data.country], np.hstack([data.x + 1, second.rows[data.country]])
+    stored[5] = 0
+    assert np.array_equal(rolled_out(new, old, data.x + 1, stored), saved)
+    for category in (1, 9):
+        stored[0] = first.rows[category]
+        with pytest.raises(InvalidInput, match=r"vertex 0 and vertex \d+ share a row"):
+            rolled_out(new, old, data.x, stored)
+    assert np.array_equal(rolled_out(new, old, data.x + 1, stored, is_checked=False), saved)
+
+
+def test_old_files_roll_out_ids_beside_x_whatever_rows_were_written():
+    data = example(torch.float32)
+    data.country = torch.arange(COUNT)
+    first, second, old, new = of_0_8_0(data)
+    found = rolled_out(new, old, data.x, first.rows[IDS // 2])
+    assert np.array_equal(found, np.hstack([data.x, second.rows]))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/rollout_of_old_files_undoes_a_category_beside_x.md",
+)
+def test_old_files_keep_a_category_that_was_written_to_all_of_another():
+    data = example(torch.float32)
+    data.country = torch.arange(COUNT) % 3
+    first, second, old, new = of_0_8_0(data)
+    written = torch.where(data.country == 0, 9, data.country)
+    with suppress(InvalidInput):
+        found = rolled_out(new, old, data.x, first.rows[written])
+        assert np.array_equal(found, np.hstack([data.x, second.rows[written]]))
+
+
+def test_a_file_of_today_says_that_equal_rows_of_a_whole_table_are_no_category():
+    first, second, data = Model(table_then_x), Model(table_then_x), example()
+    second.table.weight.data[1] = second.table.weight.data[0]
+    old, new = exported(first, data), exported(second, data)
+    found = rolled_out(new, old, data.x, first.rows)
+    assert np.array_equal(found, np.hstack([data.x, second.rows]))
+
+
+@pytest.mark.parametrize("is_beside_x", [False, True])
+@pytest.mark.parametrize("sharing", [0, 1], ids=["in the old training", "in the new"])
+def test_ids_roll_out_though_two_share_a_row_in_one_training(sharing, is_beside_x):
+    schemas, features = [], []
+    for training in range(2):
+        ids, data = torch.arange(COUNT), example(torch.float32)
+        ids[-1] -= int(training == sharing)
+        if is_beside_x:
+            model, data.country = ByCountry(None), ids
+        else:
+            model, data.x = Model(lambda m, x: [m.table(x[:, 0])]), ids[:, None]
+        schemas.append(exported(model, data))
+        features.append(np.hstack([*[np.ones((COUNT, 3))] * is_beside_x, model.rows[ids]]))
+    assert np.array_equal(rolled_out(schemas[1], schemas[0], features[0]), features[1])
+
+
+def test_a_category_beside_x_is_compared_too():
     first, second, data = ByCountry(None), ByCountry(None), example(torch.float32)
     data.country = torch.arange(COUNT) % 3
     old, new = exported(first, data), exported(second, data)

@@ -33,6 +33,7 @@ from graphtide.cluster.chosen_rows import ChosenRows, may_be_chosen
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
+from graphtide.cluster.shared_rows import SharedRows
 from graphtide.cluster.table_files import require_own_rows, tables_by_type, trained_columns
 from graphtide.cluster.unstored_categories import UnstoredCategories
 from graphtide.dataflow.exchange.routing import Routed
@@ -128,12 +129,18 @@ class TableRows:
         }
         self._undeclared = {type for type in types if is_checked and self._may_hide_lookups(type)}
         places = {each.place for each in chain(*categories)}
-        unlisted = types.keys() - with_x - {each.type for each in categories[1]}
+        listed = {each.type for each in categories[1] if len(each.digests)}
+        unlisted = types.keys() - with_x - listed
         places |= {each for type in unlisted for each in self._unlisted(type)}
         self._unstored = {
             type: [UnstoredCategories(each, *categories) for each in places if each[0] == type]
             for type in types
             if is_checked
+        }
+        self._shared = {
+            type: [SharedRows(each) for each in self._undescribed(type, places)]
+            for type in types
+            if is_checked and not backup.is_backup(folder)  # whose rows may have been written alike
         }
 
     def batches(self) -> Iterator[Batch]:
@@ -191,6 +198,13 @@ class TableRows:
         for first in range(0, len(missing), size):
             some = missing[first : first + size]
             yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
+        for shared in chain.from_iterable(self._shared.values()):
+            if pair := shared.disagreement():
+                raise InvalidInput(
+                    f"{' and '.join(map(self._name, pair))} share a row of a table in only one of "
+                    f"the cluster and {self._folder}, so the two may differ on a category. "
+                    f"{_SAME}. Or add --unchecked, to take the folder's categories"
+                )
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -214,6 +228,8 @@ class TableRows:
                     f"{self._folder} has for it. {_SAME if unstored.are_listed else _LIST}. Or add "
                     "--unchecked, to take the folder's categories"
                 )
+        for shared in self._shared.get(type, ()):
+            shared.note(ids, stored, given)
         for rows in self._chosen.get(type, ()):
             if len(lacking := np.flatnonzero(rows.choose(stored, given))):
                 category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
@@ -232,10 +248,23 @@ class TableRows:
         record, name = self._schema.conventions, self._schema.type_names[type]
         if type not in self._undeclared or backup.is_backup(self._folder):
             return [(type, each.start, each.stop) for each in lookups_of(record, name)]
-        widths, is_trained = table_widths(record, name), self._columns[type]
-        ends = pairwise(accumulate(widths, initial=len(is_trained) - sum(widths)))
-        hides_x = not is_trained[len(is_trained) - sum(widths) :].all()
-        return [] if hides_x else [(type, *each) for each in ends]
+        tables = self._tables(type)
+        hides_x = not all(self._columns[type][each].all() for each in tables)
+        return [] if hides_x else [(type, each.start, each.stop) for each in tables]
+
+    def _undescribed(self, type: int, places: Iterable[tuple[int, int, int]]) -> list[slice]:
+        """The tables that are at none of the places, and that x is not known to choose from."""
+        lookups = lookups_of(self._schema.conventions, self._schema.type_names[type])
+        is_left = self._columns[type].copy()
+        for start, stop in [x[1:] for x in places if x[0] == type] + [x[:2] for x in lookups]:
+            is_left[start:stop] = False
+        return [each for each in self._tables(type) if is_left[each].all()]
+
+    def _tables(self, type: int) -> list[slice]:
+        """The columns of each part that the new model's file calls a table."""
+        widths = table_widths(self._schema.conventions, self._schema.type_names[type])
+        first = len(self._columns[type]) - sum(widths)
+        return [slice(*each) for each in pairwise(accumulate(widths, initial=first))]
 
     def _may_hide_lookups(self, type: int) -> bool:
         record, name = self._schema.conventions, self._schema.type_names[type]

@@ -1,12 +1,15 @@
 """Whether a rollout's folder has the categories that were last written, where those are not stored.
 
 A vertex's row is replaced only by a row of the same category, as the two models' files list them.
+So is a vertex's own row, if either file says that these columns are no category's.
 In any other case nothing says whether the cluster or the folder is the newer.
 See journal/bugs/rollout_puts_a_category_back_if_x_is_not_stored.md.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+
+import numpy as np
 
 from graphtide.model.categories import row_digests
 from graphtide.model.program import Categories
@@ -17,14 +20,17 @@ class UnstoredCategories:
     """For the columns that one category chooses. The lists of both models may be for any others."""
 
     def __init__(
-        self, place: tuple[int, int, int], old: Iterable[Categories], new: Iterable[Categories]
+        self, place: tuple[int, int, int], old: Sequence[Categories], new: Sequence[Categories]
     ) -> None:
         self._columns = slice(*place[1:])
         self._old, self._new = (_by_row(place, lists) for lists in (old, new))
         self.are_listed = bool(self._old and self._new)
+        self._are_ids = any(each.place == place and not len(each.digests) for each in (*old, *new))
 
     def may_differ(self, stored: Float32s, given: Float32s) -> Bools:
         """Flags the vertices whose category the given row might change. Zeros are no category's."""
+        if self._are_ids:
+            return np.zeros(len(stored), np.bool_)
         stored, given = stored[:, self._columns], given[:, self._columns]
         flags: Bools = stored.any(axis=1) & (stored != given).any(axis=1)
         pairs = zip(*(row_digests(rows[flags]).tolist() for rows in (stored, given)), strict=True)

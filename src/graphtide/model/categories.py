@@ -2,6 +2,8 @@
 
 Only its row then tells a vertex's category. So the file lists a digest of each category beside one
 of its row, and two trainings' lists say whether an old row and a new one mean the same.
+An empty list says that each vertex has a row of its own, as with ids. A file from 0.8.0 or earlier
+has no list, and so says neither.
 """
 
 import numpy as np
