@@ -175,6 +175,19 @@ def test_nor_does_a_copy_that_is_compressed(tmp_path: Path, is_text: bool, last:
         loaded(tmp_path)
 
 
+@pytest.mark.parametrize("last", [0.0, 1.0])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_nor_does_a_copy_that_has_a_nan(tmp_path: Path, is_nested: bool, last: float) -> None:
+    (edges := tmp_path / "edges").mkdir()
+    for codec, end, group_rows in ("snappy", 0.0, 99), ("zstd", last, 7):
+        cells = [float("nan"), None] * 49 + [end]
+        unused = [{"prices": [each]} for each in cells] if is_nested else cells
+        table = pa.table({"src": [1] * 99, "dst": range(99), "x": unused})
+        pq.write_table(table, edges / f"{codec}.parquet", group_rows, compression=codec)
+    with nullcontext() if last else pytest.raises(InvalidInput, match="a file twice"):
+        loaded(tmp_path)
+
+
 def test_a_broken_link_is_not_a_missing_table(tmp_path: Path) -> None:
     (lay_out(tmp_path, "vertices/a.parquet") / "edges").symlink_to(tmp_path / "unmounted")
     with pytest.raises(InvalidInput, match="edges: this must be a folder"):

@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import xxhash
 
 from graphtide.protocol.errors import InvalidInput
@@ -40,10 +41,24 @@ def _start_of(path: Path) -> int | None:
 def _have_same_content(first: Path, second: Path) -> bool:
     with suppress(*_UNREADABLE), closing(_blocks(first)) as left, closing(_blocks(second)) as right:
         ours, theirs = next(left, b""), next(right, b"")
-        while (size := min(len(ours), len(theirs))) and ours[:size] == theirs[:size]:
+        while (size := min(len(ours), len(theirs))) and _are_equal(ours[:size], theirs[:size]):
             ours, theirs = ours[size:] or next(left, b""), theirs[size:] or next(right, b"")
         return not (ours or theirs)
     return False
+
+
+def _are_equal(first: bytes | pa.RecordBatch, second: bytes | pa.RecordBatch) -> bool:
+    """To Arrow a NaN differs from itself, at any depth. Written out, the two are the same."""
+    if isinstance(first, bytes) or isinstance(second, bytes) or first.schema != second.schema:
+        return bool(first == second)
+    columns = zip(first.columns, second.columns, strict=True)
+    return all(a == b or _written(a) == _written(b) for a, b in columns)
+
+
+def _written(column: pa.Array) -> pa.Buffer:
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.table({"cells": column}), sink, compression="none")
+    return sink.getvalue()
 
 
 def _blocks(path: Path) -> Generator[bytes | pa.RecordBatch, None, None]:
