@@ -67,6 +67,10 @@ def piped(text: str) -> Iterator[Path]:
         b'src,dst,note\n1,2,"Ann\n12, High St, Leeds"\n3,4,x\n',
         b"# my graph\n1 2\n3 4\n",
         b"# Karate club\n# Author: Jane Doe\n# Place: Stanford, CA\n1 2\n3 4\n",
+        b"# Collected by: Jane Doe\n# Pipeline: nightly export\n# Protocol: see below\n1 2\n3 4\n",
+        b"# Drug-target interactions. Source: DrugBank\n1 2\n3 4\n",
+        b"# sorted by target, then source\n# FromNodeId\tToNodeId\n1\t2\n3\t4\n",
+        b"# node_a node_b\n1 2\n3 4\n",
         b"# a comment\n# edge list\n# a b\n1 2\n3 4\n",
         b"# From source to target, as in the source\n# created by: ann\n# by = j doe\n1 2\n3 4\n",
         b"% sym unweighted\n% 2 4 4\n1 2\n3 4\n",
@@ -209,6 +213,10 @@ def test_a_commented_list_may_begin_with_the_edge_0_1(tmp_path: Path, content: b
         "receiver,sender: one edge a line",
         "columns = receiver sender",
         "target id source id",
+        "col_names: receiver sender",
+        "DataFormat: receiver sender",
+        "node_b node_a",
+        "node_d node_s",
         "node2 node1",
         "b a",
         "target, list",
@@ -230,6 +238,14 @@ def test_users_say_what_a_comment_of_two_names_is(
 def test_two_names_with_one_capital_are_not_passed_over(tmp_path: Path) -> None:
     with suppress(InvalidInput):
         assert read(tmp_path / "0.txt", b"# Receiver sender\n2 1\n").src.tolist() == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="only its meaning tells what it is")
+@pytest.mark.parametrize(
+    "content", [b"# Karate Club\n0 1\n1 2\n1 3\n", b"action,src,dst\nview,0,1\nview,1,2\nbuy,1,3\n"]
+)
+def test_a_title_is_no_header_and_an_action_no_total(tmp_path: Path, content: bytes) -> None:
+    assert read(tmp_path / "0.txt", content).dst.tolist() == [1, 2, 3]
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,12 @@ from graphtide.protocol.change_markers import words_of
 _SURELY_SOURCE = re.compile(r"\W*(from|src|source)", re.I)
 _SOURCES = ("from", "src", "source", "origin", "quelle")
 _TARGETS = ("to", "dst", "dest", "destination", "target", "tgt", "sink", "ziel")
-_OF_COLUMNS = re.compile(r"col|field|format|header|line|row|edge|order|schema", re.I)
+_OF_COLUMNS = re.compile(
+    r"((?<![a-z])|(?-i:(?=[A-Z][a-z])))"  # the start of a word, also in DataFormat
+    r"(col(s|umn|name|(?![a-z]))|field|format|header|line|row|edge|order|schema)",
+    re.I,
+)
+_LETTERS_IN_ORDER = ("ab", "ij", "uv", "xy")  # at the ends of two names
 _OF_A_GRAPH = r"(un)?(directed|weighted)|a?sym|bip"  # the last are KONECT's
 _PHRASE = re.compile(
     rf"(an?|the|my|our|some|{_OF_A_GRAPH}) .*"
@@ -49,18 +54,22 @@ class Caption(NamedTuple):
         """Names such as node1 and node2, or u and v, have no other order."""
         first, second = self.first.strip().lower(), self.second.strip().lower()
         are_alike = len({re.sub(r"[\d\s]|^.$", "", each) for each in (first, second)}) == 1
-        return (are_alike and first <= second) or bool(_SURELY_SOURCE.match(first))
+        are_lettered = first[:-1] == second[:-1] and first[-1:] + second[-1:] in _LETTERS_IN_ORDER
+        return (are_alike and first <= second) or are_lettered or bool(_SURELY_SOURCE.match(first))
 
 
-def has_target_first(text: str) -> bool:
-    """Whether a line of any form speaks of a target, and only then of a source."""
-    ends = re.findall(r"\b(source|target)\b", text.lower())
+def _has_target_first(text: str) -> bool:
+    """Whether a line of any form speaks of a target, and only then of a source.
+
+    In "drug-target" it is part of another word.
+    """
+    ends = re.findall(r"\b(source|(?<![a-z]-)target)\b", text.lower())
     return ends[:1] == ["target"] and "source" in ends
 
 
-def may_have_source_last(captions: Iterable[Caption]) -> bool:
+def may_have_source_last(texts: Iterable[str], captions: Iterable[Caption]) -> bool:
     """A line such as SNAP's FromNodeId and ToNodeId shows that the others are no headers."""
-    doubts, is_settled = False, False
+    doubts, is_settled = any(map(_has_target_first, texts)), False
     for each in captions:
         if not each.has_source_first and _are_ends(source=each.second, target=each.first):
             return True

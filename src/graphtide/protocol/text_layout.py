@@ -14,7 +14,7 @@ from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
 from graphtide.protocol.column_choices import ColumnChoices
-from graphtide.protocol.column_order import Caption, has_target_first, may_have_source_last
+from graphtide.protocol.column_order import Caption, may_have_source_last
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.time_texts import LIKE_A_DATE
 
@@ -302,7 +302,7 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
         return list(min(best))
     is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
     if choices.has_header is not False and len(first.cells) == 2:
-        is_reversed |= any(map(has_target_first, texts)) or may_have_source_last(_captions(texts))
+        is_reversed |= may_have_source_last(texts, _captions(texts))
     if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"
