@@ -6,7 +6,7 @@
 
 **Cause.** Files of only vertices may be meant again, so two checks of copies leave them out. Both judged that by the first 1,000 rows.
 
-**Fix.** They read on until they find an edge, or the file ends.
+**Fix.** They read on until they find an edge, or the file ends. [A later fix](daily_file_with_the_same_vertices_is_taken_for_a_copy.md) also compares that edge.
 
 **Test.** `test_a_copy_is_known_though_its_edges_follow_many_vertices` in `tests/connectors/test_ingest_once.py`.
 

@@ -482,6 +482,17 @@ def test_a_copy_is_known_though_its_edges_follow_many_vertices(
     assert targets(rig, src) == [1] * edges
 
 
+def test_the_same_vertices_may_come_with_other_edges(rig: Rig, tmp_path: Path) -> None:
+    """No trail reaches these edges. The first file gets its own by growing."""
+    src = next(VERTICES)
+    vertices = "op,src,dst,features\n" + f"2,{src},,[{' 1' * WIDTH}]\n" * 1001
+    as_admin(rig, append(tmp_path / "monday.csv", vertices))
+    as_admin(rig, append(tmp_path / "monday.csv", f"0,{src},1,\n" * 3))
+    assert "Ingested" in as_admin(rig, append(tmp_path / "tuesday.csv", f"{vertices}0,{src},2,\n"))
+    assert "earlier copy" in as_admin(rig, append(tmp_path / "old.csv", f"{vertices}0,{src},1,\n"))
+    assert targets(rig, src) == [1, 1, 1, 2]
+
+
 @pytest.mark.parametrize("gaps", [(0, 1), (1, 0), (1, 2)])
 def test_blank_lines_do_not_hide_a_copy(rig: Rig, tmp_path: Path, gaps: tuple[int, int]) -> None:
     src = next(VERTICES)

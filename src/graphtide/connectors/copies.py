@@ -7,17 +7,22 @@ bookmark that shows whether a file begins with the rows that were applied.
 Several files may have one sample. The newest has its alias, and each has a link to the one before
 it: another alias, made from that one and its own writer.
 
+Files may share all their vertices, and differ in edges that no trail reaches. So a file whose first
+edge comes late has another alias, made from that edge.
+
 Earlier releases sampled more updates, or a file's bytes. Their aliases are still looked for.
 """
 
 import asyncio
 import re
-from collections.abc import Callable, Collection
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Collection, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
+import numpy as np
 import xxhash
 
 from graphtide.connectors.files import InputBuffer, open_input, scanned
@@ -31,12 +36,17 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.parquet import MAGIC
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.text_tables import open_bytes
-from graphtide.protocol.updates import Batch, Op, pack, slices_at
+from graphtide.protocol.updates import Batch, Op, pack, slices_at, take
 
 _SAMPLE_ROWS = 2
 _OLD_SAMPLE_ROWS = 16  # in 0.6.0 and 0.7.0
 _SAMPLE_BYTES = 4096
 _END_OF_A_ROW = re.compile(rb"[}\n]")
+
+
+class _Edge(NamedTuple):
+    row: int  # among the file's updates, from 0
+    packed: bytes
 
 
 async def refuse_copy(
@@ -59,16 +69,23 @@ async def refuse_copy(
     log, writer = ingester.log, writer_name(name)
     alike = await _owners_of_any(log, samples[1:])  # in more than one update
     known = alike | await _owners(log, samples[0])
+    with opened() as source:
+        edge = await asyncio.to_thread(_first_edge, source, ingester.schema)
+    late = samples[0] + edge.packed if edge and edge.row >= MOST_ROWS else b""
+    with_that_edge = await _owners(log, late) if late else alike
     if not is_meant and not await ingester.has_begun(writer):
         earlier = await _owners_of_any(log, _samples_of_bytes(path))
         if others := (known | earlier) - {writer}:
             with opened() as source:
                 await _require_other_rows(ingester, source, others)
-        if others := alike - {writer}:
-            await _refuse_earlier_copy(ingester, opened, others)
+        if edge and (others := (alike & with_that_edge) - {writer}):
+            with opened() as source:
+                await _refuse_earlier_copy(ingester, source, others)
     if writer not in known:  # or each growth takes a name
         await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
         await _take_alias(log, samples[:_SAMPLE_ROWS][-1], writer)
+    if late and writer not in with_that_edge:
+        await _take_alias(log, late, writer)
 
 
 async def refuse_loaded(
@@ -117,10 +134,24 @@ def _samples(path: Path, source: InputBuffer, schema: Schema) -> list[bytes]:
 
 
 def _has_only_vertices(source: InputBuffer, first: Batch, schema: Schema) -> bool:
+    batches = chain([first], _possible_edges(source, schema))
+    return all((each.op == Op.SET_FEATURES).all() for each in batches)
+
+
+def _first_edge(source: InputBuffer, schema: Schema) -> _Edge | None:
+    first = _first_updates(source, MOST_ROWS, schema)  # even if a bad row follows
+    row = 0
+    for batch in [first] if first and Op.ADD_EDGE in first.op else _possible_edges(source, schema):
+        if len(places := np.flatnonzero(batch.op == Op.ADD_EDGE)):
+            return _Edge(row + int(places[0]), pack(take(batch, places[:1], schema)))
+        row += len(batch.op)
+    return None
+
+
+def _possible_edges(source: InputBuffer, schema: Schema) -> Iterator[Batch]:
     """Without a column dst, all the rows that follow some vertices are of vertices too."""
-    may_have_edges = (use := source.use()) is None or "dst" in use.sources
-    batches = scanned(source, schema) if may_have_edges else ()
-    return all((each.op == Op.SET_FEATURES).all() for each in chain([first], batches))
+    if (use := source.use()) is None or "dst" in use.sources:
+        yield from scanned(source, schema)
 
 
 def _samples_of_bytes(path: Path) -> list[bytes]:
@@ -172,25 +203,13 @@ def _alias(sample: bytes) -> str:
     return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
 
 
-async def _refuse_earlier_copy(
-    ingester: Ingester, opened: Callable[[], AbstractContextManager[InputBuffer]], alike: set[str]
-) -> None:
+async def _refuse_earlier_copy(ingester: Ingester, source: InputBuffer, alike: set[str]) -> None:
     """Its rows after the last length that a trail covers cannot be shown to differ."""
-    with opened() as source:
-        adds_edges = await asyncio.to_thread(_adds_edges, source, ingester.schema)
-    with opened() as source:
-        is_copy = adds_edges and await ingester.may_begin_any(source, alike)
-    if is_copy:
+    if await ingester.may_begin_any(source, alike):
         raise InvalidInput(
             f"{source.name} begins as a longer file does that was ingested, and may be an earlier "
             "copy of it. To apply it all the same, ingest it by itself with a new --writer"
         )
-
-
-def _adds_edges(source: InputBuffer, schema: Schema) -> bool:
-    first = _first_updates(source, MOST_ROWS, schema)  # even if a bad row follows
-    batches = chain([first], scanned(source, schema)) if first else ()
-    return any(Op.ADD_EDGE in each.op for each in batches)
 
 
 async def _require_other_rows(ingester: Ingester, source: InputBuffer, originals: set[str]) -> None:
