@@ -242,10 +242,15 @@ def test_two_names_with_one_capital_are_not_passed_over(tmp_path: Path) -> None:
 
 @pytest.mark.xfail(strict=True, raises=InvalidInput, reason="only its meaning tells what it is")
 @pytest.mark.parametrize(
-    "content", [b"# Karate Club\n0 1\n1 2\n1 3\n", b"action,src,dst\nview,0,1\nview,1,2\nbuy,1,3\n"]
+    "content",
+    [
+        b"# Karate Club\n1 2\n2 3\n3 5\n",
+        b"action,src,dst\nview,1,2\nview,2,3\nbuy,3,5\n",
+        b"name,src,dst\nann,1,2\nbob,2,3\ncarol,3,5\n",
+    ],
 )
 def test_a_title_is_no_header_and_an_action_no_total(tmp_path: Path, content: bytes) -> None:
-    assert read(tmp_path / "0.txt", content).dst.tolist() == [1, 2, 3]
+    assert read(tmp_path / "0.txt", content).dst.tolist() == [2, 3, 5]
 
 
 @pytest.mark.parametrize(
