@@ -15,6 +15,6 @@ With commas, the comment must still name the columns. Sums under 40 are totals o
 
 The rule for sums under 40 [made an edge of totals](small_totals_with_an_unknown_label_become_an_edge.md), and is undone.
 
-`# buyer,listing` and `# row,col` stay refused, and that is now intended. Nothing in a file tells them from `# receiver,sender`, and the same names are refused as a plain header.
+**Still open.** `# buyer,listing` and `# row,col` stay refused. Nothing in a file tells them from `# receiver,sender`, and the same names are refused as a plain header.
 [One rule](two_names_in_a_comment_pass_for_prose.md) covers all such comments, and the message says that `--no-header` reads the list as it is.
-`test_users_say_what_a_comment_of_two_names_is` replaces the expected failure.
+`test_users_say_what_a_comment_of_two_names_is` shows that way, and `test_a_comment_of_two_names_in_order_stops_no_list` is expected to fail.

@@ -11,4 +11,4 @@ An offset that the operator sets by hand still begins the checks anew, as on a f
 
 **Test.** `test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_right` in `tests/connectors/test_kafka.py`.
 
-**Cost.** Up to 372 characters of metadata with each committed offset, where Kafka allows 4,096 by default. A partition that is forgotten before 0.9.0 has committed for it needs its offset set by hand.
+**Cost.** Up to 372 characters of metadata with each committed offset, where Kafka allows 4,096 by default. A partition that is forgotten before 0.9.0 has committed for it needs its offset set by hand. The tester of this fix met that stop. It stays, since the old offset cannot show the mapping, and the changelog has the step.

@@ -24,5 +24,5 @@
 
 ## In 0.9.0
 
-The code is unchanged, and the refusal is now intended. A frame whose unnamed index has such ids equals one whose index has Unix times, in names, types and values. So whatever reads the one makes the other's old edges new.
-The caller says which it is by dropping or naming the index. `test_users_say_that_an_index_of_large_numbers_has_ids` replaces the expected failure.
+The code is unchanged, and no fix can exist. A frame whose unnamed index has such ids equals one whose index has Unix times, in names, types and values. So whatever reads the one makes the other's old edges new.
+The caller says which it is by dropping or naming the index. `test_users_say_that_an_index_of_large_numbers_has_ids` shows that, and `test_an_unnamed_index_of_large_numbers_has_ids` is expected to fail.

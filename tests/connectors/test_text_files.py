@@ -240,6 +240,11 @@ def test_two_names_with_one_capital_are_not_passed_over(tmp_path: Path) -> None:
         assert read(tmp_path / "0.txt", b"# Receiver sender\n2 1\n").src.tolist() == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="the names may be in either order")
+def test_a_comment_of_two_names_in_order_stops_no_list(tmp_path: Path) -> None:
+    assert read(tmp_path / "0.csv", b"# buyer,listing\n1,2\n3,4\n").dst.tolist() == [2, 4]
+
+
 @pytest.mark.xfail(strict=True, raises=InvalidInput, reason="only its meaning tells what it is")
 @pytest.mark.parametrize(
     "content",
