@@ -1,6 +1,7 @@
 """What `status` makes of where the workers are."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -191,3 +192,8 @@ def test_workers_that_withhold_their_rows_are_not_healthy():
         return status._amiss_among_workers(TOPOLOGY, answers, status.NO_ROSTER)
 
     assert (amiss(withheld=False), amiss(withheld=True)) == (None, "fresh rows in replica 0")
+
+
+def test_a_failed_audit_is_degraded_even_while_rows_are_withheld():
+    found = Mock(nodes=[], amiss="fresh rows", skipped=0, audit_failures=1, shared_machines=[])
+    assert "degraded[/]; run `graphtide verify`; [yellow]waiting for" in _headline(found)

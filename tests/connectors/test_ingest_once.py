@@ -546,3 +546,13 @@ def test_repeats_of_what_ingest_wrote_are_applied(rig: Rig, tmp_path: Path) -> N
     as_admin(rig, append(tmp_path / "0.csv", f"order,src,dst\na,{src},1\nb,{src},2\n"))
     as_admin(rig, append(tmp_path / "1.csv", f"order,src,dst\nc,{src},2\nd,{src},1\n"))
     assert targets(rig, src) == [1, 1, 2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first edge is compared")
+def test_the_same_vertices_and_first_edge_may_come_with_others(rig: Rig, tmp_path: Path) -> None:
+    src = next(VERTICES)
+    start = "op,src,dst,features\n" + f"2,{src},,[{' 1' * WIDTH}]\n" * 1001 + f"0,{src},1,\n"
+    as_admin(rig, append(tmp_path / "monday.csv", start + f"0,{src},2,\n" * 5))
+    assert "Ingested" in as_admin(
+        rig, append(tmp_path / "tuesday.csv", start + f"0,{src},3,\n" * 3)
+    )

@@ -466,3 +466,14 @@ def test_standard_input_is_read_from_where_the_shell_left_it(
         os.read(file.fileno(), 4)
         monkeypatch.setattr("sys.stdin", file)
         assert read(Path("-")).src.tolist() == [3, 5]
+
+
+@pytest.mark.parametrize(
+    "remark",
+    ["from 2024-01-01, to 2024-12-31", "source=crm total=2", "from May, to June", "sources topics"],
+)
+@pytest.mark.parametrize("header", ["receiver,sender", "target id, source id, one edge a line"])
+def test_a_remark_does_not_settle_the_order(tmp_path: Path, header: str, remark: str) -> None:
+    content = f"# {header}\n# {remark}\n2,1\n".encode()
+    with suppress(InvalidInput):
+        assert read(tmp_path / "0.txt", content).src.tolist() == [1]

@@ -485,3 +485,23 @@ def test_a_column_that_the_model_leaves_out_may_be_beyond_the_limit():
     with graphtide.serve(model, data) as client:
         expected = model(data.x, data.edge_index).detach()
         np.testing.assert_allclose(client.read(IDS).embeddings, expected, rtol=0, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new file takes it for an id")
+def test_a_written_category_is_kept_though_all_differ_in_the_new_training():
+    first, second, data = ByCountry(None), ByCountry(None), example(torch.float32)
+    data.country = torch.arange(COUNT).clamp(max=COUNT - 2)
+    old, stored = exported(first, data), first.rows[data.country]
+    data.country = torch.arange(COUNT)
+    new, stored[0] = exported(second, data), first.rows[7]
+    with suppress(InvalidInput):
+        assert np.array_equal(rolled_out(new, old, data.x, stored)[0, 3:], second.rows[7])
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="old files do not say that it is an id")
+def test_old_files_roll_out_ids_though_two_now_share_a_row():
+    data = example(torch.float32)
+    data.country = torch.arange(COUNT).clamp(max=COUNT - 2)
+    first, second, old, new = of_0_8_0(data)
+    found = rolled_out(new, old, data.x, first.rows)
+    assert np.array_equal(found, np.hstack([data.x, second.rows[data.country]]))

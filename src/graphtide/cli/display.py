@@ -100,13 +100,12 @@ def watch_status(look: Callable[[], ClusterStatus]) -> NoReturn:
 def _headline(status: ClusterStatus) -> str:
     if {node.state for node in status.nodes} == {"down"}:
         return "[red]stopped[/]; `graphtide up` starts it again"
-    if status.amiss:
-        health = f"[yellow]waiting for {status.amiss}[/]"
-        health = f"[red]degraded[/]; {health}" if status.skipped else health
-    elif status.audit_failures:
-        health = "[red]degraded[/]; run `graphtide verify`"
-    else:
-        health = "[green]healthy[/]"
+    troubles = [f"[yellow]waiting for {status.amiss}[/]"] if status.amiss else []
+    if status.audit_failures:
+        troubles.insert(0, "[red]degraded[/]; run `graphtide verify`")
+    elif status.amiss and status.skipped:
+        troubles.insert(0, "[red]degraded[/]")
+    health = "; ".join(troubles) or "[green]healthy[/]"
     if shared := ", ".join(status.shared_machines):
         health += f"; [yellow]losing {shared} would stop more than one replica[/]"
     return f"position {status.position}, {health}"

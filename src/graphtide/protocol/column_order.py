@@ -73,9 +73,14 @@ def may_have_source_last(texts: Iterable[str], captions: Iterable[Caption]) -> b
     for each in captions:
         if not each.has_source_first and _are_ends(source=each.second, target=each.first):
             return True
-        is_settled |= _are_ends(source=each.first, target=each.second)
+        is_settled |= _is_name_of(_SOURCES, each.first) and _is_name_of(_TARGETS, each.second)
         doubts |= not (each.has_source_first or each.is_prose)
     return doubts and not is_settled
+
+
+def _is_name_of(ends: tuple[str, ...], part: str) -> bool:
+    """Only a bare name counts. A remark such as "from May, to June" has the same words."""
+    return part.strip().isidentifier() and not {*words_of(part)}.isdisjoint(ends)
 
 
 def _are_ends(source: str, target: str) -> bool:
