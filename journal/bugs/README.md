@@ -4,51 +4,103 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Open, wholly or in part
 
-- [A rollout put a category back if x is not stored (partly open)](rollout_puts_a_category_back_if_x_is_not_stored.md).
-- [A row that an earlier release set aside was taken for added (partly open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
-- [An undirected graph from 0.4.0 still missed reversed removals (partly open)](upgraded_undirected_graph_keeps_removed_edges.md).
 - [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
+- [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
-- [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
-- [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
+- [A rollout of old files undoes a category beside x](rollout_of_old_files_undoes_a_category_beside_x.md).
+- [A rollout undoes a category if no two vertices share one (open)](rollout_undoes_a_category_if_one_training_has_no_shared_row.md).
 - [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
 - [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
-- [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
-- [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
-- [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
-- [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
-- [A row that outlived its vertex was mistaken for another](postgres_orphan_is_mistaken_for_an_equal_row.md).
-- [A row's own delete was refused after an update without its old row](postgres_own_delete_is_refused_after_an_update_without_its_old_row.md).
+- [Two names in a comment passed for prose, and edges were reversed](two_names_in_a_comment_pass_for_prose.md).
 - [A table that is sorted outside pandas gives features to other vertices](sorted_table_gives_features_to_other_vertices.md).
+- [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
+- [An orphan that moved to another partition got its edge back (open)](postgres_orphan_that_changes_partition_gets_its_edge_back.md).
+- [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
+- [An undirected graph from 0.4.0 still missed reversed removals (partly open)](upgraded_undirected_graph_keeps_removed_edges.md).
+- [A row that an earlier release set aside was taken for added (partly open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
+- [A row that outlived its vertex was mistaken for another (partly open)](postgres_orphan_is_mistaken_for_an_equal_row.md).
+- [A plain topic misses an unused date in another language (open)](kafka_plain_topic_misses_a_date_in_another_language.md).
+- [Without TLS, a row that is damaged on its way is believed (open)](damaged_answer_to_a_read_is_believed.md).
+- [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
+- [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
+- [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
 - [Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
+- [Trusting an empty disk does not resume writes (open)](trusted_empty_disk_does_not_resume_writes.md).
 - [A burst of refused writes filled the log's disks for good](refused_writes_fill_the_logs_disks_for_good.md).
 - [A clock that was set right was ignored, and later edges were lost](corrected_clock_stays_wrong_and_drops_edges.md).
+- [Trusting copies that lack batches does not resume writes (a limit)](trusting_short_copies_does_not_resume_writes.md).
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
 - [Additions are refused early while the only replica's worker is away (fixed in part)](known_k27_additions_refused_while_a_worker_is_away.md).
-- [Trusting copies that lack batches does not resume writes (a limit)](trusting_short_copies_does_not_resume_writes.md).
 - [Debezium's edges stopped though nothing was lost (partly open)](debezium_stops_though_nothing_is_lost.md).
-- [One caller's `assuming` starved the other callers of its gateway](assuming_starves_other_callers_of_a_gateway.md).
+- [A harmless update without its old row stops the connector (open)](postgres_stops_at_a_harmless_update_without_its_old_row.md).
+- [The lone tombstone of a real key with a 0 stops Debezium's connector (open)](debezium_lone_tombstone_of_a_real_key_0_stops_it.md).
 - [Roles with few rights stopped the PostgreSQL connector](postgres_roles_of_040_stop_it.md).
+- [After a failover, reads waited for a copy that was resting (fixed in part)](known_k36_losing_one_copy_fails_reads.md).
+- [One overloaded worker gets reads of its relay's whole stretch refused (open)](busy_worker_gets_its_relays_stretch_refused.md).
+- [One caller's `assuming` starved the other callers of its gateway](assuming_starves_other_callers_of_a_gateway.md).
+- [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
+- [`assuming` refuses reads that must scan a giant (open)](assuming_refuses_reads_near_a_giant.md).
+- [`edges` cannot list all the edges of a giant (open)](edges_cannot_list_all_of_a_giant.md).
 - [A file of repeat purchases was refused](repeat_purchases_are_refused.md).
+- [A daily file with the same first edge is taken for a copy (open)](daily_file_with_the_same_first_edge_is_taken_for_a_copy.md).
+- [With old files, a rollout is refused once an id moves to a shared row (open)](old_files_rollout_is_refused_once_an_id_moves_to_a_shared_row.md).
+- [Comments and chance sums stopped ordinary files](comments_and_chance_sums_stop_ordinary_files.md).
+- [Ordinary comments stopped edge lists](ordinary_comments_now_stop_files.md).
 - [Ordinary columns were taken for times](ordinary_columns_are_taken_for_times.md).
 - [A large number in an unused column of an integer `x` is refused](unused_integer_column_stops_the_model.md).
-- [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
-- [A removal that finds nothing is not always counted (open)](missed_removal_is_not_counted.md).
-- [A crowd of admins uses up the proxy's descriptors (open)](admins_overflow_exhausts_the_proxy.md).
-- [Comments and chance sums stopped ordinary files](comments_and_chance_sums_stop_ordinary_files.md).
-- [The lone tombstone of a real key with a 0 stops Debezium's connector (open)](debezium_lone_tombstone_of_a_real_key_0_stops_it.md).
-- [Deleted vertices make a PostgreSQL connector lag](postgres_deleted_vertices_make_the_connector_lag.md).
-- [A new sequencer forgets a crash loop (open)](new_sequencer_forgets_a_crash_loop.md).
 - [A restored cluster at first refuses an automatic pair from after its backup (open)](restored_cluster_refuses_sessions_begun_after_its_backup.md).
+- [A removal that finds nothing is not always counted (open)](missed_removal_is_not_counted.md).
 
 ## Shown to have no fix
 
 - [With `latest`, a self loop that the example lists once is one arc](known_k14_a_loop_that_is_listed_once_is_one_arc.md).
+
+## No bug
+
+- [An empty type of edge is taken for undirected (no bug)](empty_type_of_edge_is_undirected.md).
+
+## Fixed since `ec24e35a`
+
+- [A rollout put a category back if x is not stored](rollout_puts_a_category_back_if_x_is_not_stored.md).
+- [An update without its old row misled the row's delete](postgres_own_delete_is_refused_after_an_update_without_its_old_row.md).
+- [Deleted vertices made a PostgreSQL connector lag](postgres_deleted_vertices_make_the_connector_lag.md).
+- [A crowd of admins used up the proxy's descriptors](admins_overflow_exhausts_the_proxy.md).
+- [A new sequencer forgot a crash loop](new_sequencer_forgets_a_crash_loop.md).
+- [A backup to `s3://` was written to the local disk](backup_to_s3_is_written_to_the_local_disk.md).
+- [A record that was damaged between log nodes was kept as a sound copy](batch_damaged_between_log_nodes_is_kept_as_a_copy.md).
+- [A copy that begins with many vertices doubled its edges](copy_that_begins_with_vertices_doubles_its_edges.md).
+- [A copy with blank lines was applied again](copy_with_blank_lines_is_applied_again.md).
+- [A cut that was damaged on its way lost an acknowledged write](cut_damaged_on_its_way_is_acknowledged.md).
+- [A daily file with the same vertices was taken for a copy](daily_file_with_the_same_vertices_is_taken_for_a_copy.md).
+- [An earlier rollout undid a later one that went back](earlier_rollout_undoes_a_later_rollback.md).
+- [A pattern of features followed each pipe's own order](feature_pattern_follows_each_pipes_order.md).
+- [A partition that was forgotten while it was read lost its trace](forgotten_partition_loses_its_trace_and_is_read_again.md).
+- [A forgotten partition went on without its checks](forgotten_partition_misses_a_second_snapshot.md).
+- [`--graph` loaded a file and its compressed copy](graph_with_a_file_and_its_gzip_doubles_edges.md).
+- [A dead letter that was sent again doubled its other edge](kafka_dead_letter_that_is_sent_again_doubles_its_other_edge.md).
+- [A restored cluster applied half of a dead letter](kafka_restore_applies_half_of_a_listed_dead_letter.md).
+- [A rollout was refused once two ids shared a row](nightly_rollout_is_refused_once_two_ids_share_a_row.md).
+- [An old mark made a later rollout do nothing](old_mark_makes_a_later_rollout_do_nothing.md).
+- [A pair that a cluster refused was applied again by its restore](pair_refused_by_a_cluster_is_applied_again_by_its_restore.md).
+- [`--graph` loaded a recompressed Parquet copy that had a NaN](parquet_copy_with_a_nan_doubles_edges.md).
+- [A log node with an accent in its host's name could not start](plaintext_log_node_with_an_accented_name_cannot_start.md).
+- [A deleted vertex made the connector load all its rows whole](postgres_deleted_vertex_loads_all_its_rows_whole.md).
+- [A new row was taken for a moved orphan, and got no edge](postgres_new_row_is_taken_for_a_moved_orphan.md).
+- [An orphan's left-over listing swallowed a later row's delete](postgres_stale_listing_swallows_a_later_rows_delete.md).
+- [A read token could fetch the hashes of the loaded files](read_token_sees_hashes_of_loaded_files.md).
+- [A restored cluster applied half of a table's dead letter](restore_applies_half_of_a_tables_dead_letter.md).
+- [A rollout that was repeated after `down` and `up` undid writes](rollout_repeated_after_down_and_up_undoes_writes.md).
+- [`rotate-tokens` on Ray left a node running with the old tokens](rotate_tokens_on_ray_leaves_old_nodes_running.md).
+- [A second comment let a reversed header pass](second_comment_lets_a_reversed_header_pass.md).
+- [Small totals with an unknown label became an edge](small_totals_with_an_unknown_label_become_an_edge.md).
+- [`status` did not say `degraded` while replicas disagreed](status_does_not_say_degraded_while_replicas_disagree.md).
+- [`status --json` was healthy while no worker gave rows](status_is_healthy_while_all_rows_are_withheld.md).
+- [Two pipes of one `ingest` doubled an undirected list](two_pipes_list_each_edge_both_ways.md).
 
 ## Fixed since `a28b2471`
 
@@ -209,7 +261,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A full worker refused additions and kept its caches](known_k25_full_worker_keeps_its_caches.md).
 - [Losing a connector's disk cost the whole graph](known_k30_lost_state_forces_a_rebuild.md).
 - [A paused gateway closed connections without answering their requests](known_k31_paused_gateway_closes_connections.md).
-- [After a failover, reads waited for a copy that was resting (fixed, with a limit)](known_k36_losing_one_copy_fails_reads.md).
 - [A new client's first rows were marked in a healthy cluster](known_k39_new_clients_rows_are_marked.md).
 - [A dead letter was applied after all](known_k42_dead_letter_is_applied_after_all.md).
 - [A forked child's first reads were marked](known_k43_forked_childs_rows_are_marked.md).

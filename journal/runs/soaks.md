@@ -1,6 +1,6 @@
 # Soaks
 
-Every hour of `graphtide-lab soak` up to `7adf3aaf`, the last commit of 0.1.0. [The manual](../../docs/soak.md) describes the faults and the limits.
+Every hour of `graphtide-lab soak` up to `7adf3aaf`, the last commit of 0.1.0, and [two half hours of 0.9.0](#whole-copies). [The manual](../../docs/soak.md) describes the faults and the limits.
 
 The first two sections are about `86ecb11` and earlier, whose rated load was 200,000 updates a second. The threaded worker has had [four runs](#the-threaded-worker). None gave a wrong answer, and none met every condition.
 
@@ -85,3 +85,18 @@ At `821b3bc3` it ran in such a namespace with a reaper, while other tests took t
 - Memory, disks, descriptors and threads met their limits, and `status` became healthy in every minute.
 - After four faults, reads were stale or writes refused 31 to 48 s later, against a limit of 30. In the three worst, the cluster had recovered and then stalled again, with no new fault.
   All four came while the machine was busiest. We suspect the shared disk, but have not shown it.
+
+## Whole copies
+
+Two runs of `graphtide-lab soak --shares 2 --workers 1 --replicas 2 --cores 1 --read-rate 20k --faults 30`, on an AMD EPYC whose other cores ran tests. The folders were on a tmpfs, so syncs were free. Both held, with no wrong row, no failed or stale read, and no refused write.
+
+| | `f0b5b5f2`, before the fixes to the log | `f30b7ca1` |
+|---|---|---|
+| further options | `--scale 0.25 --rate 10k --seed 1917395543` | `--scale 0.5 --rate 20k --seed 3487681917` |
+| cores | 4, shared with the load | 4, and 2 for the load |
+| rows checked, live and at the end | 40,385 and 238,938 | 35,576 and 388,938 |
+| acknowledgement, p99 and longest, ms | 41 and 1,462 | 31 and 1,398 |
+| memory nearest to its limit, MiB | a store: from 138 to 195, of 220 | a store: from 130 to 174, of 193 |
+| disk nearest to its limit, MiB | from 59 to 64, of 112 | from 82 to 86, of 133 |
+
+**The stores' memory did grow,** within the rule. From the first minute to the last, log-0's went from 122 to 195 MiB in one run, and from 130 to 204 in the other. It rose mostly in steps of 8 MiB, which is a snapshot's part, and ever more seldom. We suspect that glibc keeps such parts for each thread, which would end. Half an hour does not show that it does.
