@@ -66,13 +66,13 @@ That rig is on `127.0.0.1`. So it shows neither 0.8.0's forwarder nor the new TL
 
 ## The final check
 
-It was made at `f30b7ca1`. Two small fixes followed, to the first line of `status` and to comments above edge lists. Their scripts, and the twelve of files, were run again and pass.
+It was made at `f30b7ca1`. Two small fixes followed, to the first line of `status` and to comments above edge lists. Their scripts, and the twelve of files, were run again and pass. The rule for comments was then narrowed once more, with only the suite to check it.
 
 | | |
 |---|---|
 | [The record](runs/promises-of-0.9.0.md) | 46 faults and commands, 46,319 batches and 2,827,959 rows. None was lost, doubled or wrong. With [the checks of 0.8.0](runs/promises-of-0.8.0.md), 116 of the 268 promises were touched, many only in part. |
 | [The soak](runs/soaks.md#whole-copies) | Two whole copies held for 30 minutes and 30 faults, at a small size. The stores' memory grew, within the soak's rule. |
-| The 77 reproductions of 0.4.0's bugs | All pass. Eight of the connectors' scripts need the `[debezium]` section that the changelog asks for, and were run with it; nobody else has checked that port. K7's script was run as it is. With the section it reproduces, since the mapping then states what its records contradict. The five of the record ran on `ddf0bdc3`, which has the same core. |
+| The 77 reproductions of 0.4.0's bugs | All pass. Eight of the connectors' scripts need the `[debezium]` section that the changelog asks for, and were run with it. A reader found that each can still fail, though six accept any stop after their control. K7's script was run as it is. With the section it reproduces, since the mapping then states what its records contradict. The five of the record ran on `ddf0bdc3`, which has the same core. |
 | Old clusters and backups | Twelve releases, with log formats 1, 2 and 4 to 13, each made a cluster and a backup, with the types, times and connectors that it has. None of 486,200 rows was wrong. Two cases first stopped, since the changelog named the wrong commit for backups that need `--unchecked`. It is mended. Debezium, real clocks and old fleets were not covered. |
 | The README in a fresh clone | `make demo` ended with every answer right, in 137 s on four cores. `make test` runs the README's examples. |
 
@@ -86,7 +86,7 @@ The tester of each part's fixes read its changed tests. No limit, timing or seed
 | connectors | As strict, or stricter. The test of a forgotten partition no longer reached its stale offset. It now commits a real earlier bookmark. |
 | files | **One passing case had been dropped, and two expected failures had been turned into tests of the refusal.** All three are expected failures again, and in the README. |
 | rollouts | As strict, or stricter, with two exceptions. A file of 0.7.0 that had to roll out must now be refused, as the changelog says. An expected failure that wanted a written category's new row was replaced by a test that wants a refusal. |
-| all changes "after their tester" | No limit, timing or seed changed. Two passing tests became expected failures when their fixes were undone. `ann`, `bob` and `carol` above a chance sum passed in 0.8.0, and is now an expected failure. The tests that came with the very last two fixes are only additions, and nobody else has read them. |
+| all changes "after their tester" | No limit, timing or seed changed. Two passing tests became expected failures when their fixes were undone. `ann`, `bob` and `carol` above a chance sum passed in 0.8.0, and is now an expected failure. The tests that came with the very last two fixes are only additions. |
 
 A reader of 0.8.0's last changes had found six tests weaker in part. Those of an uninterrupted rollout, Ray's 20 s, split vertices and `ingest` are restored. `test_shutdown.py` keeps its lease of 15 s, and now asserts the wait.
 `test_outage_room.py` still passes on an easier workload than at first, whose worst case is K27's expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** A line such as SNAP's `# FromNodeId ToNodeId` shows that the other comments are no headers. [The new rule](two_names_in_a_comment_pass_for_prose.md) took any words that began like those for such a line.
 
-**Fix.** Only two bare names count, each with a whole word for its end.
+**Fix.** Only two bare names count, each with a whole word for its end, and no other but such as `node` and `id`. A first version took that word anywhere in a name, and its reader showed that `# data_source,target_year` then reversed edges.
 
 **Test.** `test_a_remark_does_not_settle_the_order` in `tests/connectors/test_text_files.py`.
 

@@ -470,7 +470,16 @@ def test_standard_input_is_read_from_where_the_shell_left_it(
 
 @pytest.mark.parametrize(
     "remark",
-    ["from 2024-01-01, to 2024-12-31", "source=crm total=2", "from May, to June", "sources topics"],
+    [
+        "from 2024-01-01, to 2024-12-31",
+        "source=crm total=2",
+        "from May, to June",
+        "sources topics",
+        "data_source,target_year",
+        "source,time_to_live",
+        "valid_from,valid_to",
+        "from_date,to_date",
+    ],
 )
 @pytest.mark.parametrize("header", ["receiver,sender", "target id, source id, one edge a line"])
 def test_a_remark_does_not_settle_the_order(tmp_path: Path, header: str, remark: str) -> None:

@@ -14,6 +14,7 @@ from graphtide.protocol.change_markers import words_of
 _SURELY_SOURCE = re.compile(r"\W*(from|src|source)", re.I)
 _SOURCES = ("from", "src", "source", "origin", "quelle")
 _TARGETS = ("to", "dst", "dest", "destination", "target", "tgt", "sink", "ziel")
+_OF_A_VERTEX = ("id", "n", "node", "vertex")  # as in FromNodeId and SrcNId
 _OF_COLUMNS = re.compile(
     r"((?<![a-z])|(?-i:(?=[A-Z][a-z])))"  # the start of a word, also in DataFormat
     r"(col(s|umn|name|(?![a-z]))|field|format|header|line|row|edge|order|schema)",
@@ -79,8 +80,9 @@ def may_have_source_last(texts: Iterable[str], captions: Iterable[Caption]) -> b
 
 
 def _is_name_of(ends: tuple[str, ...], part: str) -> bool:
-    """Only a bare name counts. A remark such as "from May, to June" has the same words."""
-    return part.strip().isidentifier() and not {*words_of(part)}.isdisjoint(ends)
+    """Only a bare name counts. Remarks and other columns, such as from_date, have those words."""
+    words = [each for each in words_of(part) if each not in _OF_A_VERTEX]
+    return part.strip().isidentifier() and len(words) == 1 and words[0] in ends
 
 
 def _are_ends(source: str, target: str) -> bool:
