@@ -9,12 +9,12 @@ import msgspec
 
 from graphtide.protocol.errors import Error
 
-LOG_FORMAT = 14  # what the log keeps or carries: cuts, checkpoints, registry, requests, statuses
+LOG_FORMAT = 15  # what the log keeps or carries: cuts, checkpoints, registry, requests, statuses
 OLDEST_LOG_FORMAT = 1  # that a sequencer can upgrade
-PEER_FORMAT = 17  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
+PEER_FORMAT = 18  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
 # The files in the folder of a cluster that `up` started. It rises with the two above, since by it
 # alone does `up` know that the nodes which are running are of another release.
-FOLDER_FORMAT = 13
+FOLDER_FORMAT = 14
 OLDEST_FOLDER_FORMAT = 1  # that `up` can upgrade
 
 _FIRST_MSGPACK_CONTAINER = 0x80  # every byte below it is a whole integer
