@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
+from graphtide.connectors.files import open_input
 from graphtide.connectors.replay.events import merged
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
@@ -388,39 +388,6 @@ def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:
         read(tmp_path / "0.parquet", b"")
 
 
-def test_files_that_together_list_undirected_edges_both_ways_are_refused(tmp_path: Path) -> None:
-    schema = SCHEMA._replace(undirected_kinds=tuple(range(KINDS)))
-    forth, back = tmp_path / "forth.jsonl", tmp_path / "back.csv"
-    forth.write_bytes(LINES)
-    back.write_text("2,1\n4,3\n")
-    refuse_mirrored([forth], schema)
-    refuse_mirrored([forth, back], SCHEMA)
-    with pytest.raises(InvalidInput, match="listed both ways"):
-        refuse_mirrored([forth, back], schema)
-    back.write_text("2,1\n4,3\n5,6\n")
-    with pytest.raises(InvalidInput, match="most edges are listed both ways"):
-        refuse_mirrored([forth, back], schema)
-    back.write_text("op,src,dst\n0,2,1\n0,4,3\n")
-    refuse_mirrored([forth, back], schema)
-
-
-def test_a_vertex_among_json_lines_does_not_hide_edges_both_ways(tmp_path: Path) -> None:
-    vertex = b'{"op": "set_features", "src": 1, "features": [1, 2]}\n'
-    (path := tmp_path / "graph.jsonl").write_bytes(vertex + b'{"src":1,"dst":2}\n{"src":2,"dst":1}')
-    with pytest.raises(InvalidInput, match="listed both ways"):
-        refuse_mirrored([path], SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
-
-
-def test_a_piped_list_is_checked_for_edges_both_ways_and_can_still_be_read() -> None:
-    reading, writing = os.pipe()
-    os.write(writing, b"1 2\n2 1\n")
-    os.close(writing)
-    with os.fdopen(reading), open_input(Path(f"/dev/fd/{reading}")) as source:
-        with pytest.raises(InvalidInput, match="listed both ways"):
-            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))), {})
-        assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 2]
-
-
 @pytest.mark.parametrize("op", ["", "add_edge"])
 def test_replay_judges_a_pipe_together_with_its_files(tmp_path: Path, op: str) -> None:
     def edge(src: int, dst: int) -> bytes:
@@ -444,18 +411,6 @@ def test_replay_gives_a_pattern_the_same_columns_in_every_pipe() -> None:
     with piped(texts[0]) as first, piped(texts[1]) as second:
         events = Batches.join(list(merged([first, second], SCHEMA, choices)))
     assert events.updates.features.tolist() == [[1, 2], [1, 2]]
-
-
-def test_piped_json_lines_that_come_at_once_are_checked_for_edges_both_ways() -> None:
-    reading, writing = os.pipe()
-    os.write(writing, LINES + b'{"src": 2, "dst": 1}\n{"src": 4, "dst": 3}\n')
-    os.close(writing)
-    with os.fdopen(reading), open_input(Path(f"/dev/fd/{reading}")) as source:
-        while not source.is_ended:
-            source.fill(10)
-        with pytest.raises(InvalidInput, match="listed both ways"):
-            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))), {})
-        assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 3, 2, 4]
 
 
 def test_standard_input_is_read_from_where_the_shell_left_it(

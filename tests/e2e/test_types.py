@@ -237,9 +237,6 @@ def test_ingest_and_dump(rig: TypedRig, tmp_path: Path) -> None:
     write_batch(tmp_path, "part", check(updates, rig.client.schema), rig.client.schema)
     succeed(start("ingest", "--dir", rig.folder, *tmp_path.glob("*/*/part.parquet")))
     rig.note_unnumbered(updates)
-    [buys] = tmp_path.glob("edges/*buys*/part.parquet")
-    pq.write_table(pq.read_table(buys)[1:], again := buys.with_name("again.parquet"))
-    assert "the graph already has" in refusal("ingest", "--dir", rig.folder, again)
     rig.check_all_is_there()
     for words, types in (([], {"buyer", "listing"}), (["--type=buyer"], {"buyer"})):
         succeed(start("dump", "--dir", rig.folder, tmp_path / "dump", *words))

@@ -5,8 +5,7 @@ import logging
 import re
 import signal
 import time
-from contextlib import AsyncExitStack
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -23,8 +22,7 @@ from graphtide.protocol.tokens import Role
 
 if TYPE_CHECKING:
     from graphtide.cluster.bootstrap import Report
-    from graphtide.connectors.ingest import Ingester
-    from graphtide.connectors.stored_edges import StoredEdges
+    from graphtide.connectors.ingest_files import Declarations
 
 PLAIN_PROGRESS_S = 10.0
 
@@ -82,6 +80,23 @@ Header = Annotated[
 Writer = Annotated[
     str | None, typer.Option(help="A name to resume by: needed for a pipe, or on another machine.")
 ]
+Finished = Annotated[
+    bool,
+    typer.Option("--finished", help="The inputs will not grow: a last line needs no line end."),
+]
+ListedOnce = Annotated[
+    bool,
+    typer.Option("--listed-once", help="Each row is an undirected edge of its own, not a reverse."),
+]
+Set = Annotated[
+    bool, typer.Option("--set", help="Leave exactly one copy of each edge, instead of adding one.")
+]
+AcceptGrownLine = Annotated[
+    bool,
+    typer.Option(
+        "--accept-grown-line", help="Go on, though a last line has grown since it was applied."
+    ),
+]
 
 
 def ingest(
@@ -93,6 +108,10 @@ def ingest(
     columns: Columns = None,
     ignored: Ignored = None,
     header: Header = None,
+    sets: Set = False,
+    finished: Finished = False,
+    listed_once: ListedOnce = False,
+    accept_grown_line: AcceptGrownLine = False,
     follow: Follow = None,
     dead_letter: DeadLetter = None,
     metrics: Metrics = None,
@@ -112,6 +131,10 @@ def ingest(
         raise typer.BadParameter("give either some files or --follow")
     if follow and writer:
         raise typer.BadParameter("with --follow, the name is the mapping's topic or slot")
+    if follow and (sets or finished or listed_once or accept_grown_line):
+        raise typer.BadParameter(
+            "--set, --finished, --listed-once and --accept-grown-line go with files"
+        )
     if files and (dead_letter or metrics or state or tables):
         raise typer.BadParameter("--tables, --dead-letter, --metrics and --state go with --follow")
     if tables and not re.fullmatch(NAME_PATTERN, tables):
@@ -125,7 +148,10 @@ def ingest(
     if follow:
         _follow(cluster, follow, batch_rows, rate, dead_letter, metrics, state, tables)
     elif files:
-        _ingest_files(cluster, files, choices, writer, batch_rows, rate)
+        from graphtide.connectors.ingest_files import Declarations
+
+        declared = Declarations(choices, writer, finished, listed_once)
+        _ingest_files(cluster, files, declared, batch_rows, rate, sets, accept_grown_line)
 
 
 def column_choices(
@@ -174,33 +200,37 @@ def _follow(
 def _ingest_files(
     cluster: Access,
     files: list[Path],
-    choices: ColumnChoices,
-    writer: str | None,
+    declared: "Declarations",
     batch_rows: int,
     rate: float | None,
+    sets: bool,
+    accepts_grown_line: bool,
 ) -> None:
     from graphtide.cli.display import progress_bar
-    from graphtide.connectors.files import bounded_memory
+    from graphtide.connectors.files import InputBuffer, bounded_memory
     from graphtide.connectors.ingest import Ingester, Tally, with_served_tables
-    from graphtide.connectors.stored_edges import StoredEdges
+    from graphtide.connectors.ingest_files import FileIngest
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
 
     async def run(report: "Report") -> Tally:
-        async with shared.connected(cluster, Role.WRITE) as connection, AsyncExitStack() as stack:
+        def on_progress(source: InputBuffer) -> None:
+            printer.show(source.name, source.use())
+            rows, speed = tally.earlier_rows + tally.rows, tally.rows / (time.monotonic() - began_s)
+            report(f"{source.name}: {rows:,} rows in all, {speed:,.0f}/s", source.fraction())
+
+        async with shared.connected(cluster, Role.WRITE) as connection:
             schema = (await read_description(Registry(connection))).schema
             schema = await with_served_tables(connection, schema)
-            stored = StoredEdges(cluster, connection, schema, stack)
-            ingester = Ingester(connection, schema, batch_rows, rate, stored)
-            await _ingest_all(ingester, stored, files, choices, writer, report)
-            return ingester.tally
+            ingester = Ingester(connection, schema, batch_rows, rate, sets, accepts_grown_line)
+            tally, printer, began_s = ingester.tally, UsePrinter(), time.monotonic()
+            await FileIngest(ingester, declared, on_progress).apply(files)
+            return tally
 
     with progress_bar("connecting", PLAIN_PROGRESS_S) as report, bounded_memory():
         tally = asyncio.run(run(report))
     earlier = f", after {tally.earlier_rows:,} from before" if tally.earlier_rows else ""
     typer.echo(f"Ingested {tally.rows:,} rows{earlier}, up to position {tally.position}.")
-    if tally.false_rows:
-        raise typer.Exit(1)
 
 
 def dump(
@@ -256,62 +286,3 @@ def backup(
     with progress_bar("backing up", PLAIN_PROGRESS_S) as report:
         manifest = asyncio.run(run(report))
     typer.echo(f"Wrote the graph at position {manifest.position} to {target}.")
-
-
-def _input_name(path: Path, writer: str | None) -> str | None:
-    """What the cluster knows an input by. Nothing tells one unnamed pipe from another."""
-    if writer is not None:
-        return f"{writer}\0{path}"
-    return str(path.resolve()) if path.is_file() else None
-
-
-async def _ingest_all(
-    ingester: "Ingester",
-    stored: "StoredEdges",
-    files: list[Path],
-    choices: ColumnChoices,
-    writer: str | None,
-    report: "Report",
-) -> None:
-    from graphtide.connectors.copies import refuse_copy, refuse_loaded
-    from graphtide.connectors.files import (
-        choices_after,
-        open_input,
-        refuse_mirrored,
-        settled_choices,
-    )
-    from graphtide.connectors.growing import files_being_written, finished_bytes
-    from graphtide.connectors.ingest import writer_name
-    from graphtide.log.registry import Registry
-    from graphtide.metadata.loaded_files import read_loaded
-
-    schema = ingester.schema
-    choices = await asyncio.to_thread(settled_choices, files, schema, choices.for_schema(schema))
-    ingester.balances = await asyncio.to_thread(refuse_mirrored, files, schema, choices)
-    loaded = await read_loaded(Registry(ingester.log))
-    written = cache(files_being_written)
-    began_s, printer = time.monotonic(), UsePrinter()
-
-    def on_progress() -> None:
-        printer.show(source.name, use)
-        tally = ingester.tally
-        rate = tally.rows / (time.monotonic() - began_s)
-        activity = f"{source.name}: {tally.earlier_rows + tally.rows:,} rows in all, {rate:,.0f}/s"
-        report(activity, source.fraction())
-
-    for path in files:
-        with open_input(path, choices) as source:
-            use = source.use()
-            if not path.is_file():
-                await ingester.refuse_mirrored_pipe(source)
-            name = _input_name(path, writer)
-            is_meant = writer is not None  # even if it is a copy
-            with finished_bytes(path, source, written) as size_bytes:
-                finished = source if size_bytes is None else source.cut_at(size_bytes)
-                if not is_meant and not (name and await ingester.has_begun(writer_name(name))):
-                    await refuse_loaded(finished, loaded, stored, schema)
-                if name and path.is_file():
-                    await refuse_copy(ingester, path, name, choices, is_meant, size_bytes)
-                await ingester.ingest(finished, name, on_progress)
-            if not path.is_file():
-                choices = choices_after(source)

@@ -48,6 +48,8 @@ def replay(
     columns: bulk.Columns = None,
     ignored: bulk.Ignored = None,
     header: bulk.Header = None,
+    finished: bulk.Finished = False,
+    listed_once: bulk.ListedOnce = False,
     cores: Annotated[int | None, typer.Option(min=1, help="By default, all.")] = None,
     feature_limit: shared.FeatureLimit = None,
 ) -> None:
@@ -69,7 +71,8 @@ def replay(
     bulk.require_parquet_name(target, "the output")
     choices = bulk.column_choices(columns or [], ignored or [], header, has_moments=True)
     events = _as_typed(events + more_events, context.meta[_WORDS])
-    inputs, began_s = command.Inputs(graph, events, queries, choices), time.monotonic()
+    inputs = command.Inputs(graph, events, queries, choices, finished, listed_once)
+    began_s = time.monotonic()
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
         content = checked_model(model, graph, feature_limit, is_replayed=True)
         loaded = load_model(content, feature_limit)

@@ -27,7 +27,6 @@ import xxhash
 
 from graphtide.connectors.files import InputBuffer, open_input, scanned
 from graphtide.connectors.ingest import Ingester, writer_name
-from graphtide.connectors.stored_edges import StoredEdges
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
 from graphtide.metadata.loaded_files import MOST_ROWS, Beginning
@@ -88,10 +87,8 @@ async def refuse_copy(
         await _take_alias(log, late, writer)
 
 
-async def refuse_loaded(
-    source: InputBuffer, loaded: Collection[Beginning], stored: StoredEdges, schema: Schema
-) -> None:
-    """Raise `InvalidInput` if the input begins with rows that the graph got in another way."""
+async def refuse_loaded(source: InputBuffer, loaded: Collection[Beginning], schema: Schema) -> None:
+    """Raise `InvalidInput` if the input begins with the rows of a file that `--graph` loaded."""
     if not (batch := await asyncio.to_thread(_first_updates, source, MOST_ROWS, schema)):
         return
     held = len(batch.op)
@@ -100,10 +97,8 @@ async def refuse_loaded(
             raise InvalidInput(
                 f"{source.name} begins with the same {rows:,} edges as a file of the graph "
                 "that this cluster was loaded from. To add them again, ingest it by itself "
-                "with a --writer"
+                "with a --writer. To leave one copy of each, give --set"
             )
-    if not source.is_streamed or held == MOST_ROWS:  # a live stream is like a client's writes
-        await stored.refuse_again(source.name, batch)
 
 
 def _first_updates(source: InputBuffer, most: int, schema: Schema) -> Batch | None:

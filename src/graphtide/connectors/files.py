@@ -24,7 +24,6 @@ import pyarrow as pa
 
 from graphtide.cluster.graph_files import is_literal, require_conventions
 from graphtide.cluster.graph_folder import refuse_managed
-from graphtide.cluster.loading import mirrors
 from graphtide.connectors.folder_columns import FolderColumns
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Bools, Int64s
@@ -71,6 +70,10 @@ class InputBuffer(Protocol):
     choices: ColumnChoices  # for the other inputs of its data set
     is_streamed: bool  # its rows are sent as they come, before the later ones can be looked at
     unended_bytes: int  # the size of a text table whose last line has no end, and otherwise 0
+    ended_bytes: int  # its size without that line
+
+    def whole(self) -> "InputBuffer | None":
+        """Another reader of all its rows, before any is dropped. None if it stays streamed."""
 
     def cut_at(self, size_bytes: int) -> "InputBuffer":
         """From its start again, as it was when it had that size. Raises `InvalidInput`."""
@@ -101,17 +104,22 @@ class InputBuffer(Protocol):
 def open_input(
     path: Path, choices: ColumnChoices = NO_CHOICES, size_bytes: int | None = None
 ) -> Iterator[InputBuffer]:
-    """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
+    """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read.
+
+    Of a text file, only the first `size_bytes` are read.
+    """
     name = _PIPE_NAME if path == STANDARD_INPUT else str(path)
     if path.is_dir():
         raise InvalidInput(f"{name} is a folder: name its files, such as {path / '*.parquet'}")
     with ExitStack() as stack:
         with _reading(name), _naming(name):
-            found = _opened(name, path, choices, stack)
-        yield found if size_bytes is None else found.cut_at(size_bytes)
+            found = _opened(name, path, choices, size_bytes, stack)
+        yield found
 
 
-def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> InputBuffer:
+def _opened(
+    name: str, path: Path, choices: ColumnChoices, most_bytes: int | None, stack: ExitStack
+) -> InputBuffer:
     file = stack.enter_context(sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb"))
     head, folder = (
         _read_head(file),
@@ -119,7 +127,7 @@ def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> 
     )
     if path.suffix.lower() == ".parquet" and not head:
         raise InvalidInput("it is empty, which no Parquet file is: export it again")
-    if is_json(head, path):
+    if is_json(head, path) and most_bytes is None:
         size_bytes = os.fstat(file.fileno()).st_size if file.seekable() else 0
         read, is_ready = partial(os.read, file.fileno()), partial(readable, [file.fileno()])
         return _JsonLines(
@@ -137,12 +145,12 @@ def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> 
     if head == MAGIC:
         return _Table(name, ParquetTable(pa.PythonFile(file, mode="r"), folder.choices), folder)
     again = Path(f"/dev/fd/{file.fileno()}")  # for Arrow to open, though it may have no name
-    unpacked = stack.enter_context(text_tables.open_bytes(again))
+    plain_bytes = most_bytes if is_json(head, path) else 0
+    unpacked = stack.enter_context(text_tables.open_bytes(again, most_bytes))
     if is_json(head := unpacked.read(len(MAGIC)), path):
-        return _JsonLines(
-            name, _Bytes(head, unpacked.read, lambda _: True, 0), folder, not path.is_file()
-        )
-    return _Table(name, TextTable(again, folder.choices), folder)
+        lines = _Bytes(head, unpacked.read, lambda _: True, plain_bytes or 0)
+        return _JsonLines(name, lines, folder, not path.is_file())
+    return _Table(name, TextTable(again, folder.choices, most_bytes), folder)
 
 
 def is_json(head: bytes, path: Path) -> bool:
@@ -166,67 +174,18 @@ def choices_after(source: InputBuffer) -> ColumnChoices:
     return source.choices._replace(given_elsewhere=())
 
 
-def refuse_mirrored(
-    paths: Iterable[Path], schema: Schema, choices: ColumnChoices = NO_CHOICES
-) -> mirrors.Balances:
-    """Raise `InvalidInput` if these files together list an undirected relation both ways.
-
-    `--graph` folds such a list. Here a row is applied before the next file is seen, and a later
-    run must give the same updates, so we only refuse.
-    """
-    balances: mirrors.Balances = {}
-    for path in filter(Path.is_file, paths if schema.undirected_kinds else ()):
-        with suppress(InvalidInput), open_input(path, choices) as source:
-            balances = mirrors.total(balances, _balances(source, schema))
-    refuse_balanced(balances, schema)
-    return balances
-
-
-def refuse_mirrored_pipe(
-    source: InputBuffer, schema: Schema, others: mirrors.Balances
-) -> mirrors.Balances:
-    """Likewise for a pipe and the `others`, unless it `is_streamed` even after this."""
-    own: mirrors.Balances = {}
-    if schema.undirected_kinds and isinstance(source, _Table):
-        own = _balances(_Table(source.name, source.file, source.folder), schema)
-    elif schema.undirected_kinds and isinstance(source, _JsonLines) and (whole := source.whole()):
-        own = _balances(whole, schema)
-    refuse_balanced(own, schema, others)
-    return mirrors.total(own, others)
-
-
-def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
-    balances: mirrors.Balances = {}
-    for batch in () if source.is_literal else scanned(source, schema):
-        if source.is_literal:
-            break
-        balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
-    return {} if source.is_literal else balances
+def read_batches(source: InputBuffer, schema: Schema) -> Iterator[Batch]:
+    """All of them. Raises `InvalidInput`."""
+    while source.fill(_SCANNED_ROWS) or not source.is_ended:
+        if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
+            yield source.peek(rows, schema)
+            source.drop(rows)
 
 
 def scanned(source: InputBuffer, schema: Schema) -> Iterator[Batch]:
     """Its batches, up to one with a bad row. That is reported in its turn."""
     with suppress(InvalidInput):
-        while source.fill(_SCANNED_ROWS) or not source.is_ended:
-            if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
-                yield source.peek(rows, schema)
-                source.drop(rows)
-
-
-def refuse_balanced(
-    balances: mirrors.Balances, schema: Schema, others: mirrors.Balances | None = None
-) -> None:
-    """Of an input by itself, and together with the `others` of its command."""
-    if balances and others:
-        refuse_balanced(mirrors.total(balances, others), schema)
-    if reason := mirrors.doubt_about(balances, schema):
-        raise InvalidInput(reason)
-    for relation in mirrors.mirrored(balances):
-        raise InvalidInput(
-            f"all {mirrors.relation_name(relation, schema)} are listed both ways, but the model's "
-            "are undirected, so each would count twice. Keep only the rows with src <= dst, or "
-            "load them with `up --graph`. If each row is an edge of its own, give it an op"
-        )
+        yield from read_batches(source, schema)
 
 
 def bounded_memory() -> AbstractContextManager[None]:
@@ -265,6 +224,7 @@ class _Table:
         self.is_literal = is_literal(file.columns)
         self.is_streamed = False
         self.unended_bytes = file.unended_bytes if isinstance(file, TextTable) else 0
+        self.ended_bytes = file.ended_bytes if isinstance(file, TextTable) else 0
         columns = file.columns.names
         if "dst" in columns and "src" not in columns and "src" in folder.cells:
             raise InvalidInput("it is partitioned by src: keep that column in the file")
@@ -279,6 +239,9 @@ class _Table:
 
     def use(self) -> ColumnUse | None:
         return self.folder.beside(self.file.use)
+
+    def whole(self) -> InputBuffer:
+        return _Table(self.name, self.file, self.folder)
 
     def cut_at(self, size_bytes: int) -> InputBuffer:
         with _reading(self.name), _naming(self.name):
@@ -366,7 +329,7 @@ class _JsonLines:
         self.is_ended = False
         self.is_literal = False  # until an edge's line has an op, as every vertex's must
         self.is_streamed = is_piped
-        self.unended_bytes = 0  # half an object is never valid
+        self.unended_bytes = self.ended_bytes = 0  # half an object is never valid
         self._source, self._folder, self.choices = source, folder, folder.choices
         self._read_bytes = self._held_bytes = len(source.head)
         text_tables.refuse_unreadable(source.head)

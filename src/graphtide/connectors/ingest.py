@@ -2,15 +2,14 @@
 
 A batch's sequence is its first row, plus one for each batch that was abandoned. Whoever finds an
 input's bookmark sees to the batch that it names, once it has checked that its input is the same up
-to there. A batch that turns out too large is replaced by its first rows. A last line that was
-applied without its end, and has grown since, is replaced by a batch of its own.
+to there. A batch that turns out too large is replaced by its first rows. Nothing that was applied
+is ever undone.
 """
 
 import asyncio
 import contextlib
-import logging
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -18,9 +17,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from graphtide.cluster.loading import mirrors
 from graphtide.connectors.exactly_once import (
-    RETRY_PAUSE_S,
     SMALL_BATCH_ROWS,
     BookmarkedWriter,
     Overtaken,
@@ -28,49 +25,42 @@ from graphtide.connectors.exactly_once import (
     TooLarge,
     share_of,
 )
-from graphtide.connectors.files import InputBuffer, refuse_balanced, refuse_mirrored_pipe
-from graphtide.connectors.growing import (
-    ends_in_a_removal,
-    leaves_a_trace,
-    needs_a_note,
-    trace_of,
-    undoing,
-    with_last_time,
-)
+from graphtide.connectors.files import InputBuffer
+from graphtide.connectors.listing import has_bare_edges
 from graphtide.connectors.prefixes import Prefix
-from graphtide.connectors.stored_edges import StoredEdges
 from graphtide.log.connection import Log
-from graphtide.log.messages import Enquiry
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
-from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import MAX_TYPED_ID, Schema
 from graphtide.protocol.table_names import KnownTables
 from graphtide.protocol.times import NO_TIME, too_far_ahead
-from graphtide.protocol.updates import Batch, Op, concatenated, encode, most_updates, take
+from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges, encode, most_updates
 
-logger = logging.getLogger(__name__)
+
+class Differs(InvalidInput):
+    """An input does not begin with the rows that were sent under its name."""
 
 
 class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last batch that may have been sent."""
 
-    # 2 once a batch is abandoned, and 3 if this one mends a row. Older releases would miss that.
+    # 2 once a batch is abandoned, and 3 if it has `mends_bytes`. Older releases would miss that.
     format: Literal[1, 2, 3]
     first_row: int
     rows: int  # 0 if no batch has been sent
     checksum: int  # of all updates up to the batch's end
     run: str = ""  # of the process that has taken it over, until its first batch
-    abandoned: int = 0  # or mended batches, so far
+    abandoned: int = 0  # batches so far, and rows that were sent again since they had grown
     unended_bytes: int = 0  # the size of the file, if its last line had no end
-    mends_bytes: int = 0  # if the batch first undoes half of its row, the file's size then
-    unended_time: int = NO_TIME  # that the edge of a line without an end was given, if it had none
-    mends_time: int = NO_TIME  # likewise, of the half that is undone
-    finds: bool | None = None  # whether a removal without a line end finds its edge, if known
-    puts_back: bool = False  # whether the half that is undone did
+    # Only releases up to 0.9.0 set these five. Their batch could first undo half of its row.
+    mends_bytes: int = 0  # if it does, the size of the file that ended in that half
+    unended_time: int = NO_TIME
+    mends_time: int = NO_TIME
+    finds: bool | None = None
+    puts_back: bool = False
     trail: bytes = b""  # of all updates up to the batch's end, as in `Prefix`. Empty before 0.8.0
 
     @property
@@ -92,7 +82,6 @@ class _Reading:
         self.source = source
         self.schema = schema
         self.taken = Prefix.empty(schema)
-        self.balances: mirrors.Balances = {}  # of a stream's rows so far
 
     async def gather(self, least: int, most: int) -> int:
         """How many rows to take next. Fewer than `least` only at the end of the input."""
@@ -111,17 +100,7 @@ class _Reading:
     def drop(self, rows: int, batch: Batch) -> None:
         """Go past the rows that this batch was peeked from."""
         self.source.drop(rows)
-        self.taken, self.balances = self.taken_with(batch), self._balances_with(batch)
-
-    def refuse_mirrored(self, peeked: Batch, others: mirrors.Balances) -> None:
-        """A stream cannot be judged whole, so it stops once its rows so far would be refused."""
-        try:
-            refuse_balanced(
-                self._balances_with(peeked) if len(peeked.op) else {}, self.schema, others
-            )
-        except InvalidInput as error:
-            reason = f"{error}. Only the lines before this one were applied"
-            raise self.source.complaint(0, reason) from error
+        self.taken = self.taken_with(batch)
 
     async def take(self, rows: int) -> None:
         self.drop(rows, await self.peek(rows))
@@ -129,18 +108,12 @@ class _Reading:
     def taken_with(self, peeked: Batch) -> Prefix:
         return self.taken.extended(peeked, self.schema)
 
-    def _balances_with(self, batch: Batch) -> mirrors.Balances:
-        if self.source.is_literal or not self.source.is_streamed:
-            return {}
-        return mirrors.total(self.balances, mirrors.balances_of(batch, self.schema))
-
 
 class _Part(NamedTuple):
     """The next rows of an input, and the bookmark that names them."""
 
     bookmark: Bookmark
     batch: Batch
-    undoing: Sequence[Batch] = ()  # what is sent before it
 
     @staticmethod
     async def of(reading: _Reading, first_row: int, rows: int, abandoned: int) -> "_Part":
@@ -149,19 +122,6 @@ class _Part(NamedTuple):
         fields = first_row, rows, prefix.checksum, "", abandoned, reading.source.unended_bytes
         return _Part(Bookmark(2 if abandoned else 1, *fields, trail=prefix.trail), batch)
 
-    def mending(self, size_bytes: int, time: int, undone: Sequence[Batch]) -> "_Part":
-        puts_back = any(Op.ADD_EDGE in each.op for each in undone)
-        bookmark = msgspec.structs.replace(
-            self.bookmark, format=3, mends_bytes=size_bytes, mends_time=time, puts_back=puts_back
-        )
-        return _Part(bookmark, self.batch, undone) if size_bytes else self
-
-    def record(self) -> bytes:
-        # A removal means the oldest copy, and another writer may have taken the one that was noted.
-        is_removal = ends_in_a_removal(self.batch)
-        batch = self.batch if is_removal else with_last_time(self.batch, self.bookmark.unended_time)
-        return encode(concatenated([*self.undoing, batch]) if self.undoing else batch)
-
 
 @dataclass
 class Tally:
@@ -169,12 +129,15 @@ class Tally:
 
     rows: int = 0  # sent by this process, not counting a repeat
     earlier_rows: int = 0
-    false_rows: int = 0  # halves of lines that were applied, and cannot be taken back
     position: int = 0
 
 
 class Ingester:
-    """Waits for a busy or unreachable cluster for as long as it takes."""
+    """Waits for a busy or unreachable cluster for as long as it takes.
+
+    If it `sets`, each edge takes the place of all its copies. If it `accepts_grown_line`, it goes
+    on with the whole of a line whose first part has been applied.
+    """
 
     def __init__(
         self,
@@ -182,53 +145,46 @@ class Ingester:
         schema: Schema,
         batch_rows: int,
         rows_per_s: float | None,
-        stored: StoredEdges | None = None,
+        sets: bool = False,
+        accepts_grown_line: bool = False,
     ) -> None:
         self.log = log
-        self._stored = stored
+        self.sets = sets
+        self._accepts_grown_line = accepts_grown_line
         self.schema = schema
         self.tally = Tally()
-        self.balances: mirrors.Balances = {}  # of the command's files, and its pipes so far
-        self._sender = Sender(
-            log, KnownTables(schema), min(batch_rows, most_updates(schema)), rows_per_s
-        )
+        most_rows = max(1, most_updates(schema) // 2) if sets else most_updates(schema)
+        self._sender = Sender(log, KnownTables(schema), min(batch_rows, most_rows), rows_per_s)
         self._batch_rows = self._sender.batch_rows
         self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
 
     async def ingest(
-        self, source: InputBuffer, name: str | None, on_progress: Callable[[], None]
+        self,
+        source: InputBuffer,
+        name: str | None,
+        on_progress: Callable[[], None],
+        objection: str = "",
     ) -> None:
         """Apply those of the rows that have not yet been applied under this name.
 
         An input with no name cannot be resumed, so it takes no writer's name and no bookmark.
+        With an `objection`, it stops before any undirected edge that has no op.
         """
         reading = _Reading(source, self.schema)
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
             part = await self._within_room(reading, last, rows)
-            reading.refuse_mirrored(part.batch, self.balances)
+            if objection and has_bare_edges(source, part.batch, self.schema):
+                raise _objected(reading, objection)
             await self._require_near_times(source, part)
             await self._sender.pace(part.bookmark.rows)
             if writer:
-                part = await self._undoable(reading, part)
                 await writer.move(part.bookmark.encoded())
             last = await self._apply(reading, writer, part)
             self.tally.rows += last.rows
             on_progress()
-        self.balances = mirrors.total(self.balances, reading.balances)
         self.tally.position = self._sender.position
-
-    async def refuse_mirrored_pipe(self, source: InputBuffer) -> None:
-        """Raise `InvalidInput` if it lists edges both ways, alone or with the other inputs."""
-        try:
-            self.balances = await asyncio.to_thread(
-                refuse_mirrored_pipe, source, self.schema, self.balances
-            )
-        except InvalidInput as error:
-            if not self.tally.rows:
-                raise
-            raise InvalidInput(f"{error}. The inputs before {source.name} were applied") from error
 
     async def has_begun(self, writer: str) -> bool:
         return bool(_decoded(await read_bookmark(self.log, writer)).rows)
@@ -297,34 +253,12 @@ class Ingester:
                 return await _Part.of(reading, first_row, most, last.abandoned)
         return part
 
-    async def _undoable(self, reading: _Reading, part: _Part) -> _Part:
-        """A line without an end goes by itself, if its bookmark must note how to undo it."""
-        old, rows = part.bookmark, part.bookmark.rows
-        if not (old.unended_bytes and needs_a_note(part.batch) and await reading.has_just(rows)):
-            return part
-        if rows > 1:
-            return await _Part.of(reading, old.first_row, rows - 1, old.abandoned)
-        if ends_in_a_removal(part.batch):
-            if not self._stored or (times := await self._stored.copies_of(part.batch)) is None:
-                return part
-            if Op.CLEAR_EDGES in part.batch.op and (len(times) > 1 or self.schema.attribute_width):
-                return part  # a bookmark has room for only one time
-            oldest = min(times.tolist(), default=NO_TIME)
-            noted = msgspec.structs.replace(old, unended_time=oldest, finds=len(times) > 0)
-            return part._replace(bookmark=noted)
-        while (time := (await ask_until_answered(self.log, Enquiry())).time_ms) == NO_TIME:
-            logger.debug("waiting for the cluster's clock")
-            await asyncio.sleep(RETRY_PAUSE_S)
-        return part._replace(bookmark=msgspec.structs.replace(old, unended_time=time))
-
     async def _cut(
         self, reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int
     ) -> _Part:
         """Put the first rows of a batch in its place, unless it turns out to have been applied."""
         old = part.bookmark
         smaller = await _Part.of(reading, old.first_row, rows, old.abandoned + 1)
-        smaller = await self._undoable(reading, smaller)
-        smaller = smaller.mending(old.mends_bytes, old.mends_time, part.undoing)
         if writer and not await writer.replace(smaller.bookmark.encoded(), old.sequence):
             return part
         return smaller
@@ -344,15 +278,18 @@ class Ingester:
         while True:
             try:
                 if writer:
-                    await writer.repeat(part.bookmark.sequence, part.record(), True)
+                    await writer.repeat(part.bookmark.sequence, self._record(part), True)
                 else:
-                    await self._sender.write(part.record(), None, None, True)
+                    await self._sender.write(self._record(part), None, None, True)
             except TooLarge as refusal:
                 self._fitting_rows = share_of(refusal.room)
                 part = await self._cut(reading, writer, part, self._fitting_rows)
             else:
                 reading.drop(part.bookmark.rows, part.batch)
                 return part.bookmark
+
+    def _record(self, part: _Part) -> bytes:
+        return encode(_clearing_first(part.batch) if self.sets else part.batch)
 
     async def _resume(
         self, reading: _Reading, writer: BookmarkedWriter, on_progress: Callable[[], None]
@@ -367,10 +304,11 @@ class Ingester:
         if not bookmark.rows:
             return bookmark
         batch = await self._read_up_to(reading, bookmark, on_rows)
-        undone = await self._undoing_of(reading.source, bookmark)
+        if bookmark.mends_bytes and not await writer.is_applied(bookmark.sequence):
+            await self._require_accepted(reading.source, bookmark.mends_bytes, bookmark.first_row)
         if batch is None:
-            return await self._mend(reading, writer, bookmark, undone)
-        part = _Part(bookmark, batch, undone)
+            return await self._resume_grown(reading, writer, bookmark)
+        part = _Part(bookmark, batch)
         if bookmark.rows > self._batch_rows:
             part = await self._cut(reading, writer, part, self._batch_rows)
         applied = await self._apply(reading, writer, part)
@@ -380,8 +318,8 @@ class Ingester:
             self.tally.rows += applied.rows
         return applied
 
-    async def _mend(
-        self, reading: _Reading, writer: BookmarkedWriter, bookmark: Bookmark, undone: list[Batch]
+    async def _resume_grown(
+        self, reading: _Reading, writer: BookmarkedWriter, bookmark: Bookmark
     ) -> Bookmark:
         """As `_resume`, if the input differs only in that its last line has grown."""
         source, rows = reading.source, bookmark.rows
@@ -392,49 +330,32 @@ class Ingester:
             raise _differs(source)
         grown = await _Part.of(reading, bookmark.first_row, rows, bookmark.abandoned)
         await self._require_near_times(source, grown)
-        sent = _Part(bookmark, batch, undone)
+        sent = _Part(bookmark, batch)
         if (part := await self._cut(reading, writer, sent, rows)) is not sent:
             applied = await self._apply(reading, writer, part)
             self.tally.rows += applied.rows
             return applied
-        await writer.repeat(bookmark.sequence, sent.record())
+        await writer.repeat(bookmark.sequence, self._record(sent))
+        row = bookmark.first_row + rows - 1
+        await self._require_accepted(source, bookmark.unended_bytes, row)
         if rows > 1:
             await reading.take(rows - 1)
         self.tally.earlier_rows += rows - 1
-        half = take(with_last_time(batch, bookmark.unended_time), np.array([rows - 1]), self.schema)
-        return await self._replace_half(reading, writer, bookmark, half)
+        return Bookmark(2, row, 0, 0, abandoned=bookmark.abandoned + 1)
 
-    async def _replace_half(
-        self, reading: _Reading, writer: BookmarkedWriter, last: Bookmark, half: Batch
-    ) -> Bookmark:
-        """Apply the next row in place of `half`, which was the end of the `last` batch."""
-        row = last.first_row + last.rows - 1
-        part = await _Part.of(reading, row, 1, last.abandoned + 1)
-        # A lookup would miss the copy that this batch puts back.
-        if not last.finds or {*half.src, *half.dst} != {*part.batch.src, *part.batch.dst}:
-            part = await self._undoable(reading, part)
-        part = part.mending(last.unended_bytes, last.unended_time, undoing(half, bool(last.finds)))
-        if last.finds is None and leaves_a_trace(half, part.batch):
-            # Said first, since a crash must not hide it.
-            logger.error("%s: row %d: %s", reading.source.name, row, trace_of(half, self.schema))
-            self.tally.false_rows += 1
-        elif last.finds and (*half.src, *half.dst) != (*part.batch.src, *part.batch.dst):
-            trace = trace_of(half, self.schema, is_put_back=True)
-            logger.warning("%s: row %d: %s", reading.source.name, row, trace)
-        await writer.move(part.bookmark.encoded())
-        self.tally.rows += 1
-        return await self._apply(reading, writer, part)
-
-    async def _undoing_of(self, source: InputBuffer, bookmark: Bookmark) -> list[Batch]:
-        """What the bookmark's batch has before the rows of the input."""
-        if not bookmark.mends_bytes:
-            return []
-        before = self._as_it_was(source, bookmark.mends_bytes)
-        await self._skip(before, bookmark.first_row, lambda _: None)
+    async def _require_accepted(self, source: InputBuffer, size_bytes: int, row: int) -> None:
+        """Given the row that was applied when it was the last, and the input's size then."""
+        if self._accepts_grown_line:
+            return
+        before = self._as_it_was(source, size_bytes)
+        await self._skip(before, row, lambda _: None)
         if not await before.has_just(1):
             raise _differs(source)
-        return undoing(
-            with_last_time(await before.peek(1), bookmark.mends_time), bookmark.puts_back
+        raise InvalidInput(
+            f"{source.name}: row {row} had no line end when it was applied, as "
+            f"{_in_words(await before.peek(1), self.schema)}, and has grown since. Nothing is "
+            "undone, so correct the graph for that update. Then give --accept-grown-line, to "
+            "apply the whole line and those after it"
         )
 
     def _as_it_was(self, source: InputBuffer, size_bytes: int) -> _Reading:
@@ -467,8 +388,33 @@ async def with_served_tables(log: Log, schema: Schema) -> Schema:
     return (await read_topology(Registry(log))).serving[0].layout.schema_of(schema)
 
 
-def _differs(source: InputBuffer) -> InvalidInput:
-    return InvalidInput(
+def _clearing_first(batch: Batch) -> Batch:
+    """With op 4 just before each op 0. It has no features or attributes, so those stay as is."""
+    places = np.arange(len(batch.op)).repeat(1 + (batch.op == Op.ADD_EDGE))
+    clearings = np.flatnonzero(places[:-1] == places[1:])
+    op, time = batch.op.take(places), batch.time
+    op[clearings] = Op.CLEAR_EDGES
+    if len(time):
+        time = time.take(places)
+        time[clearings] = NO_TIME
+    src, dst, kind = batch.src.take(places), batch.dst.take(places), batch.kind.take(places)
+    return Batch(op, src, dst, kind, batch.features, batch.attributes, time)
+
+
+def _in_words(update: Batch, schema: Schema) -> str:
+    src, dst = (ids[0] & (MAX_TYPED_ID if schema.is_typed else MAX_ID) for ids in update[1:3])
+    ids = f"src {src}" + f" and dst {dst}" * bool(are_edges(update.op)[0])
+    return f"{Op(update.op[0]).name.lower()} with {ids}"
+
+
+def _objected(reading: _Reading, objection: str) -> InvalidInput:
+    if not reading.taken.updates:
+        return InvalidInput(f"nothing of {reading.source.name} was applied: {objection}")
+    return reading.source.complaint(0, f"only the rows before this one were applied: {objection}")
+
+
+def _differs(source: InputBuffer) -> Differs:
+    return Differs(
         f"{source.name} differs from what was ingested under its name before; "
         "to apply it as a new input, give a new --writer"
     )

@@ -4,7 +4,7 @@ A file is known by its first rows, and so under any name, format or compression.
 load has one key.
 """
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 from itertools import count
 from typing import NamedTuple
 
@@ -37,25 +37,12 @@ async def record_loaded(registry: Registry, load: int, part: int, own: Iterable[
 
 async def read_loaded(registry: Registry) -> set[Beginning]:
     """Empty if there was no graph, or an earlier release loaded it."""
-    return {each async for record in _records(registry) for each in record}
-
-
-async def began_with_edges(registry: Registry) -> bool:
-    """Also if it may have, since an earlier release loaded it."""
-    is_recorded = False
-    async for record in _records(registry):
-        if record:
-            return True
-        is_recorded = True
-    return not is_recorded and (await read_description(registry)).is_loaded
-
-
-async def _records(registry: Registry) -> AsyncIterator[set[Beginning]]:
-    load = (await read_description(registry)).load
+    load, found = (await read_description(registry)).load, set[Beginning]()
     for part in count():
         if load is None or not (entry := await registry.peek(_key(load, part))):
             break
-        yield msgspec.msgpack.decode(entry.value, type=set[Beginning])
+        found |= msgspec.msgpack.decode(entry.value, type=set[Beginning])
+    return found
 
 
 def _key(load: int, part: int) -> str:

@@ -140,8 +140,8 @@ class TextTable(TableFile):
     def __init__(self, path: Path, choices: ColumnChoices, size_bytes: int | None = None) -> None:
         self.path = path
         self.size_bytes = path.stat().st_size if size_bytes is None else size_bytes
-        is_ended = text_tables.ended_bytes(path, self.size_bytes) == self.size_bytes
-        self.unended_bytes = 0 if is_ended else self.size_bytes
+        self.ended_bytes = text_tables.ended_bytes(path, self.size_bytes)
+        self.unended_bytes = 0 if self.ended_bytes == self.size_bytes else self.size_bytes
         self._open = partial(text_tables.open_bytes, path, self.size_bytes)
         self._layout = layout = text_tables.read_layout(self._open, choices)
         self.group_rows = [layout.has_rows * (1 + self.size_bytes // _TEXT_ROW_BYTES)]

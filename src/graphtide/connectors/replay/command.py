@@ -15,7 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide.cluster.bootstrap import Report
-from graphtide.connectors.files import refuse_mirrored, settled_choices
+from graphtide.connectors.files import settled_choices
+from graphtide.connectors.growing import Extent, extent_of, unended
+from graphtide.connectors.listing import Listing
 from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.graph import first_clock, starting_graph
 from graphtide.connectors.replay.history import History
@@ -26,15 +28,18 @@ from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.files import draft_folder, sync
+from graphtide.protocol.schema import Schema
 
 
 class Inputs(NamedTuple):
-    """`choices` are for the events."""
+    """All after `queries` are about the events."""
 
     graph: Path | None
     events: list[Path]
     queries: Path
     choices: ColumnChoices = ColumnChoices.of({}, (), has_moments=True)
+    is_finished: bool = False
+    is_listed_once: bool = False
 
 
 def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Report) -> int:
@@ -77,8 +82,9 @@ def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Repo
     queries = read_queries(inputs.queries, schema, clock)
     widths_of(queries.ids, schema, model.output_width)
     choices = settled_choices(inputs.events, schema, inputs.choices)
-    refuse_mirrored(inputs.events, schema, choices)
-    events, order = merged(inputs.events, schema, choices), queries.times.argsort(kind="stable")
+    extents = _judged_extents(inputs, schema, choices)
+    events = merged(inputs.events, schema, choices, inputs.is_listed_once, extents)
+    order = queries.times.argsort(kind="stable")
     embeddings = _on_disk(target.with_name(f"{target.name}.rows"), len(order), model.output_width)
     report("loading kernels", None)
     history, done = History(model, start, clock, events, pool), 0
@@ -90,6 +96,20 @@ def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Repo
     report("writing", None)
     write_answers(inputs.queries, queries, embeddings, schema, target)
     return done
+
+
+def _judged_extents(inputs: Inputs, schema: Schema, choices: ColumnChoices) -> dict[Path, Extent]:
+    """Of the files of events. A replay cannot be resumed, so it leaves no line for later."""
+    listing = Listing(schema, inputs.is_listed_once)
+    extents = {x: extent_of(x, inputs.is_finished) for x in filter(Path.is_file, inputs.events)}
+    for path, extent in extents.items():
+        if extent.leaves_a_line:
+            raise InvalidInput(unended(path, extent.doubt))
+        listing.add_file(path, choices, extent)
+    if listing.objection:
+        raise InvalidInput(listing.objection)
+    listing.judge()
+    return extents
 
 
 def _on_disk(path: Path, count: int, width: int) -> Float32s:

@@ -4,16 +4,17 @@ Each file must be in that order itself. At equal times, an earlier file's events
 is open only while its times are current, so there may be any number of them.
 """
 
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass
-from functools import reduce
 from pathlib import Path
 
 import numpy as np
 
 from graphtide.cluster.loading import mirrors
-from graphtide.connectors.files import InputBuffer, choices_after, open_input, refuse_balanced
+from graphtide.connectors.files import InputBuffer, choices_after, open_input
+from graphtide.connectors.growing import Extent
+from graphtide.connectors.listing import Listing
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.column_choices import ColumnChoices
@@ -26,13 +27,20 @@ from graphtide.protocol.updates import MAX_ID, Op, most_updates, take
 _ROWS_AT_ONCE = 1 << 15
 
 
-def merged(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> Iterator[Batches]:
+def merged(
+    paths: Sequence[Path],
+    schema: Schema,
+    choices: ColumnChoices,
+    is_listed_once: bool = False,
+    extents: Mapping[Path, Extent] = {},
+) -> Iterator[Batches]:
     """Each event is a batch, whose clock is when it happened. Raises `InvalidInput`.
 
     A pipe can be read only once, so a list that has its edges both ways is refused at its end.
+    That is soon enough, since a replay gives nothing before then.
     """
     shared = _SharedChoices(choices)
-    every = [_File(path, schema, shared) for path in paths]
+    every = [_File(path, extents.get(path, Extent()), schema, shared) for path in paths]
     files, count = every, 0
     while files := [each for each in files if not each.is_ended]:
         last = min(files, key=lambda each: each.horizon)  # of several, the first
@@ -46,7 +54,10 @@ def merged(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> Ite
         updates = take(joined.updates, order, schema) if runs[1:] else joined.updates
         yield Batches.singly(updates, count + 1, joined.clocks[order], schema)
         count += len(order)
-    refuse_balanced(reduce(mirrors.total, (each.balances for each in every), {}), schema)
+    if (listing := Listing(schema, is_listed_once)).is_judged:
+        for each in every:
+            listing.add(each.balances)
+        listing.judge()
 
 
 @dataclass
@@ -59,13 +70,13 @@ class _SharedChoices:
 class _File:
     """None of its events that are yet to be read is earlier than its `horizon`."""
 
-    def __init__(self, path: Path, schema: Schema, shared: _SharedChoices) -> None:
+    def __init__(self, path: Path, extent: Extent, schema: Schema, shared: _SharedChoices) -> None:
         self.held: Batches | None = None
         self.balances: mirrors.Balances = {}  # once it has ended
         self.horizon, self.is_ended = MIN_TIME, False
-        self._unread = _runs(path, schema, shared, min(_ROWS_AT_ONCE, most_updates(schema)))
+        self._unread = _runs(path, extent, schema, shared, min(_ROWS_AT_ONCE, most_updates(schema)))
         if path.is_file():
-            with closing(_runs(path, schema, shared, 1)) as runs:
+            with closing(_runs(path, extent, schema, shared, 1)) as runs:
                 self.horizon = next((int(run.clocks[0]) for run in runs), MIN_TIME)
 
     def read(self) -> None:
@@ -84,10 +95,10 @@ class _File:
 
 
 def _runs(
-    path: Path, schema: Schema, shared: _SharedChoices, size: int
+    path: Path, extent: Extent, schema: Schema, shared: _SharedChoices, size: int
 ) -> Generator[Batches, None, mirrors.Balances]:
     balances: mirrors.Balances = {}
-    with open_input(path, shared.choices) as source:
+    with open_input(path, shared.choices, extent.size_bytes) as source:
         last = MIN_TIME
         while (rows := min(source.fill(size), size)) or not source.is_ended:
             if rows and len((batch := source.peek(rows, schema)).op):

@@ -1,0 +1,96 @@
+"""Making sure that the inputs of one command list each undirected edge only once.
+
+The engine sends such an edge both ways itself, so a list that has both would count double. The
+first rows of that list can be those of one that has each pair once, and only its end tells. So no
+*bare* edge, which is undirected and has no `op`, is applied before all inputs have been judged
+whole, unless the user has said how they are listed.
+
+`--graph` folds a list that has its edges both ways. Here it is only refused, since a later run must
+give the same updates.
+"""
+
+from pathlib import Path
+
+import numpy as np
+
+from graphtide.cluster.loading import mirrors
+from graphtide.connectors.files import InputBuffer, open_input, read_batches
+from graphtide.connectors.growing import Extent
+from graphtide.protocol.column_choices import ColumnChoices
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Batch, Op
+
+_REMEDY = (
+    "If each row is an edge of its own, say so with --listed-once, or give it an op. If each pair "
+    "is listed both ways, keep only the rows with src <= dst"
+)
+
+
+class Listing:
+    """What is known of the inputs so far. Its methods raise `InvalidInput` to refuse them."""
+
+    def __init__(self, schema: Schema, is_declared: bool = False) -> None:
+        self.is_judged = bool(schema.undirected_kinds) and not is_declared
+        self.objection = ""  # to any bare edge, since one of the inputs is not known whole
+        self._schema = schema
+        self._balances: mirrors.Balances = {}
+
+    def add_file(self, path: Path, choices: ColumnChoices, extent: Extent) -> None:
+        if not self.is_judged or extent.size_bytes == 0:
+            return
+        try:
+            with open_input(path, choices, extent.size_bytes) as source:
+                balances = self._balances_of(source)
+        except InvalidInput as error:
+            self.objection = self.objection or str(error)
+            return
+        self.add(balances)
+        if balances and extent.doubt:
+            self.objection = self.objection or unjudged(f"{path} may grow, since {extent.doubt}")
+
+    def add_pipe(self, source: InputBuffer) -> None:
+        """Its rows can still be read afterwards."""
+        if not self.is_judged:
+            return
+        if whole := source.whole():
+            self.add(self._balances_of(whole))
+
+    def add(self, balances: mirrors.Balances) -> None:
+        """Of one input, which is judged by itself now, and with the others by `judge`."""
+        self._refuse(balances)
+        self._balances = mirrors.total(self._balances, balances)
+
+    def judge(self) -> None:
+        self._refuse(self._balances)
+
+    def _balances_of(self, source: InputBuffer) -> mirrors.Balances:
+        balances: mirrors.Balances = {}
+        for batch in () if source.is_literal else read_batches(source, self._schema):
+            if source.is_literal:
+                return {}
+            balances = mirrors.total(balances, mirrors.balances_of(batch, self._schema))
+        return balances
+
+    def _refuse(self, balances: mirrors.Balances) -> None:
+        if reason := mirrors.doubt_about(balances, self._schema):
+            raise InvalidInput(reason)
+        for relation in mirrors.mirrored(balances):
+            raise InvalidInput(
+                f"all {mirrors.relation_name(relation, self._schema)} are listed both ways, but "
+                f"the model's are undirected, so each would count twice. {_REMEDY}, or load them "
+                "with `up --graph`"
+            )
+
+
+def unjudged(cause: str) -> str:
+    """The objection to the bare edges of inputs that cannot be judged whole."""
+    return (
+        f"the model's edges are undirected, so a list that has them both ways would count twice. "
+        f"Only the whole list shows that, but {cause}. {_REMEDY}"
+    )
+
+
+def has_bare_edges(source: InputBuffer, peeked: Batch, schema: Schema) -> bool:
+    kinds = peeked.kind[peeked.op == Op.ADD_EDGE]
+    return not source.is_literal and bool(np.isin(kinds, schema.undirected_kinds).any())
