@@ -26,7 +26,7 @@ from graphtide.connectors.mapping import MappingEntry
 from graphtide.connectors.streams import Destination
 from graphtide.log.messages import MAX_BOOKMARK_BYTES, Identity, Verdict
 from graphtide.protocol.errors import Error, InvalidInput
-from graphtide.protocol.schema import MAX_TIME, Schema
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, decode
 
 TOPIC = "t"
@@ -157,7 +157,6 @@ class Cluster:
     """It stands for the `Sender`, and for the sequencer's bookmarks."""
 
     log, last_room, batch_rows = None, 10**6, 4
-    latest_time = MAX_TIME
 
     def __init__(self, schema: Schema) -> None:
         self.schema = schema
@@ -169,9 +168,6 @@ class Cluster:
 
     async def pace(self, rows: int) -> None:
         self.may_crash()
-
-    async def accepts_time(self, time: int) -> bool:
-        return time <= self.latest_time
 
     async def withdraw(self, identity: Identity) -> Verdict | None:
         return Verdict.DONE if self._verdicts.get((identity.writer, identity.sequence)) else None
@@ -270,7 +266,6 @@ class Scene:
         self.destination.dead_letters = SimpleNamespace(
             add=lambda source, offset, reason, record: letters.append((offset, reason)),
             sync=lambda: None,
-            too_far_ahead=lambda source: {},  # as if each process had a file of its own
         )
         return letters
 

@@ -1,149 +1,117 @@
-"""A record that is too far ahead is a dead letter or is applied, and never both."""
+"""A record's time is applied or is a dead letter, whenever it is read, and never both."""
 
 from contextlib import closing
 from dataclasses import replace
-from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
 
-from graphtide.connectors.dead_letters import DeadLetters
-from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors import rows
 from graphtide.connectors.kafka.memo import PartitionMemo
 from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.catalogue import ShapeChecksums
 from graphtide.connectors.postgres.memo import MOST_HELD, SlotMemo
 from graphtide.connectors.postgres.sums import LANES
-from graphtide.connectors.streams import OffsetBookmark, SourceError, TimeLimit
+from graphtide.connectors.streams import OffsetBookmark, TimeLimit
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
-from graphtide.protocol.times import too_far_ahead
+from graphtide.protocol.schema import MAX_TIME
 from tests.connectors.envelopes import Make, dsts, put, stop_of
-from tests.connectors.fakes import TOPIC, Scene
+from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
 
 PLAIN = Edges(src="a", dst="b", time="at", time_unit="ms")
+DEBEZIUM = replace(PLAIN, format="debezium", key=["pk"])
+YEAR_2200 = int(np.datetime64("2200", "ms").astype(int))
 
 
-def scene_with(make: Make, *times: int) -> tuple[Scene, list]:
-    """An edge leads to the vertex whose id is its time. The cluster takes times up to 10."""
-    (scene := make(PLAIN, schema=TIMED)).cluster.latest_time = 10
+def publish(scene: Scene, *times: int) -> None:
+    """Each edge leads to the vertex whose id is its time."""
     for time in times:
         scene.topic.publish(None, {"a": 1, "b": time, "at": time})
-    return scene, scene.keep_dead_letters()
 
 
-@pytest.mark.parametrize("first_reads", [2, 3, 4, 5])
-def test_a_dead_letter_stays_one_when_the_clock_catches_up(make: Make, first_reads: int) -> None:
-    scene, letters = scene_with(make, *(times := [5, 15, 16, 25, 26]))
-    with closing(scene.open(0)) as killed:
-        killed.read(2)
-        scene.cluster.latest_time = 20
-        killed.read(first_reads - 2)
-    scene.cluster.latest_time = 30
-    scene.follow()
-    refused = {times[int(offset.split()[1])] for offset, _ in letters}
-    assert refused == {15, 25, 26} & {*times[:first_reads]}
-    assert dsts(scene) == sorted({*times} - refused)
+def bookmark_limit(scene: Scene, limit: TimeLimit) -> None:
+    """As 0.9.0 did before it wrote a dead letter."""
+    [(writer, encoded)] = scene.cluster.bookmarks.items()
+    bookmark = msgspec.msgpack.decode(encoded, type=OffsetBookmark)
+    bookmark = msgspec.structs.replace(bookmark, time_limit=limit)
+    scene.cluster.bookmarks[writer] = msgspec.msgpack.encode(bookmark)
 
 
-IS_FORGOTTEN = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/restore_applies_a_dead_letter_after_all.md"
-)
-
-
-@pytest.mark.parametrize("later_file", ["first", pytest.param("another", marks=IS_FORGOTTEN)])
-def test_a_dead_letter_stays_one_in_a_cluster_from_before_it(
-    make: Make, tmp_path: Path, later_file: str
-) -> None:
-    (tmp_path / "first").write_text('{"reason": "half a line is over a day ahead of the clock')
-    for name, latest_time in ("first", 10), (later_file, 20):
-        scene, _ = scene_with(make, 5, 15)
-        scene.cluster.latest_time = latest_time
-        with closing(DeadLetters(tmp_path / name)) as scene.destination.dead_letters:
-            scene.follow()
-            scene.cluster.latest_time = 20
-            scene.topic.publish(None, {"a": 1, "b": 15, "at": 15})  # it is sent again
-            scene.follow()
-        assert dsts(scene) == [5, 15]
-
-
-def test_a_dead_letter_does_not_keep_the_edge_of_its_old_row(make: Make, tmp_path: Path) -> None:
-    """After a restore, with a file that has lost the letter of the row's insert."""
-    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
-    scene.cluster.latest_time = 20
-    with closing(DeadLetters(tmp_path / "dead.jsonl")) as scene.destination.dead_letters:
-        reason = too_far_ahead(np.array([15])).reason
-        scene.destination.dead_letters.add(f"{TOPIC}[0]", "offset 1", reason, b"")
-        for op, dst in ("c", 1), ("u", 2):
-            put(scene, 1, 2, op, after={"a": 1, "b": dst, "at": 15})
+def test_a_restored_cluster_gives_each_record_the_same_verdict(make: Make) -> None:
+    letters = (scene := make(PLAIN, schema=TIMED)).keep_dead_letters()
+    publish(scene, YEAR_2200 - 1, YEAR_2200, 5)
+    for _ in "first", "restored":
+        scene.cluster.__init__(TIMED)
         scene.follow()
-    assert dsts(scene) == []
+        assert dsts(scene) == [5, YEAR_2200 - 1]
+    reason = "the time 2200-01-01T00:00:00.000Z is not before the year 2200: check its unit"
+    assert letters == [("offset 1", reason)] * 2
+
+
+@pytest.mark.parametrize("first_reads", range(5))
+def test_a_record_that_an_earlier_release_set_aside_stays_a_dead_letter(
+    make: Make, first_reads: int
+) -> None:
+    letters = (scene := make(PLAIN, schema=TIMED)).keep_dead_letters()
+    scene.follow()
+    publish(scene, 5, 15, 10, 16, 17)
+    bookmark_limit(scene, TimeLimit(number=3, time=10))
+    with closing(scene.open(0)) as killed:
+        killed.read(first_reads)
+        killed.flush()
+    scene.follow()
+    assert (dsts(scene), list(dict(letters))) == ([5, 10, 17], ["offset 1", "offset 3"])
 
 
 def test_no_entry_of_a_plain_record_is_applied_if_one_is_too_far_ahead(make: Make) -> None:
     scene = make(PLAIN, schema=TIMED)
     scene.entries = [PLAIN, replace(PLAIN, dst="c", time="due")]
     letters = scene.keep_dead_letters()
-    for latest_time, expected in (10, []), (20, [2, 3]):  # it is sent again
-        scene.cluster.latest_time = latest_time
-        scene.topic.publish(None, {"a": 1, "b": 2, "at": 5, "c": 3, "due": 15})
+    for due, expected in (YEAR_2200, []), (15, [2, 3]):  # it is corrected, and sent again
+        scene.topic.publish(None, {"a": 1, "b": 2, "at": 5, "c": 3, "due": due})
         scene.follow()
         assert (dsts(scene), len(letters)) == (expected, 1)
 
 
-@pytest.mark.parametrize(("at", "due"), [(15, 16), (16, 15), ("no time", 15)])
-def test_no_time_of_a_debezium_letter_is_applied_in_a_cluster_from_before_it(
-    make: Make, tmp_path: Path, at: object, due: int
-) -> None:
-    for latest_time in 10, 20:
-        scene = make(entry := replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
-        scene.entries = [entry, replace(entry, dst="c", time="due")]
-        scene.cluster.latest_time = latest_time
-        put(scene, 1, 2, after={"a": 1, "b": 2, "at": at, "c": 3, "due": due})
-        with closing(DeadLetters(tmp_path / "dead.jsonl")) as scene.destination.dead_letters:
-            scene.follow()
-        assert dsts(scene) == []
-
-
-def test_a_dead_letter_with_two_times_stays_one_in_a_cluster_from_before_it(
-    make: Make, tmp_path: Path
-) -> None:
-    for latest_time in 10, 20:
-        scene, _ = scene_with(make)
-        scene.entries = [PLAIN, replace(PLAIN, dst="c", time="due")]
-        scene.cluster.latest_time = latest_time
-        scene.topic.publish(None, {"a": 1, "b": 2, "at": 15, "c": 3, "due": 16})
-        with closing(DeadLetters(tmp_path / "dead.jsonl")) as scene.destination.dead_letters:
-            scene.follow()
-        assert dsts(scene) == []
-
-
-def test_a_zombie_writes_no_letter_for_a_record_that_was_applied(make: Make) -> None:
-    scene, letters = scene_with(make, 15)
-    with closing(scene.open(0)) as zombie:
-        scene.cluster.latest_time = 20
-        scene.follow()
-        scene.cluster.latest_time = 10  # an answer from before its pause
-        with pytest.raises(Overtaken):
-            zombie.read()
-    assert (dsts(scene), letters) == ([15], [])
-
-
 @pytest.mark.parametrize("loses_disk", [False, True])
-def test_a_row_that_was_too_far_ahead_is_added_by_its_next_record(
+def test_a_row_that_an_earlier_release_set_aside_is_added_by_its_next_record(
     make: Make, loses_disk: bool
 ) -> None:
-    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
-    letters = scene.keep_dead_letters()
-    for latest_time, op in (10, "c"), (20, "u"):
-        scene.cluster.latest_time = latest_time
+    letters = (scene := make(DEBEZIUM, schema=TIMED)).keep_dead_letters()
+    scene.follow()
+    bookmark_limit(scene, TimeLimit(number=0, time=10))
+    for op, expected in ("c", []), ("u", [2]):
         if loses_disk:
             scene.lose_disk()
         put(scene, 1, 2, op, after={"a": 1, "b": 2, "at": 15})
         scene.follow()
-    assert (dsts(scene), len(letters)) == ([2], 1)
+        assert (dsts(scene), len(letters)) == (expected, 1)
+
+
+def test_a_whole_topic_rebuilds_the_state_though_a_row_was_too_far_ahead(make: Make) -> None:
+    (scene := make(DEBEZIUM, schema=TIMED)).keep_dead_letters()
+    scene.copy.id = 0
+    for pk, time in enumerate([YEAR_2200 - 1, YEAR_2200, 5]):
+        scene.lose_disk()
+        put(scene, pk, 2, after={"a": 1, "b": pk, "at": time})
+        scene.follow()
+    assert dsts(scene) == [0, 2]
+
+
+def test_an_edge_after_2200_that_an_earlier_release_added_goes_with_its_row(make: Make) -> None:
+    (scene := make(DEBEZIUM, schema=TIMED)).copy.id = 0
+    put(scene, 1, 2, after={"a": 1, "b": 2, "at": MAX_TIME})
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "LATEST_TIME", MAX_TIME)  # as with a manual clock
+        scene.follow()
+    assert dsts(scene) == [2]
+    scene.lose_disk()
+    put(scene, 1, None)
+    scene.follow()
+    assert dsts(scene) == []
 
 
 def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
@@ -158,39 +126,6 @@ def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
         offset = long, count
         bookmark = OffsetBookmark(1, long, long, offset, offset, memo, memo, TimeLimit(long, long))
         assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
-
-
-def test_a_whole_topic_rebuilds_the_state_though_a_row_was_too_far_ahead(make: Make) -> None:
-    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
-    scene.keep_dead_letters()
-    scene.copy.id = 0
-    for pk, latest_time in (1, 10), (2, 20):
-        scene.cluster.latest_time = latest_time
-        scene.lose_disk()
-        put(scene, pk, 2, after={"a": 1, "b": pk, "at": 15})
-        scene.follow()
-    assert dsts(scene) == [2]
-
-
-STOPS = pytest.mark.xfail(
-    strict=True, raises=SourceError, reason="journal/bugs/debezium_stops_though_nothing_is_lost.md"
-)
-
-
-@pytest.mark.parametrize("lag_ms", [0, pytest.param(100, marks=STOPS)])
-def test_it_does_so_among_later_rows_that_were_not(make: Make, lag_ms: int) -> None:
-    scene = make(replace(PLAIN, format="debezium", key=["pk"]), schema=TIMED)
-    scene.keep_dead_letters()
-    scene.copy.id = 0
-    for pk, lead_ms in enumerate([5, 15, 5, 25, 5 + lag_ms]):
-        scene.topic.now_s, scene.cluster.latest_time = pk, 1000 * pk + 10 + lag_ms * (pk == 4)
-        put(scene, pk, 2, after={"a": 1, "b": pk, "at": 1000 * pk + lead_ms})
-        scene.follow()
-    scene.lose_disk()
-    put(scene, 1, 2, "u", after={"a": 1, "b": 1, "at": 1015})
-    put(scene, 2, None)
-    scene.follow()
-    assert dsts(scene) == [0, 1, 4]
 
 
 def test_an_unused_time_stops_a_topic_and_does_not_make_dead_letters_of_it(make: Make) -> None:

@@ -109,8 +109,8 @@ def test_a_file_with_a_time_too_far_ahead_can_be_corrected(rig, tmp_path):
     assert times_at(rig, 20) == [time, time - HOUR]
 
 
-def test_a_topic_goes_past_a_record_that_is_too_far_ahead(rig, tmp_path):
-    times = [now() + hours * HOUR for hours in (-1, 50, -2)]
+def test_a_topic_applies_any_time_before_2200(rig, tmp_path):
+    times = [np.datetime64("2200", "ms") - ms for ms in (1, 0)] + [now() + 50 * HOUR]
     with open_broker(tmp_path) as broker, open_connectors(rig, tmp_path) as connectors:
         topic, bad = broker.new_topic(), tmp_path / "bad"
         test_kafka.produce(broker, topic, *({"src": 40, "dst": 41, "time": str(t)} for t in times))

@@ -4,27 +4,19 @@ import base64
 import contextlib
 import fcntl
 import os
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import TypedDict
 
 import msgspec
 
 from graphtide.protocol.errors import Error
 from graphtide.protocol.files import sync
-from graphtide.protocol.times import TOO_FAR_AHEAD
 
 Place = tuple[str, str]  # a letter's source and offset
 
 
 class DeadLetterError(Error):
     """The file cannot be written, so the connector must not go past the record."""
-
-
-class _Letter(TypedDict):
-    source: str
-    offset: str
-    reason: str
 
 
 class DeadLetters:
@@ -37,20 +29,6 @@ class DeadLetters:
             self._file = path.open("a+b" if self._is_regular else "ab", buffering=0)
             if self._is_regular:
                 sync(path.resolve().parent)
-
-    def too_far_ahead(self, sources: Container[str]) -> dict[Place, str]:
-        """The reason of each such letter. A restore does not put the file back."""
-        found = dict[Place, str]()
-        if not self._is_regular:
-            return found
-        with self._writing(), contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
-            for line in file:
-                if TOO_FAR_AHEAD.encode() in line:
-                    with contextlib.suppress(msgspec.DecodeError, UnicodeError):  # half a line
-                        letter = msgspec.json.decode(line, type=_Letter)
-                        if letter["source"] in sources:
-                            found[letter["source"], letter["offset"]] = letter["reason"]
-        return found
 
     def add(self, source: str, offset: str, reason: str, record: bytes) -> None:
         letter = {"source": source, "offset": offset, "reason": reason}

@@ -17,7 +17,7 @@ from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
-from graphtide.protocol.times import NO_TIME, NO_TIMES, NoUnit, time_in, too_far_ahead
+from graphtide.protocol.times import NO_TIME, NO_TIMES, NoUnit, time_in, time_text
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 from graphtide.protocol.updates import (
     MAX_ID,
@@ -35,6 +35,8 @@ from graphtide.protocol.updates import (
 Row = dict[str, Any]
 Length = tuple[int, int]  # updates, and the numbers in all their features and attributes
 
+LATEST_TIME = 7_258_118_400_000 - 1  # before the year 2200. A later one has the wrong unit.
+
 # As plain integers, which NumPy converts several times faster.
 _ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _CLEAR_EDGES = map(int, Op)
 _CELLS = 4  # of an update: op, src, dst and kind
@@ -45,27 +47,26 @@ _NAMES = (str, tuple, bytes, int, type(None))  # of a type. Others may equal an 
 
 
 class TooFarAhead(InvalidInput):
-    """The only refusal that does not hold for good."""
+    """A release up to 0.9.0 has set the record aside for its time, and the bookmark says so."""
 
 
 def reason_for(problems: list[InvalidInput]) -> str | None:
-    """A record's first problem, and each time that is too far ahead.
-
-    After a restore, only the times that its dead letter names are refused again.
-    """
-    named = problems[:1] + [each for each in problems if isinstance(each, TooFarAhead)]
-    return "; ".join(dict.fromkeys(map(str, named))) or None
+    """What a record's dead letter says, if it needs one."""
+    return str(problems[0]) if problems else None
 
 
 class BatchBuilder:
-    """Updates that wait for a batch. What raises `InvalidInput` has added nothing."""
+    """Updates that wait for a batch. What raises `InvalidInput` has added nothing.
+
+    `accepts_time` gives the verdicts that a bookmark holds, for the record that is being added.
+    """
 
     def __init__(
         self, schema: Schema, accepts_time: Callable[[int], bool] = lambda _: True
     ) -> None:
         self.schema = schema
         self.accepts_time = accepts_time
-        self.was_refused: Callable[[int], bool] = lambda _: False  # a time, of this very record
+        self.latest_time = LATEST_TIME
         self._times = array("q")  # of the updates up to the last that has one
         self._cells: list[int] = []
         self._numbers = array("f")  # features and attributes, in the order of their updates
@@ -115,7 +116,9 @@ class BatchBuilder:
         if is_weighted and rounded[0] < 0:
             raise InvalidInput(f"the model takes no edge weight below 0, such as {attributes[0]}")
         if time != NO_TIME:
-            self._add_times([time], is_old_row)
+            if not is_old_row:  # earlier releases added any time under a manual clock
+                self.require_time(time)
+            self._add_times([time])
         self._cells += op, src | src_bits, dst | dst_bits, kind
         self._numbers += rounded
 
@@ -136,6 +139,7 @@ class BatchBuilder:
 
     def extend(self, batch: Batch) -> None:
         if len(batch.time):
+            self.require_time(int(batch.time.max()))
             self._add_times(batch.time.tolist())
         numbers = batch.features.reshape(-1)
         if len(batch.attributes):
@@ -165,14 +169,19 @@ class BatchBuilder:
         decode(record, self.schema)  # the log's readers would pass over a batch that they refuse
         return record
 
-    def require_time(self, time: int, is_old_row: bool = False) -> None:
-        """Raises `TooFarAhead`. An old row came with an earlier record."""
-        if (not is_old_row and self.was_refused(time)) or not self.accepts_time(time):
-            raise TooFarAhead(too_far_ahead(np.array([time])).reason)
+    def require_time(self, time: int) -> None:
+        """Raises `InvalidInput`. It asks no clock, so every reading of a record has one verdict."""
+        if time > self.latest_time:
+            raise InvalidInput(
+                f"the time {time_text(time)} is not before the year 2200: check its unit"
+            )
+        if not self.accepts_time(time):
+            raise TooFarAhead(
+                f"the time {time_text(time)} was over a day ahead when an earlier release read it"
+            )
 
-    def _add_times(self, times: list[int], is_old_row: bool = False) -> None:
+    def _add_times(self, times: list[int]) -> None:
         """For the updates that are about to be added."""
-        self.require_time(max(times), is_old_row)
         self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
 
     def _take_times(self, updates: int) -> Int64s:

@@ -7,13 +7,13 @@ batch was applied, and only if it was not does it read the range again, which ma
 A batch that has lost its room, or has grown too large, is abandoned, and the bookmark goes back to
 its start.
 
-A record is applied or is a dead letter, and never both. Only the verdict on its time depends on
-when it is read, so the limit that refuses a time is bookmarked before the letter is written.
+A record is applied or is a dead letter, and never both, since its verdict depends on it alone. Up
+to 0.9.0 that on its time depended on the clock, so a bookmark may hold a `TimeLimit` to uphold.
 """
 
 import asyncio
 import time
-from collections.abc import Callable, Container, Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
@@ -21,7 +21,7 @@ from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
 import msgspec
 import xxhash
 
-from graphtide.connectors.dead_letters import DeadLetters, Place
+from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import (
     SMALL_BATCH_ROWS,
     BookmarkedWriter,
@@ -35,7 +35,6 @@ from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import read_bookmark
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.times import time_text
 from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
 
 T = TypeVar("T")
@@ -85,7 +84,7 @@ class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     end: Offset
     memo: Any = None  # the stream's, at `end`
     first_memo: Any = None  # and at `first`
-    time_limit: TimeLimit | None = None  # which may reach beyond `end`
+    time_limit: TimeLimit | None = None  # of a release up to 0.9.0. It may reach beyond `end`.
 
     @property
     def has_begun(self) -> bool:
@@ -225,14 +224,8 @@ class Stream:
             self.wait()
         self._destination.reject(source or self.source, offset, reason, record)
 
-    def uphold_dead_letters(self, sources: Container[str], place: Callable[[], Place]) -> None:
-        """Refuse again the times that they list, since a restored bookmark may be older.
-
-        `place` gives that of the record which is being added.
-        """
-        file = self._destination.dead_letters
-        if self._has_times and file and (reasons := file.too_far_ahead(sources)):
-            self.out.was_refused = lambda time: time_text(time) in reasons.get(place(), "")
+    def uphold_dead_letters(self, sources: object, place: object) -> None:
+        """No verdict depends on the dead-letter file any more. It goes with its last caller."""
 
     def flush(self, even_if_empty: bool = False) -> None:
         """Send what precedes the last boundary. Call this often, also when nothing arrives."""
@@ -271,32 +264,13 @@ class Stream:
 
     def _accepts_time(self, time: int) -> bool:
         """For the record that was last reached."""
-        destination, number, limit = self._destination, self._latest[0][0], self._pending_limit()
-        if limit and (number <= limit.number or time <= limit.time):
-            return time <= limit.time
-        if destination.accepts_time(time):
-            if limit:  # a bookmark has room for one, so its records must be applied first
-                self.flush(even_if_empty=True)
-                self.wait()
-            return True
-        if destination.dead_letters:
-            latest = limit.time if limit else destination.sender.latest_time
-            self._bookmark_limit(TimeLimit(number, latest))
-        return False
+        limit = self._time_limit
+        return not limit or self._latest[0][0] > limit.number or time <= limit.time
 
     def _pending_limit(self) -> TimeLimit | None:
         """None once the records that it judges have been applied."""
         limit = self._time_limit
         return limit if limit and limit.number >= self.applied[0] else None
-
-    def _bookmark_limit(self, limit: TimeLimit) -> None:
-        self.wait()
-        bookmark = self._at(self._first, self._sequence, self.first_memo)
-        if self._writer.bookmark:
-            bookmark = msgspec.msgpack.decode(self._writer.bookmark, type=OffsetBookmark)
-        bookmark = msgspec.structs.replace(bookmark, time_limit=limit)
-        self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
-        self._time_limit = limit
 
     def _mark(self, offset: Offset, length: Length, is_boundary: bool) -> None:
         self._latest = offset, length, self.memo

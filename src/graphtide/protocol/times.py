@@ -42,7 +42,6 @@ _NUMBER = re.compile(r"[-+]?\d{1,25}(\.\d{0,25})?([eE][-+]?\d\d?)?")
 _OUT_OF_RANGE = " is not in the years 1 to 9999: check its unit"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MILLISECOND = timedelta(milliseconds=1)
-TOO_FAR_AHEAD = "is over a day ahead of the clock"  # dead letters are searched for it
 
 
 class NoUnit(InvalidInput):
@@ -103,7 +102,7 @@ def time_text(time: int) -> str:
 
 def too_far_ahead(times: Int64s) -> InvalidRow:
     """What a real clock says to the latest of these."""
-    reason = f"the time {time_text(times.max())} {TOO_FAR_AHEAD}: check its unit"
+    reason = f"the time {time_text(times.max())} is over a day ahead of the clock: check its unit"
     return InvalidRow(int(times.argmax()), reason)
 
 

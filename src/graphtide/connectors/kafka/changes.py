@@ -4,7 +4,6 @@ That needs each key to stay in one partition, each row to have one key, and each
 record. An update or a delete of a key that never had a row shows that one of these has failed.
 """
 
-import heapq
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -26,15 +25,13 @@ from graphtide.connectors.kafka.keyed_state import NO_EDGES, Keyed, KeyedState, 
 from graphtide.connectors.kafka.keys import has_filler, has_fraction, other_spellings
 from graphtide.connectors.kafka.memo import CHANGES, PartitionMemo
 from graphtide.connectors.mapping import MappingEntry
-from graphtide.connectors.rows import BatchBuilder, Row, reason_for
+from graphtide.connectors.rows import BatchBuilder, reason_for
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
 
 NEW_TOPIC = "Have Debezium fill a new topic, and follow that into an empty cluster"
 
 _SPELL_TWO_WAYS = ("mysql", "mariadb")
-_MOST_REFUSED = 100_000  # rows too far ahead, that a state can be rebuilt without
 _MADE_UP = (
     "it is a delete whose key has a 0 or is empty, as Debezium makes it up under REPLICA IDENTITY "
     "USING INDEX. If the table's is DEFAULT or FULL, give the topic's entries "
@@ -115,33 +112,6 @@ class DebeziumChanges:
             edges, _ = self._decoder.replace_edges(None, change.row, discarded)
             yield change.key, edges or _without_edges(record, change, change.key)
             discarded.clear()
-
-    def refusals(self, records: Iterable[Message], schema: Schema) -> Iterator[Keyed]:
-        """What keys would hold had their last records been too far ahead, the likeliest first."""
-        leads: dict[bytes, tuple[int, int, Row | None]] = {}  # over publication, and the time
-        times: list[int] = []
-
-        def note(time: int) -> bool:
-            times.append(time)
-            return False
-
-        def farthest() -> list[bytes]:
-            return heapq.nlargest(_MOST_REFUSED, leads, key=lambda key: leads[key][0])
-
-        discarded = BatchBuilder(schema, note)
-        for record, change in self._read_again(records):
-            self._decoder.replace_edges(None, change.row, discarded)
-            leads.pop(change.key, None)
-            if times:
-                leads[change.key] = max(times) - record.timestamp()[1], max(times), change.row
-            if len(leads) > 2 * _MOST_REFUSED:
-                leads = {key: leads[key] for key in farthest()}
-            times.clear()
-            discarded.clear()
-        for key in farthest():
-            _, time, row = leads[key]
-            discarded.accepts_time = time.__gt__
-            yield key, self._decoder.replace_edges(None, row, discarded)[0] or NO_EDGES
 
     def check_lone_tombstone(self, record: Message, topic: Iterable[Message]) -> None:
         """For one whose delete is gone, which alone could show that its key is real."""

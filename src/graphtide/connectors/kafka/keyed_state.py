@@ -142,10 +142,6 @@ class KeyedState:
             self._file.execute("ROLLBACK TO found")
             return False
 
-    def has_sum(self, total: bytes) -> bool:
-        """Also in the middle of `restore`."""
-        return self._total == int.from_bytes(total)
-
     def learn(self, changes: Iterable[Keyed]) -> bytes:
         """Take these for the keys that it has no edges for. Returns the new sum."""
         with self._transaction():

@@ -6,7 +6,6 @@ from typing import Any
 
 from confluent_kafka import Message, TopicPartition
 
-from graphtide.connectors.dead_letters import Place
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.changes import NEW_TOPIC, DebeziumChanges, Unprovable
 from graphtide.connectors.kafka.earlier_records import NO_END
@@ -65,7 +64,6 @@ class KafkaPartition:
                 self._state = KeyedState(group.state / group.sources[topic] / f"{number}.sqlite")
                 failure.callback(self._state.close)
             self.stream = self._open_stream()
-            self.stream.uphold_dead_letters({self._name}, self._letter_place)
             self._earlier = saved = self.stream.saved  # or else what the group has kept of it
             self._has_begun = bool(saved and saved.has_begun)
             self._first, self._sequence = self._choose_start()
@@ -152,9 +150,6 @@ class KafkaPartition:
                 return stream
             with suppress(Abandoned):
                 stream.abandon_repeat()
-
-    def _letter_place(self) -> Place:
-        return self._name, f"offset {self._next}"
 
     def _bookmark_memo(self) -> None:
         """Before any record has been read."""

@@ -1,6 +1,6 @@
 """Bringing a partition's state to its bookmark: from the file, its copy in Kafka, or the topic."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 
 from confluent_kafka import Message
@@ -17,8 +17,9 @@ from graphtide.connectors.kafka.keyed_state import (
 )
 from graphtide.connectors.kafka.memo import EVERYWHERE, PartitionMemo
 from graphtide.connectors.kafka.topics import Key
-from graphtide.connectors.rows import BatchBuilder
+from graphtide.connectors.rows import LATEST_TIME, BatchBuilder
 from graphtide.connectors.streams import SourceError
+from graphtide.protocol.schema import MAX_TIME
 
 
 class StateRecovery:
@@ -33,9 +34,9 @@ class StateRecovery:
         """And see that the copy is whole. Returns the memo that says so. Raises `SourceError`."""
         destination, copy_id = self._group.destination, self._copy.open()
         ways = [Rebuild(self._from_copy, is_whole=True)] if memo.copy == copy_id != 0 else []
-        ways.append(Rebuild(partial(self._from_topic, destination.accepts_time)))
-        if destination.schema.has_times:
-            ways.append(Rebuild(partial(self._guessing_refusals, state, memo.total)))
+        ways.append(Rebuild(partial(self._from_topic, LATEST_TIME)))
+        if destination.schema.has_times:  # as up to log format 10, or 14 with a manual clock
+            ways.append(Rebuild(partial(self._from_topic, MAX_TIME)))
         if is_of_format_10 := memo.lacks_keys_until is None and self._end > 0:
             state.unlearn()
             ways = [Rebuild(partial(_edges_only, way)) for way in ways]
@@ -47,7 +48,7 @@ class StateRecovery:
                 "folder that has it. Otherwise follow the topic into an empty cluster"
             )
         if is_of_format_10:
-            memo = memo._replace(total=state.learn(self._from_topic(lambda _: True, 0)))
+            memo = memo._replace(total=state.learn(self._from_topic(MAX_TIME, 0)))
         if copy_id not in (0, memo.copy):
             rows = (KeyChange(key, 0, edges, edges) for key, edges in state.rows())
             copy_id *= self._copy.write(self._key[1], rows)
@@ -57,19 +58,10 @@ class StateRecovery:
         self._lacks_keys_until = 0
         return self._copy.read(self._key[1], self._end)
 
-    def _from_topic(self, accepts_time: Callable[[int], bool], start: int) -> Iterator[Keyed]:
-        discarded = BatchBuilder(self._group.destination.schema, accepts_time)
+    def _from_topic(self, latest_time: int, start: int) -> Iterator[Keyed]:
+        discarded = BatchBuilder(self._group.destination.schema)
+        discarded.latest_time = latest_time
         return self._changes.replay(self._records(start), discarded)
-
-    def _guessing_refusals(self, state: KeyedState, total: bytes, start: int) -> Iterator[Keyed]:
-        """The topic does not show which rows were too far ahead, but the sum proves a guess.
-
-        The first is that none was, since up to log format 10 a refused time counted as added.
-        """
-        yield from self._from_topic(lambda _: True, start)
-        refusals = self._changes.refusals(self._records(start), self._group.destination.schema)
-        while not state.has_sum(total) and (refusal := next(refusals, None)):
-            yield refusal
 
     def _records(self, start: int) -> Iterator[Message]:
         """Keys without edges are not in the sum, so it cannot show that their records are gone."""
