@@ -17,7 +17,7 @@ from graphtide.connectors.postgres.sums import LANES
 from graphtide.connectors.streams import OffsetBookmark, TimeLimit
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
 from graphtide.protocol.schema import MAX_TIME
-from tests.connectors.envelopes import Make, dsts, put, stop_of
+from tests.connectors.envelopes import Make, dsts, put
 from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
 
@@ -126,25 +126,3 @@ def test_the_largest_bookmarks_have_room_for_a_limit() -> None:
         offset = long, count
         bookmark = OffsetBookmark(1, long, long, offset, offset, memo, memo, TimeLimit(long, long))
         assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
-
-
-def test_an_unused_time_stops_a_topic_and_does_not_make_dead_letters_of_it(make: Make) -> None:
-    scene = make(entry := Edges(src="a", dst="b"), schema=TIMED)
-    letters = scene.keep_dead_letters()
-    for row in {"a": 1, "b": 2}, {"sent": "2026-01-31"}, {"a": 1, "b": 3, "sent": "2026-01-31"}:
-        scene.topic.publish(None, row)
-    assert "offset 2: sent holds a date or time" in stop_of(scene)
-    scene.entries = [replace(entry, ignore=["sent"])]
-    scene.follow()
-    assert (dsts(scene), letters) == ([2, 3], [("offset 1", "there is no column 'a'")])
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/kafka_plain_topic_misses_a_date_in_another_language.md",
-)
-def test_an_unused_time_in_another_language_stops_a_topic(make: Make) -> None:
-    scene = make(Edges(src="a", dst="b"), schema=TIMED)
-    scene.topic.publish(None, {"a": 1, "b": 3, "dia": "31 de enero de 2026"})
-    assert "dia holds a date or time" in stop_of(scene)

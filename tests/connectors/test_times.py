@@ -11,7 +11,8 @@ from graphtide import InvalidInput
 from graphtide.connectors.files import open_input
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.formats import _as_rows, decoder_for
-from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping
+from graphtide.connectors.kafka.memo import digest_of
+from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping, read_mapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
@@ -50,7 +51,7 @@ def test_a_files_times_are_used_only_with_keep(tmp_path, text):
 
 
 def test_records_of_every_form_have_times_and_a_bad_one_adds_nothing():
-    out = BatchBuilder(TIMED, lambda time: time <= NOON + 500)
+    out = BatchBuilder(TIMED)
 
     def add(entry, **row):
         table = pa.Table.from_pylist([row])
@@ -66,10 +67,10 @@ def test_records_of_every_form_have_times_and_a_bad_one_adds_nothing():
     with pytest.raises(InvalidInput, match="give its time_unit"):
         add(EDGES, a=1, b=2, at=NOON)
     for form in None, "arrow":
-        with pytest.raises(InvalidInput, match="over a day ahead"):
-            add(MappingEntry(format=form), src=1, dst=2, op=1, time="2030-01-01")
-        with pytest.raises(InvalidInput, match="over a day ahead"):
-            add(replace(EDGES, format=form), a=1, b=2, at="2030-01-01")
+        with pytest.raises(InvalidInput, match="not before the year 2200"):
+            add(MappingEntry(format=form), src=1, dst=2, op=1, time="2200-01-01")
+        with pytest.raises(InvalidInput, match="not before the year 2200"):
+            add(replace(EDGES, format=form), a=1, b=2, at="2200-01-01")
     assert decode(out.take(first), TIMED).time.tolist() == [NO_TIME, NOON]
     assert taken(out) == [(1, NOON + 500), (0, NO_TIME), (0, NOON + 123)]
 
@@ -83,9 +84,9 @@ def test_arrows_nanoseconds_round_down_and_need_no_pandas():
 
 
 def test_debezium_removes_an_edge_with_the_time_that_it_was_added_with():
-    decoder, out = DebeziumDecoder([CHANGES], 1), BatchBuilder(TIMED, lambda time: time < NOON)
+    decoder, out = DebeziumDecoder([CHANGES], 1), BatchBuilder(TIMED)
     state, problems = None, []
-    for at in 5999, "7e+03", None, NOON * 1000, 9000:
+    for at in 5999, "7e+03", None, NOON * 5000, 9000:
         row = {"a": 1, "b": 2, "at": at}
         state, found = decoder.replace_edges(state, row, out)
         assert (state is None) == bool(found)
@@ -98,26 +99,46 @@ def test_a_tables_mapping_needs_a_time_with_keep_and_may_have_none_without():
     def check(entry, schema):
         check_mapping(Mapping("kafka", {}, {"t": [entry]}), schema)
 
-    check(replace(EDGES, time=None), TIMED)
     with pytest.raises(InvalidInput, match="name the column of each row's `time`"):
         check(replace(CHANGES, time=None), TIMED)
     with pytest.raises(InvalidInput, match="no `keep`"):
         check(EDGES, PLAIN)
 
 
+def mapping_with(tmp_path, more):
+    (path := tmp_path / "mapping.toml").write_text(
+        f'[kafka]\n[[edges]]\ntopic = "t"\nsrc = "a"\ndst = "b"\n{more}'
+    )
+    return read_mapping(path)
+
+
 @pytest.mark.parametrize("form", ["json", "arrow"])
+def test_with_keep_a_plain_entry_names_its_time_or_says_that_it_has_none(tmp_path, form):
+    check_mapping(silent := mapping_with(tmp_path, f'format = "{form}"'), PLAIN)
+    with pytest.raises(InvalidInput, match=r"mapping of t: .* give time = false"):
+        check_mapping(silent, TIMED)
+    check_mapping(timeless := mapping_with(tmp_path, f'format = "{form}"\ntime = false'), TIMED)
+    check_mapping(timeless, PLAIN)
+    assert digest_of(timeless.sources["t"], TIMED) == digest_of(silent.sources["t"], TIMED)
+    row = {"a": 1, "b": 2, "time": NOON_TEXT, "dia": "31 de enero de 2026"}
+    table, text = pa.Table.from_pylist([row]), json.dumps(row).encode()
+    value = arrow_streams.encode(table) if form == "arrow" else text
+    decoder_for(timeless.sources["t"])(value, out := BatchBuilder(TIMED))
+    assert taken(out) == [(0, NO_TIME)]
+
+
 @pytest.mark.parametrize(
-    "more", [{"time": NOON_TEXT}, {"ts": 5}, {"meta": {"seen": datetime(2020, 1, 3)}}]
+    ("more", "reason"),
+    [
+        ("time = true", "Expected `str"),
+        ('time = false\ntime_unit = "s"', "time_unit goes with time"),
+        ('time = false\nformat = "debezium"\nkey = ["id"]', "is for topics of plain rows"),
+        ("is_timeless = true", "is not one of"),
+    ],
 )
-def test_a_plain_edges_time_is_not_left_unused(form, more):
-    entry, row = replace(EDGES, time=None, format=form), {"a": 1, "b": 2, "stars": 5} | more
-    table, text = pa.Table.from_pylist([row]), json.dumps(row, default=str)
-    value = arrow_streams.encode(table) if form == "arrow" else text.encode()
-    with pytest.raises(InvalidInput, match="holds a date or time"):
-        decoder_for([entry])(value, BatchBuilder(TIMED))
-    for each, schema in (entry, PLAIN), (replace(entry, ignore=list(more)), TIMED):
-        decoder_for([each])(value, out := BatchBuilder(schema))
-        assert out.additions() == 1
+def test_only_a_plain_entry_may_have_no_time(tmp_path, more, reason):
+    with pytest.raises(InvalidInput, match=reason):
+        mapping_with(tmp_path, more)
 
 
 @pytest.mark.parametrize(

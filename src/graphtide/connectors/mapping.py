@@ -76,6 +76,7 @@ class Edges(MappingEntry):
     attributes: Columns | None = None
     time: str | None = None  # a column, if the model has `keep`
     time_unit: Unit | None = None  # if that holds numbers
+    is_timeless: bool = False  # written as `time = false`: its edges get the clock's time
     # True lets a plain topic's records have keys, or Debezium's headers, and gains nothing else. It
     # is not the default because an update of a row would then add a second edge. Give it if every
     # record is a new row. See journal/bugs/known_k09_flattened_update_adds_a_second_edge.md.
@@ -155,7 +156,7 @@ def key_of(entries: list[MappingEntry]) -> set[str]:
     return set(entries[0].key or entries[0].key_columns)
 
 
-def lacks_time(entry: MappingEntry, schema: Schema) -> bool:
+def _lacks_time(entry: MappingEntry, schema: Schema) -> bool:
     """Whether the model counts its edges by their times, and it names none."""
     if not isinstance(entry, Edges) or entry.time or not (rules := schema.keep):
         return False
@@ -165,9 +166,10 @@ def lacks_time(entry: MappingEntry, schema: Schema) -> bool:
 
 
 def may_come_to_lack_times(mapping: Mapping, schema: Schema) -> bool:
-    """Whether a rollout could make `lacks_time` true of another entry. It cannot add `keep`."""
+    """Whether a rollout could make `_lacks_time` true of another entry. It cannot add `keep`."""
     edges = (x for entries in mapping.sources.values() for x in entries if isinstance(x, Edges))
-    return schema.has_times and any(not x.time and not lacks_time(x, schema) for x in edges)
+    unsaid = (x for x in edges if not x.time and not x.is_timeless)
+    return schema.has_times and any(not _lacks_time(x, schema) for x in unsaid)
 
 
 def check_mapping(mapping: Mapping, schema: Schema) -> None:
@@ -222,7 +224,10 @@ def _mapping(document: dict[str, Any]) -> Mapping:
 
 
 def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> MappingEntry:
-    _refuse_unknown(fields, set(form.__dataclass_fields__))
+    _refuse_unknown(fields, set(form.__dataclass_fields__) - {"is_timeless"})
+    if fields.get("time") is False:
+        fields = {name: each for name, each in fields.items() if name != "time"}
+        fields["is_timeless"] = True
     entry = msgspec.convert(fields, form)
     if connector == "kafka" and (not entry.topic or entry.table):
         raise InvalidInput("with [kafka], give a topic and no table")
@@ -236,6 +241,8 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
         raise InvalidInput("give a kind or a kind_column, not both")
     if "time_unit" in fields and "time" not in fields:
         raise InvalidInput("time_unit goes with time, which names the column")
+    if isinstance(entry, Edges) and entry.is_timeless and entry.has_deletes:
+        raise InvalidInput("time = false is for topics of plain rows")
     for name in fields.keys() & {"inserts_only", "keyed_by_id"}:
         if entry.table or entry.format == "debezium":
             raise InvalidInput(f"{name} is for topics of plain rows")
@@ -282,10 +289,15 @@ def _check_edges(entry: Edges, schema: Schema) -> None:
 def _check_time(entry: Edges, schema: Schema) -> None:
     if entry.time and not schema.keep:
         raise InvalidInput(NO_KEEP)
-    if entry.has_deletes and lacks_time(entry, schema):
+    if entry.has_deletes and _lacks_time(entry, schema):
         raise InvalidInput(
             "the model has `keep`, so name the column of each row's `time`. Without one, old rows "
             "would count as new, and deleting a row could remove the edge of another"
+        )
+    if not entry.is_timeless and _lacks_time(entry, schema):
+        raise InvalidInput(
+            "the model has `keep`, so name the column of each row's `time`, or old rows would "
+            "count as new. If the rows have none, give time = false, and each edge gets the clock's"
         )
 
 

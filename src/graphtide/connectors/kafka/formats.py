@@ -8,15 +8,13 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphtide.connectors.kafka.unused_times import UnusedTime, refuse_times
-from graphtide.connectors.mapping import Edges, MappingEntry, lacks_time
+from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import noticed_columns, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list
-from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NO_TIME, time_in
 from graphtide.protocol.updates import (
     MAX_UPDATES,
@@ -84,19 +82,10 @@ class _Inserts(RowMapper):
             refuse_marked(row, self.has_edges, self._unjudged)
         except InvalidInput as error:
             raise InvalidInput(f"{error}, or list it in the entry's `ignore`") from error
-        if self.lacks_time(out.schema) and self._has_an_edge(row):
-            refuse_times(row, self._unjudged)
         # A record that is too far ahead may be sent again, so no entry of it may be applied.
         if len(self.entries) > 1 and (time := max(self.times_in(row), default=NO_TIME)) != NO_TIME:
             out.require_time(time)
         self.change(None, row, out)
-
-    def lacks_time(self, schema: Schema) -> bool:
-        return schema.has_times and any(lacks_time(each, schema) for each in self.entries)
-
-    def _has_an_edge(self, row: Row) -> bool:
-        edges = (each for each in self.entries if isinstance(each, Edges))
-        return any(None not in (row.get(each.src), row.get(each.dst)) for each in edges)
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
@@ -132,16 +121,13 @@ def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
 
 def _arrow_rows(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
     most_rows = most_updates(out.schema) // len(mapper.entries)
-    columns = mapper.columns + ["time"] * mapper.lacks_time(out.schema)  # and any others of times
-    table = read_stream(value or b"", columns, most_rows)
+    table = read_stream(value or b"", mapper.columns, most_rows)
     own = BatchBuilder(out.schema)  # so that it is added whole or not at all
     if unclear := [name for name in mapper.columns if table.column_names.count(name) != 1]:
         raise InvalidInput(f"there must be one column named {unclear[0]}")
     for number, row in enumerate(_as_rows(table)):
         try:
             mapper.add(row, own)
-        except UnusedTime:
-            raise
         except InvalidInput as error:
             raise InvalidRow(number, str(error)) from error
     out.extend(decode(own.take(own.length()), out.schema))

@@ -27,7 +27,6 @@ from graphtide.connectors.kafka.memo import (
 )
 from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.kafka.state_recovery import StateRecovery
-from graphtide.connectors.kafka.unused_times import UnusedTime
 from graphtide.connectors.mapping import MappingEntry, Vertices, has_edges, keeps_state
 from graphtide.connectors.streams import (
     Abandoned,
@@ -245,8 +244,6 @@ class KafkaPartition:
         if not self._is_debezium:
             try:
                 self._decode(record.value(), self.stream.out)
-            except UnusedTime as error:
-                raise self._stop(error, self._next) from error
             except InvalidInput as error:
                 return str(error)
             return None
@@ -256,7 +253,7 @@ class KafkaPartition:
             raise self._stop(error, self._next) from error
         return problem
 
-    def _stop(self, error: Unprovable | UnusedTime, offset: int) -> SourceError:
+    def _stop(self, error: Unprovable, offset: int) -> SourceError:
         self._drain()
         return SourceError(f"{self._name}, offset {offset}: {error}")
 
