@@ -127,6 +127,11 @@ class Directions:
             self._differ_in_time.add(one)
         return one not in self._differ_in_time
 
+    def _is_symmetric(self, edge_type: Owner, is_paired: bool) -> bool:
+        """No edges, or only self loops, show no direction. Then a `rev_` partner shows one."""
+        src, dst, _ = self._example.edges(edge_type)[0].T
+        return not (is_paired and (src == dst).all()) and self._reverses(edge_type, edge_type)
+
     def _describe(self, edge_type: Owner) -> str:
         written, way, has_loops_once = self.of[edge_type]
         text = {
@@ -137,6 +142,16 @@ class Directions:
         }.get(way)
         if written != edge_type:
             text = f"the reverse of {written}, which is kept for you and is not written"
+        src, dst, _ = self._example.edges(edge_type)[0].T
+        if (
+            way == "both"
+            and written == edge_type
+            and edge_type not in self._chosen
+            and (src == dst).all()
+        ):
+            text = (
+                f'{text}; no edge shows its direction, so if it has one, pass direction="forward"'
+            )
         if way == "forward" and edge_type in self._differ_in_time:
             text = f"{text}; every edge is listed both ways, but not with equal times"
         return f"{edge_type or 'edges'}: {text}"
@@ -174,7 +189,10 @@ class Directions:
             return Direction(edge_type, "inverse")
         if of_reverse == "both":  # the other way is its partner's
             return Direction(edge_type, "forward")
-        if src == dst and (chosen == "both" if chosen else self._reverses(edge_type, edge_type)):
+        is_paired = base is not None or bool(partners)
+        if src == dst and (
+            chosen == "both" if chosen else self._is_symmetric(edge_type, is_paired)
+        ):
             edges, attributes = self._timed(edge_type)
             is_loop = edges[:, 0] == edges[:, 1]
             copies = np.bincount(_groups(edges[is_loop], attributes[is_loop]))
