@@ -171,7 +171,9 @@ def main() -> None:
     model = train(payments, options.steps, random)
     scorers = train_scorers(model, payments, options.replayed_days)
     served = between(payments, SERVED_FROM, SERVED_FROM + options.served_days * DAY)
-    with graphtide.serve(model, graph(payments, SERVED_FROM), keep=KEEP, clock="manual") as client:
+    with graphtide.serve(
+        model, graph(payments, SERVED_FROM), keep=KEEP, clock="manual", identity="node_id"
+    ) as client:
         scores = pd.DataFrame(list(serve(client, scorers, served)), served.index)
     scores[RULE] = rule(payments)
     print(

@@ -174,7 +174,7 @@ def main() -> None:
     options, purchases = parser.parse_args(), load_purchases()
     model = train(purchases, options.steps)
     start = graph(between(purchases, TRAINING_ENDS - MEMORY, TRAINING_ENDS), purchases[:0])
-    with graphtide.serve(model, start) as client:
+    with graphtide.serve(model, start, identity="node_id") as client:
         found = pd.concat(replay(client, purchases, options.days))
     plot(found, options.plot)
     for way, share in found.mean().items():

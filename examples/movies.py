@@ -140,7 +140,7 @@ def main() -> None:
     model = train(ratings[:first], options.steps, random)
     replayed = ratings[first:second][: options.ratings]
     rankers = train_rankers(model, ratings[:first], replayed, random)
-    with graphtide.serve(model, graph(ratings[:second]), keep=KEEP) as client:
+    with graphtide.serve(model, graph(ratings[:second]), keep=KEEP, identity="node_id") as client:
         end = second + (options.ratings or len(ratings))
         found = pd.concat(serve(client, rankers, ratings[:end]))
     print(f"Of {len(found):,} ratings, these were among {SUGGESTIONS} suggestions")

@@ -20,3 +20,5 @@ If two vertices share a row in both trainings, the ids count as categories, so a
 |---|---|
 | List ids too | It takes 16 bytes for each vertex, and refuses a mean that was written for a new vertex. |
 | Compare only if both files have lists | It would undo written categories in the first rollout after an upgrade. |
+
+**Later.** Since 0.10.0 an identity is [declared](../declared-identities.md), and a file that does not say what chooses its rows is refused. The guesses above are gone.

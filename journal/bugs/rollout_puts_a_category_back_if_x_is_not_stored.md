@@ -28,3 +28,5 @@ These need `--unchecked`: categories that are newer in the folder or have other 
 | The same vertices must share rows on both sides | This was the first fix. It passed if all of a category were given one and the same other row, which no other vertex had. |
 | Give each vertex the new row of its stored category | Wrong without a word if a training numbers its categories anew. Nothing tells that from writes. |
 | Store `x` | It changes the width that such models' writers send. |
+
+**Later.** Since 0.10.0 an identity is [declared](../declared-identities.md), and a file that does not say what chooses its rows is refused. The guesses above are gone.

@@ -23,7 +23,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.cluster.table_rollout import NewTables, TableRows
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph.contents import contents_of
+from graphtide.graph.contents import Features, contents_of
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.widths import Widths
@@ -31,6 +31,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Founding, read_description
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, read_program, save_program, stand_in
+from graphtide.model.program import Categories
 from graphtide.protocol.conventions import name_rows
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import TYPE_SHIFT, Schema, VertexType
@@ -48,6 +49,7 @@ from tests.cluster.test_commands import DST, FEATURES, IDS, SRC, refusal, start,
 from tests.cluster.waiting import eventually
 
 X = 10  # columns, which two tables follow
+OWN_ROWS = (Categories(0, X, 16, np.empty((0, 2)), is_identity=True),)
 
 
 class Training(NamedTuple):
@@ -74,7 +76,9 @@ def train(root: Path, seed: int, ids: np.ndarray = IDS) -> Training:
         ("tables", name_rows([features[:, X:14], features[:, 14:]])),
     )
     model, graph = root / f"model-{seed}", root / f"graph-{seed}"
-    program = replace(read_program(stand_in(seed=seed)), conventions=conventions)
+    program = replace(
+        read_program(stand_in(seed=seed)), conventions=conventions, categories=OWN_ROWS
+    )
     model.write_bytes(save_program(program))
     schema = load_model(model.read_bytes()).schema
     for name, updates in enumerate([Updates(2, ids, features=features), Updates(0, SRC, DST)]):
@@ -123,12 +127,12 @@ def test_a_rollout_takes_a_saved_graph_only_with_all_its_vertices(tmp_path):
     listed = list_files(folder, "id", may_change=True)
     (folder / SAVED_LIST).write_bytes(msgspec.json.encode(listed))
     (folder / "edges/2.parquet").unlink()
-    TableRows(folder, schema, ())
+    TableRows(folder, schema, (), ((), OWN_ROWS))
     for name, reason in ("vertices/1.parquet", "lacks 1 of its"), (SAVED_LIST, "json is missing"):
         (folder / name).unlink()
         with pytest.raises(InvalidInput, match=reason):
-            TableRows(folder, schema, ())
-        TableRows(folder, schema, (), is_checked=False)
+            TableRows(folder, schema, (), ((), OWN_ROWS))
+        TableRows(folder, schema, (), ((), OWN_ROWS), is_checked=False)
 
 
 def test_a_backups_model_vouches_for_the_rows_that_other_loaders_have(cluster, tmp_path):  # noqa: F811
@@ -181,7 +185,8 @@ def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_pat
 
     write_batch(tmp_path, "a", setting("user", [5], [[9, 9]]), schema)
     write_batch(tmp_path, "b", setting("item", [7, 5], [[9, 1, 2], [9, 3, 4]]), schema)
-    rows = TableRows(tmp_path, schema, ())
+    own = Categories(1, 1, 3, np.empty((0, 2)), is_identity=True)
+    rows = TableRows(tmp_path, schema, (), ((), [own]), adds_vertices=True)
     [given] = rows.batches()
     for batch in (setting("user", [5], [[6, 6]]), setting("item", [4, 5], [[8, 0, 0], [5, 6, 6]])):
         graph.apply(*routed(batch))
@@ -206,6 +211,33 @@ def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_pat
     graph.apply(*routed(batch))
     with pytest.raises(InvalidInput, match="item 4 has a row of the old table"):
         replaced()
+
+
+@pytest.mark.parametrize("adds_vertices", [False, True])
+def test_a_vertex_without_features_or_edges_gets_a_row_only_on_request(
+    tmp_path, caplog, adds_vertices
+):
+    new = train(tmp_path, 2, IDS[:5])
+    schema = load_model(new.model.read_bytes()).schema
+    graph, widths = Partition(schema, 1, 0), Widths.of(schema)
+    for updates in (
+        Updates(Op.SET_FEATURES, IDS[[0, 3]], features=np.ones((2, 16), np.float32)),
+        Updates(Op.ADD_EDGE, IDS[1:2], IDS[2:3]),
+        Updates(Op.REMOVE_VERTEX, IDS[3:4]),
+    ):
+        graph.apply(*route(check(updates, schema), 1, widths=widths)[0])
+    rows = TableRows(new.graph, schema, (), ((), OWN_ROWS), adds_vertices=adds_vertices)
+    given = route(next(rows.batches()), 1, widths=widths)[0]
+    parts = rows.replacing(contents_of(take_image(graph, 0), graph), given)
+    found = {
+        id: row[X:].tolist()
+        for part in parts
+        if isinstance(part, Features)
+        for id, row in zip(part.ids, part.features, strict=True)
+    }
+    expected = list(zip(IDS, new.rows.tolist(), strict=False))
+    assert found == dict(expected if adds_vertices else expected[:3])
+    assert ("2 vertices of the folder" in caplog.text) != adds_vertices
 
 
 class History:

@@ -23,6 +23,7 @@ from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.topology import current_topology
+from graphtide.model.files import load_model
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import Op, check, encode
@@ -37,6 +38,10 @@ def row_of(training: Training) -> Updates:
     return Updates(
         Op.SET_FEATURES, IDS[:1], features=np.hstack([FEATURES[:1, :X], training.rows[:1]])
     )
+
+
+def tables_of(training: Training) -> str:
+    return tables_name(load_model(training.model.read_bytes()).schema)
 
 
 class Scene:
@@ -93,7 +98,7 @@ class Scene:
 
     def _write_after_the_handover(self) -> None:
         self._attempt("old row, handed over", self.veteran, self.old, 60)
-        with graphtide.connect(self.folder) as client:
+        with graphtide.connect(self.folder, tables=tables_of(self.new)) as client:
             self._attempt("new row, handed over", client, self.new, 2)
 
     def _attempt(self, name: str, client: graphtide.Client, rows: Training, timeout: float) -> None:
@@ -145,25 +150,47 @@ class TestOneRollout:
         assert repeat == scene.first_position
         veteran.set_features([10**6], [[1] * X + [0] * (16 - X)])
 
-    def test_a_new_client_may_write_rows_unless_they_say_that_they_are_old(self, scene):
+    def test_a_new_client_names_the_first_tables_unless_it_is_given_others(self, scene):
+        name = tables_of(scene.new)
         with graphtide.connect(scene.folder) as client:
+            for training in (scene.old, scene.new):
+                with pytest.raises(InvalidInput, match=f'tables="{name}"'):
+                    client.write(row_of(training))
+            client.set_features(IDS[:1], row_of(scene.new).features, tables=name)
+        with graphtide.connect(scene.folder, tables=name) as client:
             client.write(row_of(scene.new))
+            with pytest.raises(InvalidInput, match="other embedding tables"):
+                client.write(row_of(scene.old), tables=tables_of(scene.old))
+            with pytest.raises(InvalidInput, match="hexadecimal digits"):
+                client.write(row_of(scene.old), tables="")
+
+    def test_an_arrow_table_may_say_which_tables_its_rows_are_of(self, scene):
+        with graphtide.connect(scene.folder) as client:
             client.write(pq.read_table(scene.new.graph / "vertices/0.parquet")[:1])
             with pytest.raises(InvalidInput, match="saved with other embedding tables"):
                 client.write(pq.read_table(scene.old.graph / "vertices/0.parquet")[:1])
+
+    def test_rows_that_a_read_assumes_name_their_tables_too(self, scene):
+        with graphtide.connect(scene.folder) as client:
+            with pytest.raises(InvalidInput, match="other embedding tables"):
+                client.read(IDS[:1], assuming=row_of(scene.old))
+            client.read(IDS[:1], assuming=Updates(Op.ADD_EDGE, IDS[:1], IDS[4:5]))
+            assumed = client.read(IDS[:1], assuming=row_of(scene.new), tables=tables_of(scene.new))
+            assert assumed.model == scene.new.name
 
     def test_over_http_the_caller_names_the_new_tables(self, scene):
         status = json.loads(succeed(start("status", "--dir", scene.folder, "--json")))
         token = (scene.folder / "tokens/write").read_text().strip()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
-        def post(training, query=""):
+        def post(training, query="", path="write"):
             row = {"op": "set_features", "src": str(IDS[0])}
-            body = {"updates": [row | {"features": row_of(training).features[0].tolist()}]}
+            rows = [row | {"features": row_of(training).features[0].tolist()}]
+            body = {"updates": rows} if path == "write" else {"ids": ["1"], "assuming": rows}
             with closing(
                 http.client.HTTPConnection(urlsplit(status["gateway_url"]).netloc)
             ) as link:
-                link.request("POST", f"/v1/write{query}", json.dumps(body), headers)
+                link.request("POST", f"/v1/{path}{query}", json.dumps(body), headers)
                 answer = link.getresponse()
                 return answer.status, answer.read().decode()
 
@@ -173,6 +200,8 @@ class TestOneRollout:
         assert post(scene.old, f"?tables={'0' * 16}")[0] == 400
         assert post(scene.old, f"?tables={'0' * 17}")[0] == 400
         assert post(scene.new, query)[0] == 200
+        assert post(scene.old, path="read")[0] == 400
+        assert post(scene.new, query, "read")[0] == 200
 
     def test_so_does_a_connector_even_if_it_was_restarted(self, scene):
         def send(training, tables=None):
@@ -202,18 +231,12 @@ class TestOneRollout:
                     await asyncio.to_thread(old.wait, after, 0.5)
                     return old.offer().position
 
-        with graphtide.connect(scene.folder) as client:
+        with graphtide.connect(scene.folder, tables=tables_of(scene.new)) as client:
             before = client.write(row_of(scene.new)) - 1
         assert asyncio.run(offered(before)) == before
 
     def test_a_vertex_that_is_removed_while_the_command_runs_gets_no_row(self, scene):
         assert not scene.rows(REMOVED_MEANWHILE).any()
 
-    @pytest.mark.xfail(strict=True, reason="nothing is kept that tells it from a new vertex")
     def test_nor_does_one_that_was_removed_earlier(self, scene):
         assert not scene.rows(REMOVED_BEFORE).any()
-
-    @pytest.mark.xfail(strict=True, reason="bare numbers do not show their training")
-    def test_a_new_client_cannot_write_the_numbers_of_an_old_row(self, scene):
-        with graphtide.connect(scene.folder) as client, pytest.raises(InvalidInput):
-            client.set_features(IDS[3:4], np.hstack([FEATURES[3:4, :X], scene.old.rows[3:4]]))

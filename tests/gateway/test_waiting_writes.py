@@ -24,7 +24,7 @@ async def position_beside(waiting: int) -> str:
         return await asyncio.Future() if writer == "giant" else 7
 
     async def client(_timeout_s):
-        return SimpleNamespace(schema=Schema(16), tables_called=bool, forward=forward)
+        return SimpleNamespace(schema=Schema(16), forward=forward)
 
     def write(writer, timeout_s):
         arrivals = asyncio.Queue()

@@ -1,6 +1,5 @@
 """A row of features is x, in its own order, and then the tables, whatever the type of x."""
 
-from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -125,8 +124,8 @@ def test_a_column_beyond_the_limit_does_not_keep_a_model_from_being_exported():
     assert exported(Model(WITHOUT_TABLES["one column"]), data).width == 3
 
 
-def exported(model, data):
-    graphtide.export(model, "model", data)
+def exported(model, data, **options):
+    graphtide.export(model, "model", data, **options)
     graphtide.save_graph(data, "graph")
     schema = load_model(content := Path("model").read_bytes()).schema
     LISTED[schema.conventions] = read_program(content).categories
@@ -159,25 +158,21 @@ def rolled_out(new, old, *stored, is_checked=True):
 
 
 @pytest.mark.parametrize("is_the_cluster_old", [False, True])
-@pytest.mark.parametrize("is_the_file_old", [False, True])
-def test_a_rollout_keeps_the_integers_that_were_written(is_the_cluster_old, is_the_file_old):
+def test_a_rollout_keeps_the_integers_that_were_written(is_the_cluster_old):
     first, second, data = Model(table_then_x), Model(table_then_x), example()
     old = of_0_4_0(data.x, first.rows) if is_the_cluster_old else exported(first, data)
     new = exported(second, data)
-    if is_the_file_old:
-        Path("graph").rename("other")
-        new = of_0_4_0(data.x, second.rows)
     found = rolled_out(new, old, written := data.x + 7, first.rows)
     assert np.array_equal(found, np.hstack([written, second.rows]))
     require_agreement(new.conventions, with_tables_of(old.conventions, new.conventions), "a backup")
 
 
 @pytest.mark.parametrize("width", [3, 4])
-def test_columns_that_0_4_0_stored_in_another_order_keep_their_meaning(width):
+def test_columns_that_0_4_0_stored_in_another_order_are_never_replaced(width):
     first, second, data = Model(table_then_x, width), Model(table_then_x, width), example()
     old, new = of_0_4_0(first.rows, data.x), of_0_4_0(second.rows, data.x)
-    found = rolled_out(new, old, first.rows, written := data.x + 7)
-    assert np.array_equal(found, np.hstack([second.rows, written]))
+    with pytest.raises(InvalidInput, match=r"from 0\.4\.0 .* Export the model again"):
+        rolled_out(new, old, first.rows, written := data.x + 7, is_checked=False)
     with pytest.raises(InvalidInput, match="A model with other columns needs a new cluster"):
         rolled_out(exported(second, data), old, first.rows, written)
 
@@ -259,7 +254,7 @@ def test_a_row_that_a_backup_has_as_zeros_is_not_its_categorys():
 
 
 @pytest.mark.parametrize("is_chosen", [False, True])
-def test_a_file_of_0_6_0_is_refused_only_if_a_written_x_may_choose_its_rows(is_chosen):
+def test_a_file_of_0_6_0_does_not_say_whether_x_chooses_its_rows(is_chosen):
     def parts(model, x):
         return [x.float(), model.table(x[:, 0]) if is_chosen else model.table.weight]
 
@@ -267,10 +262,8 @@ def test_a_file_of_0_6_0_is_refused_only_if_a_written_x_may_choose_its_rows(is_c
     new = exported(model, data)
     new = new._replace(conventions=tuple(x for x in new.conventions if x[0] != "lookups"))
     model.table.requires_grad_(False)
-    stored, written = parts(model, data.x), parts(model, data.x.roll(1, 0))
-    assert np.array_equal(rolled_out(new, new, *stored), np.hstack(stored))
-    with pytest.raises(InvalidInput, match="Export it again") if is_chosen else nullcontext():
-        assert np.array_equal(rolled_out(new, new, *written), np.hstack(written))
+    with pytest.raises(InvalidInput, match="Export it again"):
+        rolled_out(new, new, *parts(model, data.x))
 
 
 def test_a_file_of_today_says_if_x_does_not_choose_the_rows_that_vertices_share():
@@ -333,49 +326,31 @@ class ByCountry(Model):
         return self.conv(torch.cat([x, self.table(country)], dim=1), edge_index)
 
 
-def of_0_8_0(data):
-    """Two trainings by country, and the schemas of their files, which list nothing."""
-    models = ByCountry(None), ByCountry(None)
-    schemas = [exported(each, data) for each in models]
+@pytest.mark.parametrize("countries", [3, COUNT - 1, COUNT])
+def test_old_files_that_list_nothing_are_refused_with_the_remedy(countries):
+    first, second, data = ByCountry(None), ByCountry(None), example(torch.float32)
+    data.country = torch.arange(COUNT) % countries
+    old, new = exported(first, data), exported(second, data)
     LISTED.clear()
-    return *models, *schemas
+    stored, saved = first.rows[data.country], np.hstack([data.x, second.rows[data.country]])
+    with pytest.raises(InvalidInput, match=r"Export it again, with identity=.*--unchecked"):
+        rolled_out(new, old, data.x, stored)
+    assert np.array_equal(rolled_out(new, old, data.x, stored, is_checked=False), saved)
+    with pytest.raises(InvalidInput, match="export the model that serves again"):
+        rolled_out(exported(second, data), old, data.x, stored)
+    new = exported(second, data, identity="country")
+    assert np.array_equal(rolled_out(new, old, data.x, stored), saved)
 
 
-def test_old_files_roll_out_a_category_beside_x_unless_other_vertices_share_its_rows():
-    data = example(torch.float32)
-    data.country = torch.arange(COUNT) % 3
-    first, second, old, new = of_0_8_0(data)
-    stored, saved = first.rows[data.country], np.hstack([data.x + 1, second.rows[data.country]])
-    stored[5] = 0
-    assert np.array_equal(rolled_out(new, old, data.x + 1, stored), saved)
-    for category in (1, 9):
-        stored[0] = first.rows[category]
-        with pytest.raises(InvalidInput, match=r"vertex 0 and vertex \d+ share a row"):
-            rolled_out(new, old, data.x, stored)
-    assert np.array_equal(rolled_out(new, old, data.x + 1, stored, is_checked=False), saved)
-
-
-def test_old_files_roll_out_ids_beside_x_whatever_rows_were_written():
+def test_an_identity_that_0_9_0_guessed_says_nothing():
     data = example(torch.float32)
     data.country = torch.arange(COUNT)
-    first, second, old, new = of_0_8_0(data)
-    found = rolled_out(new, old, data.x, first.rows[IDS // 2])
-    assert np.array_equal(found, np.hstack([data.x, second.rows]))
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/rollout_of_old_files_undoes_a_category_beside_x.md",
-)
-def test_old_files_keep_a_category_that_was_written_to_all_of_another():
-    data = example(torch.float32)
-    data.country = torch.arange(COUNT) % 3
-    first, second, old, new = of_0_8_0(data)
-    written = torch.where(data.country == 0, 9, data.country)
-    with suppress(InvalidInput):
-        found = rolled_out(new, old, data.x, first.rows[written])
-        assert np.array_equal(found, np.hstack([data.x, second.rows[written]]))
+    exported(ByCountry(None), data, identity="country")
+    program = read_program(Path("model").read_bytes())
+    guessed = tuple(replace(each, is_identity=False) for each in program.categories)
+    assert (
+        guessed and not read_program(save_program(replace(program, categories=guessed))).categories
+    )
 
 
 def test_a_file_of_today_says_that_equal_rows_of_a_whole_table_are_no_category():
@@ -397,7 +372,7 @@ def test_ids_roll_out_though_two_share_a_row_in_one_training(sharing, is_beside_
             model, data.country = ByCountry(None), ids
         else:
             model, data.x = Model(lambda m, x: [m.table(x[:, 0])]), ids[:, None]
-        schemas.append(exported(model, data))
+        schemas.append(exported(model, data, identity="country" if is_beside_x else "x"))
         features.append(np.hstack([*[np.ones((COUNT, 3))] * is_beside_x, model.rows[ids]]))
     assert np.array_equal(rolled_out(schemas[1], schemas[0], features[0]), features[1])
 
@@ -423,10 +398,9 @@ def test_a_file_that_lists_no_categories_must_be_exported_again(unlisted, is_of_
     if is_of_0_7_0:
         new = new._replace(conventions=tuple(x for x in new.conventions if x[0] != "lookups"))
     stored, saved = first.rows[data.x[:, 0]], second.rows[data.x[:, 0]]
-    with pytest.raises(InvalidInput, match="Export that model again"):
+    with pytest.raises(InvalidInput, match="Export it" if 1 in unlisted else "that serves again"):
         rolled_out(new, old, stored)
     assert np.array_equal(rolled_out(new, old, stored, is_checked=False), saved)
-    assert np.array_equal(rolled_out(new, new, saved), saved)
 
 
 def test_each_field_that_is_not_stored_is_compared_by_itself():
@@ -436,7 +410,7 @@ def test_each_field_that_is_not_stored_is_compared_by_itself():
     first, second = (Model(lambda m, x: [rows(m, x)]) for _ in range(2))
     data = example()
     data.x[:, 0], data.x[:, 1] = torch.arange(COUNT), torch.arange(COUNT) % 2
-    old, new = exported(first, data), exported(second, data)
+    old, new = exported(first, data), exported(second, data, identity=0)
     stored = rows(first, data.x).detach()
     stored[:3, :4] = 0.5  # such as a mean for new vertices, in place of rows of their own
     assert np.array_equal(rolled_out(new, old, stored), rows(second, data.x).detach())
@@ -445,18 +419,14 @@ def test_each_field_that_is_not_stored_is_compared_by_itself():
         rolled_out(new, old, stored)
 
 
-@pytest.mark.parametrize("is_the_file_old", [False, True])
-def test_ids_that_share_a_written_row_in_a_backup_are_no_category(is_the_file_old, monkeypatch):
+def test_ids_that_share_a_written_row_in_a_backup_are_no_category(monkeypatch):
     model, data = Model(lambda m, x: [m.table(x[:, 0])]), example()
     data.x[:, 0] = torch.arange(COUNT)
-    schema, saved = exported(model, data), model.rows[[0, 0, *IDS[2:]]]
+    schema, saved = exported(model, data, identity=0), model.rows[[0, 0, *IDS[2:]]]
     Path("graph").rename("other")
     batch = check(Updates(Op.SET_FEATURES, IDS, features=saved), schema)
     write_batch(Path("graph"), "0", batch, schema)
     monkeypatch.setattr(backup, "is_backup", lambda _: True)
-    if is_the_file_old:
-        record = tuple(x for x in schema.conventions if x[0] != "lookups")
-        schema = schema._replace(conventions=record)
     assert np.array_equal(rolled_out(schema, schema, model.rows), saved)
 
 
@@ -487,21 +457,49 @@ def test_a_column_that_the_model_leaves_out_may_be_beyond_the_limit():
         np.testing.assert_allclose(client.read(IDS).embeddings, expected, rtol=0, atol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new file takes it for an id")
-def test_a_written_category_is_kept_though_all_differ_in_the_new_training():
-    first, second, data = ByCountry(None), ByCountry(None), example(torch.float32)
-    data.country = torch.arange(COUNT).clamp(max=COUNT - 2)
-    old, stored = exported(first, data), first.rows[data.country]
-    data.country = torch.arange(COUNT)
-    new, stored[0] = exported(second, data), first.rows[7]
-    with suppress(InvalidInput):
-        assert np.array_equal(rolled_out(new, old, data.x, stored)[0, 3:], second.rows[7])
+@pytest.mark.parametrize("sharing", [(), (0,), (1,)], ids=["none", "the old", "the new"])
+def test_integers_that_all_differ_in_a_training_are_still_categories(sharing):
+    models, data, schemas = (ByCountry(None), ByCountry(None)), example(torch.float32), []
+    for training, model in enumerate(models):
+        data.country = torch.arange(COUNT).clamp(max=COUNT - 1 - (training in sharing))
+        schemas.append(exported(model, data))
+    stored, saved = (each.rows[data.country] for each in models)
+    assert np.array_equal(rolled_out(schemas[1], schemas[0], data.x, stored)[:, 3:], saved)
+    stored[0] = models[0].rows[7]
+    with pytest.raises(InvalidInput, match=f"vertex 0 {OTHER_CATEGORY}.*identity="):
+        rolled_out(schemas[1], schemas[0], data.x, stored)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="old files do not say that it is an id")
-def test_old_files_roll_out_ids_though_two_now_share_a_row():
+class ByTwo(Model):
+    def forward(self, x, edge_index, number, country):
+        return self.conv(torch.cat([x, *self.parts(self, number, country)], dim=1), edge_index)
+
+
+@pytest.mark.parametrize(
+    ("parts", "identities"),
+    [
+        (lambda m, a, b: [m.table(a), m.table(b)], [True, False]),
+        (lambda m, a, b: [m.table((a + b) % COUNT)], [False]),
+        (lambda m, a, b: [m.table(torch.stack([a, b], 1)).flatten(1)], [False, False]),
+        (lambda m, a, b: [m.table.weight, m.table(a + 0 * b)], [False]),
+    ],
+)
+@pytest.mark.parametrize("is_a_call", [False, True])
+def test_a_row_is_an_identitys_only_if_no_category_has_a_part_in_it(
+    parts, identities, is_a_call, capsys
+):
     data = example(torch.float32)
-    data.country = torch.arange(COUNT).clamp(max=COUNT - 2)
-    first, second, old, new = of_0_8_0(data)
-    found = rolled_out(new, old, data.x, first.rows)
-    assert np.array_equal(found, np.hstack([data.x, second.rows[data.country]]))
+    data.number, data.country = torch.arange(COUNT), torch.arange(COUNT) % 3
+    given = (data.x, data.edge_index, data.number, data.country) if is_a_call else data
+    graphtide.export(ByTwo(parts), "model", given, identity="number")
+    listed = read_program(Path("model").read_bytes()).categories
+    assert [each.is_identity for each in listed] == identities
+    assert "identity=['country']" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("identity", ["contry", 0, {"user": "country"}])
+def test_an_identity_that_chooses_no_row_is_refused(identity):
+    data = example(torch.float32)
+    data.country = torch.arange(COUNT)
+    with pytest.raises(InvalidInput, match="identity names"):
+        graphtide.export(ByCountry(None), "model", data, identity=identity)

@@ -22,6 +22,15 @@ Graph = Annotated[
     Path | None,
     typer.Option(help="The model's save_graph folder. Only its embedding tables' rows are taken."),
 ]
+# Off because a vertex that the cluster lacks may have been removed on purpose, and nothing tells it
+# from a new one. Turn it on if the training has vertices that were never written. It gains no
+# speed. See journal/declared-identities.md.
+AddVertices = Annotated[
+    bool,
+    typer.Option(
+        "--add-vertices", help="With --graph: also give rows to vertices that the cluster lacks."
+    ),
+]
 NewTables = Annotated[
     bool, typer.Option("--new-tables", hidden=True)
 ]  # only to say what replaces it
@@ -44,6 +53,7 @@ def resize(
 def rollout(
     model: Annotated[Path, typer.Option(help="A safetensors model that takes the same features.")],
     graph: Graph = None,
+    add_vertices: AddVertices = False,
     unchecked: shared.Unchecked = False,
     folder: shared.AnyFolder = None,
     workers: Workers = None,
@@ -60,7 +70,10 @@ def rollout(
         raise typer.BadParameter(
             "--new-tables is gone: give the new tables' rows as --graph FOLDER"
         )
-    _replace(folder, log, token, workers, cores, replicas, model, timeout, graph, unchecked)
+    if add_vertices and graph is None:
+        raise typer.BadParameter("--add-vertices goes with --graph")
+    tables = graph, unchecked, add_vertices
+    _replace(folder, log, token, workers, cores, replicas, model, timeout, *tables)
 
 
 def _replace(
@@ -74,6 +87,7 @@ def _replace(
     timeout_s: float,
     graph: Path | None = None,
     unchecked: bool = False,
+    adds_vertices: bool = False,
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import Patience
@@ -84,7 +98,7 @@ def _replace(
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
     content = read_model_file(model) if model else None
-    wish = Wish(workers, replicas, content, cores, graph, is_checked=not unchecked)
+    wish = Wish(workers, replicas, content, cores, graph, not unchecked, adds_vertices)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:

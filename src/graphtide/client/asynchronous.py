@@ -42,7 +42,7 @@ from graphtide.protocol.errors import (
 )
 from graphtide.protocol.forks import abandon, this_process
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.table_names import KnownTables
+from graphtide.protocol.table_names import KnownTables, checked_name, require_serving
 from graphtide.protocol.times import refuse_far_ahead
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Batch, encode, require_little_padding
@@ -147,7 +147,9 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
     In a forked child, the first call connects afresh, on the loop that the child has made.
     """
 
-    def __init__(self, access: Access, description: Description, session: _Session) -> None:
+    def __init__(
+        self, access: Access, description: Description, session: _Session, tables: str | None = None
+    ) -> None:
         self._described = self._schema = description.schema
         self._schema_is_of: ReplicaSet | None = None
         self.partitioner = description.partitioner
@@ -157,8 +159,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         self._role = role_claimed(access.token)
         self._session = session
         self._closed = False
-        self._tables = KnownTables(self.schema)  # a rollout does not change the rows that it holds
-        self._first_tables = KnownTables(self.schema, description.first_tables)
+        self._tables = tables or description.first_tables
 
     @property
     def schema(self) -> Schema:  # type: ignore[override]
@@ -255,10 +256,6 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         """For gateways that stop: unlike a cancelled write, one that times out can be repeated."""
         self._session.writer.end_calls_by(self._session.loop.time() + grace_s)
 
-    def tables_called(self, name: str | None) -> KnownTables:
-        """For gateways. A caller who names none may have been writing since the cluster began."""
-        return KnownTables(self.schema, name) if name else self._first_tables
-
     def forward(
         self,
         batch: Batch,
@@ -266,17 +263,23 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         sequence: int | None,
         timeout_s: float,
         began_s: float | None,
-        tables: KnownTables,
+        tables: str | None,
     ) -> Call[int]:
         """For gateways: `write` for a caller who began at `began_s`, by the event loop's clock."""
         self._require_writing()
         require_little_padding(batch, self.schema)
-        return self._save(encode(batch), writer, sequence, timeout_s, began_s, tables)
+        known = KnownTables(self.schema, tables or self._tables)
+        return self._save(encode(batch), writer, sequence, timeout_s, began_s, known)
 
     def _write(
-        self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        batch: Batch,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        tables: str | None,
     ) -> Call[int]:
-        return self.forward(batch, writer, sequence, timeout_s, None, self._tables)
+        return self.forward(batch, writer, sequence, timeout_s, None, tables)
 
     def _advance_clock(self, time_ms: int, timeout_s: float) -> Call[int]:
         async def advance() -> int:
@@ -302,8 +305,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
 
     async def _read(self, query: Query) -> ReadResult:
         session = self._own_session()
+        width_of: Callable[[ReplicaSet], int | None] | None
         width_of = functools.partial(self._width, query) if self.schema.is_typed else None
         assuming = None if query.assuming is None else encode(query.assuming)
+        if assuming:
+            width_of = functools.partial(self._width_assuming, query, assuming)
         session.backlog.reads += 1
         try:
             result = await session.follower.read(
@@ -332,6 +338,12 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
     def _width(self, query: Query, replica_set: ReplicaSet) -> int:
         return output_width(query, replica_set.type_widths, self.schema)
 
+    def _width_assuming(self, query: Query, record: bytes, replica_set: ReplicaSet) -> int | None:
+        """Assumed rows pass no sequencer, so they are held to the replicas that will be asked."""
+        schema = self._described.with_conventions(replica_set.conventions)
+        require_serving(schema, query.tables or self._tables, record)
+        return self._width(query, replica_set) if schema.is_typed else None
+
     def _own_session(self) -> _Session:
         """The session of this process. Making one waits for nothing, so calls cannot race to."""
         if self._closed:
@@ -358,7 +370,10 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
 class Connecting:
     """What `connect_async` returns: use it in `async with`, or await it and `close` the client."""
 
-    def __init__(self, access: Access, seen: str | None, timeout_s: float) -> None:
+    def __init__(
+        self, access: Access, seen: str | None, timeout_s: float, tables: str | None = None
+    ) -> None:
+        self._tables = tables
         self._access = access
         self._seen = seen
         self._timeout_s = timeout_s
@@ -386,7 +401,7 @@ class Connecting:
             description = await read_description(Registry(log))
             directory = ReadDirectory(Registry(log), description.partitioner)
             follower = await ReplicaSetFollower.start(directory, self._access.token)
-            client = AsyncClient(self._access, description, _Session(log, follower))
+            client = AsyncClient(self._access, description, _Session(log, follower), self._tables)
             on_failure.push_async_callback(client.close)
             if self._seen is not None:
                 client.adopt(self._seen)
@@ -400,6 +415,7 @@ def connect_async(
     token: str | None = None,
     seen: str | None = None,
     timeout: float | None = None,
+    tables: str | None = None,
 ) -> Connecting:
     """Like `connect`, for asyncio. Use it in `async with`, or await it."""
-    return Connecting(resolve(target, token), seen, seconds(timeout))
+    return Connecting(resolve(target, token), seen, seconds(timeout), checked_name(tables))

@@ -95,9 +95,14 @@ class Client(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         self.close()
 
     def _write(
-        self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        batch: Batch,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        tables: str | None,
     ) -> int:
-        return self._thread.run(self._client._write(batch, writer, sequence, timeout_s))
+        return self._thread.run(self._client._write(batch, writer, sequence, timeout_s, tables))
 
     def _advance_clock(self, time_ms: int, timeout_s: float) -> int:
         return self._thread.run(self._client._advance_clock(time_ms, timeout_s))
@@ -131,13 +136,17 @@ def connect(
     token: str | None = None,
     seen: str | None = None,
     timeout: float | None = None,
+    tables: str | None = None,
 ) -> Client:
     """Connect to a cluster, given its folder, or its `token` and the URLs of its gateways or log.
 
     `seen` is another client's `seen()`. Raises `Unauthorized` if the token is wrong, and
     `Unavailable` if no cluster answers within `timeout` seconds.
+
+    `tables` names the embedding tables whose rows it writes, as `export` prints it. By default they
+    are the cluster's first, whose rows are refused once a rollout has replaced them.
     """
-    return Client(connect_async(target, token=token, seen=seen, timeout=timeout))
+    return Client(connect_async(target, token=token, seen=seen, timeout=timeout, tables=tables))
 
 
 class _LoopThread:

@@ -6,6 +6,7 @@ Arrow is imported only once a table has been given.
 from typing import Protocol
 
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import checked_name
 from graphtide.protocol.updates import Updates
 
 
@@ -22,3 +23,15 @@ def as_updates(given: Updates | ArrowTable, schema: Schema) -> Updates:
     from graphtide.protocol.arrow import written_updates
 
     return written_updates(given, schema)
+
+
+def tables_of(given: object, schema: Schema, named: str | None) -> str | None:
+    """The embedding tables that a call names, or else that an Arrow table's metadata does."""
+    if named is not None or not hasattr(given, "__arrow_c_stream__"):
+        return checked_name(named)
+    import pyarrow as pa
+
+    from graphtide.protocol.recorded_conventions import recorded_tables
+
+    columns = getattr(given, "schema", None)
+    return recorded_tables(columns, schema) if isinstance(columns, pa.Schema) else None

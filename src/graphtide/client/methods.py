@@ -12,7 +12,7 @@ from typing import Generic, NamedTuple, TypedDict, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
 
-from graphtide.client.inputs import ArrowTable, as_updates
+from graphtide.client.inputs import ArrowTable, as_updates, tables_of
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
@@ -40,6 +40,7 @@ class WriteOptions(TypedDict, total=False):
     writer: str | None
     sequence: int | None
     timeout: float | None
+    tables: str | None
 
 
 class Query(NamedTuple):
@@ -50,6 +51,7 @@ class Query(NamedTuple):
     at_least: int
     timeout_s: float
     assuming: Batch | None = None
+    tables: str | None = None  # that its rows are of, if the call says
 
 
 class Methods(ABC, Generic[Position, Result, Edges, Features]):
@@ -75,17 +77,20 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         writer: str | None = None,
         sequence: int | None = None,
         timeout: float | None = None,
+        tables: str | None = None,
     ) -> Position:
         """Save one batch, and return its position. It may be an Arrow table or a data frame.
 
         To retry safely after a crash of your own, name the batch with a `writer` and a `sequence`.
         Repeating that pair returns the first position, and applies nothing. `timeout` is in
-        seconds, and 30 by default. The other methods that write take these three as `options`.
+        seconds, and 30 by default. `tables` names the embedding tables that its rows are of, in
+        place of the name given to `connect`. The other methods that write take these as `options`.
 
         Raises `InvalidInput` or `Overloaded` if nothing was applied, or else `OutcomeUnknown`.
         """
         batch = check(as_updates(updates, self.schema), self.schema)
-        return self._write(batch, writer, sequence, seconds(timeout))
+        tables = tables_of(updates, self.schema, tables)
+        return self._write(batch, writer, sequence, seconds(timeout), tables)
 
     def add_edges(
         self,
@@ -168,6 +173,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         at_least: int | None = None,
         timeout: float | None = None,
         assuming: Updates | ArrowTable | None = None,
+        tables: str | None = None,
     ) -> Result:
         """The embeddings of `ids`, none older than `at_least` or than this client has seen.
 
@@ -175,14 +181,19 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         that of the ids. The `ReadResult` has `embeddings`, `positions`, `stale` and `clocks`.
 
         With `assuming`, the rows are as if those updates came right after their position. Nothing
-        is saved. They are up to 1,000, and each adds an edge or sets features.
+        is saved. They are up to 1,000, and each adds an edge or sets features. `tables` is as in
+        `write`.
 
         Raises `Unavailable` if there are no such rows within `timeout` seconds, 30 by default.
         """
         if assuming is None:
             return self._read(self._query(ids, type, at_least, timeout))
         require_assumable(batch := check(as_updates(assuming, self.schema), self.schema))
-        return self._read(self._query(ids, type, at_least, timeout)._replace(assuming=batch))
+        query, tables = (
+            self._query(ids, type, at_least, timeout),
+            tables_of(assuming, self.schema, tables),
+        )
+        return self._read(query._replace(assuming=batch, tables=tables))
 
     def edges(
         self,
@@ -237,7 +248,12 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     @abstractmethod
     def _write(
-        self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        batch: Batch,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        tables: str | None,
     ) -> Position: ...
 
     @abstractmethod

@@ -16,7 +16,7 @@ class ChosenRows:
     """`read_folder` gives all of the type's features in the folder, some vertices at a time."""
 
     def __init__(self, lookup: Lookup, read_folder: Callable[[], Iterable[Float32s]]) -> None:
-        self.by, self._table = list(lookup.by), slice(lookup.start, lookup.stop)
+        self.by, self.table = list(lookup.by), slice(lookup.start, lookup.stop)
         self._read_folder = read_folder
         self._rows: dict[bytes, Float32s | None] = {}  # by category; None if the folder lacks it
 
@@ -31,32 +31,21 @@ class ChosenRows:
         self._find(set(categories) - self._rows.keys())
         for place, category in zip(np.flatnonzero(have_changed), categories, strict=True):
             row = self._rows[category]
-            given[place, self._table] = 0 if row is None else row
-            lack_rows[place] = row is None and stored[place, self._table].any()
+            given[place, self.table] = 0 if row is None else row
+            lack_rows[place] = row is None and stored[place, self.table].any()
         return lack_rows
 
     def _find(self, wanted: set[bytes]) -> None:
         batches = iter(self._read_folder())
         while wanted and (features := next(batches, None)) is not None:
-            features = features[features[:, self._table].any(axis=1)]  # a backup's may be unset
+            features = features[features[:, self.table].any(axis=1)]  # a backup's may be unset
             places = {each: place for place, each in enumerate(self._categories(features))}
-            if len(np.unique(features[:, self._table], axis=0)) > len(places):
+            if len(np.unique(features[:, self.table], axis=0)) > len(places):
                 break  # more than x chooses the row, so another vertex's would be wrong
             for category in wanted & places.keys():
-                self._rows[category] = features[places[category], self._table].copy()
+                self._rows[category] = features[places[category], self.table].copy()
                 wanted.remove(category)
         self._rows |= dict.fromkeys(wanted)
 
     def _categories(self, features: Float32s) -> list[bytes]:
         return [each.tobytes() for each in features[:, self.by] + np.float32(0)]  # no -0
-
-
-def may_be_chosen(features: Float32s, is_trained: Bools, starts: Iterable[int]) -> bool:
-    """For a model that does not say: whether x is whole, and vertices share a row of a table.
-
-    Tables begin at the columns `starts`. Two numbers tell a row, and several may lie side by side.
-    """
-    heads = (features[:, start : start + 2] for start in starts if is_trained[start])
-    rows = (each[each.any(axis=1)] for each in heads)
-    is_whole = not (features[:, ~is_trained] % 1).any()
-    return is_whole and any(len(np.unique(each, axis=0)) < len(each) for each in rows)

@@ -87,7 +87,8 @@ class Wish(NamedTuple):
     model: bytes | None = None
     cores: int | None = None
     graph: Path | None = None  # a folder with the rows of the model's embedding tables
-    is_checked: bool = True  # whether that must have all its vertices, if it lists its files
+    is_checked: bool = True  # whether that must have all its files, and the cluster's categories
+    adds_vertices: bool = False  # whether those of its vertices that the cluster lacks get rows
 
 
 class Nodes(Protocol):
@@ -305,7 +306,11 @@ class _Replacement:
         elif self._tables is None and not self._is_repeat(wish.model, topology):
             categories = read_program(stored).categories, read_program(wish.model).categories
             given = wish.graph, model.schema, held, categories
-            await tables.read(partial(TableRows, *given, is_checked=wish.is_checked))
+            await tables.read(
+                partial(
+                    TableRows, *given, is_checked=wish.is_checked, adds_vertices=wish.adds_vertices
+                )
+            )
             self._tables, self._source = tables, tables.source
         if self._is_repeat(wish.model, topology):
             if self._tables:

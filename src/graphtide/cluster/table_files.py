@@ -15,14 +15,12 @@ from graphtide.protocol.compatibility import require_same_tables
 from graphtide.protocol.conventions import (
     TABLES,
     Conventions,
-    may_hide_x,
     merged,
     name_rows,
     of_tables,
     table_widths,
     topic,
 )
-from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 
 _REMEDY = (
@@ -41,26 +39,10 @@ def feature_width(schema: Schema, type: int) -> int:
     return schema.vertex_types[type].width if schema.is_typed else schema.width
 
 
-def trained_columns(model: Schema, type: int, pieces: list[FilePiece]) -> Bools:
-    """Which of a type's columns are of trained tables, given the model's own graph.
-
-    Where the model's file may have called an integer x a table, only the numbers tell: that is
-    whole at every vertex, and training leaves no table so.
-    """
-    width, widths = feature_width(model, type), tables_by_type(model).get(type, [])
-    if not may_hide_x(model.conventions, model.type_names[type]):
-        return np.arange(width) >= width - sum(widths)
-    has_fractions = np.zeros(width, np.bool_)
-    for piece in (each for each in pieces if each.table == "vertices" and each.type == type):
-        for batch in read_piece(piece, model):
-            has_fractions |= (batch.features.reshape(-1, width) % 1).any(axis=0)
-    if len(widths) == 1 and not has_fractions.any():  # it may also be a table that is frozen
-        raise InvalidInput(
-            "the model's file is from 0.4.0 or earlier, and does not say whether its whole numbers "
-            "are a table or are made of x. Export the model again, and save its graph"
-        )
-    parts = np.split(has_fractions, np.cumsum(widths)[:-1])
-    return np.repeat([each.any() for each in parts], widths)
+def trained_columns(model: Schema, type: int) -> Bools:
+    """Which of a type's columns are of trained tables."""
+    width = feature_width(model, type)
+    return np.arange(width) >= width - sum(tables_by_type(model).get(type, []))
 
 
 def require_own_rows(model: Schema, pieces: list[FilePiece], of_backup: Conventions) -> None:

@@ -15,11 +15,12 @@ Replicas whose removals find other edges than the old ones' begin from such a co
 """
 
 import asyncio
+import logging
 import secrets
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import accumulate, chain, pairwise
+from itertools import chain
 from pathlib import Path
 from typing import NoReturn
 
@@ -29,17 +30,17 @@ from msgspec.structs import replace
 
 from graphtide.cluster import backup
 from graphtide.cluster.capture import OVERTAKEN, Capture, Captured, capturing
-from graphtide.cluster.chosen_rows import ChosenRows, may_be_chosen
+from graphtide.cluster.chosen_rows import ChosenRows
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
-from graphtide.cluster.shared_rows import SharedRows
 from graphtide.cluster.table_files import require_own_rows, tables_by_type, trained_columns
 from graphtide.cluster.unstored_categories import UnstoredCategories
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
 from graphtide.graph.contents import Edges, Features, pieces_of
 from graphtide.graph.image import has_all_for
+from graphtide.graph.index import Index
 from graphtide.graph.pieces import Summary
 from graphtide.graph.records import featured_ids
 from graphtide.graph.vertex_cut import Outdated
@@ -56,7 +57,6 @@ from graphtide.model.program import Categories
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.compatibility import OLD_COLUMNS
 from graphtide.protocol.conventions import (
-    LOOKUPS,
     Conventions,
     X,
     lookups_of,
@@ -64,7 +64,6 @@ from graphtide.protocol.conventions import (
     of_tables,
     parts_of,
     table_widths,
-    topic,
 )
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
@@ -77,17 +76,25 @@ _PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
 _COPYING_FRACTION = 0.2
 _NUMBERS_AT_ONCE = 1 << 18
-_SAME = "Export and save with the categories that were last written, under the same numbers"
-_LIST = (
-    "One of the two models' files does not list these categories, as none from 0.8.0 or earlier "
-    "does. Export that model again, and if it is the one that serves, roll it out first"
+_IDENTITY = (
+    "If the integer that chooses the row is a vertex's identity, export the new model with "
+    'identity=, such as identity="node_id"'
 )
+_UNCHECKED = "Or add --unchecked, to take each row as the folder has it"
+_SAME = "Otherwise export and save with the categories that were last written, under their numbers"
+_LIST = (
+    "Otherwise export the model that serves again, and roll it out first, since its file lists no "
+    "categories for these columns"
+)
+
+logger = logging.getLogger(__name__)
 
 
 class TableRows:
     """The rows that a folder has for a model's tables. Raises `InvalidInput` if they are not its.
 
     `held` says which tables the graph has now. `categories` are the serving model's and the new's.
+    Unless it `adds_vertices`, only a vertex that has features or an edge gets a row.
     """
 
     def __init__(
@@ -98,9 +105,15 @@ class TableRows:
         categories: tuple[Sequence[Categories], Sequence[Categories]] = ((), ()),
         *,
         is_checked: bool = True,
+        adds_vertices: bool = False,
     ) -> None:
         self._folder, self._schema, self._widths = folder, model, Widths.of(model)
-        names = dict(enumerate(model.type_names))
+        self._adds_vertices, names = adds_vertices, dict(enumerate(model.type_names))
+        if any(may_hide_x(model.conventions, name) for name in model.type_names):
+            raise InvalidInput(
+                "the model's file is from 0.4.0 or earlier, and does not say which columns are "
+                "tables and which are an integer x. Export the model again, and save its graph"
+            )
         self._unsure = {type for type, name in names.items() if may_hide_x(held, name)}
         if not (types := tables_by_type(model)) and not self._unsure:
             raise InvalidInput("--graph gives the rows of embedding tables, and the model has none")
@@ -112,7 +125,7 @@ class TableRows:
             raise InvalidInput(f"{folder} lacks the vertices of a type that has a table")
         if is_checked:
             _require_all_vertices(folder, pieces)
-        self._columns = {type: trained_columns(model, type, pieces) for type in names}
+        self._columns = {type: trained_columns(model, type) for type in names}
         for type, columns in self._columns.items():
             first = len(columns) - sum(table_widths(held, names[type]))
             is_known = parts_of(held, names[type]) and type not in self._unsure
@@ -127,21 +140,11 @@ class TableRows:
             ]
             for type in with_x
         }
-        self._undeclared = {type for type in types if is_checked and self._may_hide_lookups(type)}
-        places = {each.place for each in chain(*categories)}
-        listed = {each.type for each in categories[1] if len(each.digests)}
-        unlisted = types.keys() - with_x - listed
-        places |= {each for type in unlisted for each in self._unlisted(type)}
-        self._unstored = {
-            type: [UnstoredCategories(each, *categories) for each in places if each[0] == type]
-            for type in types
-            if is_checked
-        }
-        self._shared = {
-            type: [SharedRows(each) for each in self._undescribed(type, places)]
-            for type in types
-            if is_checked and not backup.is_backup(folder)  # whose rows may have been written alike
-        }
+        self._unstored: dict[int, list[UnstoredCategories]] = {}
+        for type in types if is_checked else ():
+            own = [each for each in categories[1] if each.type == type]
+            self._require_described(type, own)
+            self._unstored[type] = [UnstoredCategories(categories[0], each) for each in own]
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
@@ -163,7 +166,7 @@ class TableRows:
     ) -> Iterator[Features | Edges]:
         """The same graph, in which vertices have these rows of tables, and their other features.
 
-        Those that were `removed`, and have had no features since, get none.
+        Those that were `removed`, and have not come back, are not added.
         Raises `InvalidInput` if any vertex would be left with a row of another training.
         """
         widths, ids = self._widths, featured_ids(given.records)
@@ -191,20 +194,26 @@ class TableRows:
             is_held[places[are_given]] = True
             return Features(part.ids, features)
 
+        index, has_edges = Index(), np.zeros(len(new.ids) + 1, np.bool_)
+        numbers = index.add(new.ids)
         for part in contents:
+            if isinstance(part, Edges):
+                for ends in (part.vertices, part.neighbours):
+                    has_edges[index.find(ends)] = True
             yield with_new_rows(part) if isinstance(part, Features) else part
-        missing = new.ids[~is_held & ~np.isin(new.ids, np.fromiter(removed, np.int64))]
+        is_due = has_edges[numbers]
+        if self._adds_vertices:
+            is_due |= ~np.isin(new.ids, np.fromiter(removed, np.int64))
+        elif len(lacking := new.ids[~is_held & ~is_due]):
+            logger.warning(
+                f"{len(lacking):,} vertices of the folder, such as {self._name(lacking[0])}, have "
+                "no features or edges in the cluster, and get no row. --add-vertices adds them"
+            )
+        missing = new.ids[~is_held & is_due]
         size = 1 + _NUMBERS_AT_ONCE // widths.widest
         for first in range(0, len(missing), size):
             some = missing[first : first + size]
             yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
-        for shared in chain.from_iterable(self._shared.values()):
-            if pair := shared.disagreement():
-                raise InvalidInput(
-                    f"{' and '.join(map(self._name, pair))} share a row of a table in only one of "
-                    f"the cluster and {self._folder}, so the two may differ on a category. "
-                    f"{_SAME}. Or add --unchecked, to take the folder's categories"
-                )
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -213,23 +222,13 @@ class TableRows:
         return self._name(written[0]) if len(written) else None
 
     def _choose(self, type: int, ids: Int64s, stored: Float32s, given: Float32s) -> None:
-        if type in self._undeclared:
-            has_new_x = (stored != given)[:, ~self._columns[type]].any(axis=1) & stored.any(axis=1)
-            if has_new_x.any():
-                raise InvalidInput(
-                    f"the x of {self._name(ids[has_new_x][0])} has changed, and the model's file, "
-                    "from 0.6.0 or earlier, does not say whether x chooses a row of a table. "
-                    "Export it again, or add --unchecked to take each row as the folder has it"
-                )
         for unstored in self._unstored.get(type, ()):
             if len(others := ids[unstored.may_differ(stored, given)]):
                 raise InvalidInput(
                     f"the row of {self._name(others[0])} is not known to be of the category that "
-                    f"{self._folder} has for it. {_SAME if unstored.are_listed else _LIST}. Or add "
-                    "--unchecked, to take the folder's categories"
+                    f"{self._folder} has for it. {_IDENTITY}. "
+                    f"{_SAME if unstored.are_listed else _LIST}. {_UNCHECKED}"
                 )
-        for shared in self._shared.get(type, ()):
-            shared.note(ids, stored, given)
         for rows in self._chosen.get(type, ()):
             if len(lacking := np.flatnonzero(rows.choose(stored, given))):
                 category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
@@ -239,40 +238,19 @@ class TableRows:
                     "example in which that vertex has it, or set that row to zeros"
                 )
 
-    def _unlisted(self, type: int) -> list[tuple[int, int, int]]:
-        """Where an x that is not stored chooses rows, if the new model's file lists no categories.
-
-        One from 0.7.0 or earlier does not even say that. Rows that its vertices share tell it,
-        unless the folder is a backup, in which they may have been written so.
-        """
-        record, name = self._schema.conventions, self._schema.type_names[type]
-        if type not in self._undeclared or backup.is_backup(self._folder):
-            return [(type, each.start, each.stop) for each in lookups_of(record, name)]
-        tables = self._tables(type)
-        hides_x = not all(self._columns[type][each].all() for each in tables)
-        return [] if hides_x else [(type, each.start, each.stop) for each in tables]
-
-    def _undescribed(self, type: int, places: Iterable[tuple[int, int, int]]) -> list[slice]:
-        """The tables that are at none of the places, and that x is not known to choose from."""
-        lookups = lookups_of(self._schema.conventions, self._schema.type_names[type])
-        is_left = self._columns[type].copy()
-        for start, stop in [x[1:] for x in places if x[0] == type] + [x[:2] for x in lookups]:
-            is_left[start:stop] = False
-        return [each for each in self._tables(type) if is_left[each].all()]
-
-    def _tables(self, type: int) -> list[slice]:
-        """The columns of each part that the new model's file calls a table."""
-        widths = table_widths(self._schema.conventions, self._schema.type_names[type])
-        first = len(self._columns[type]) - sum(widths)
-        return [slice(*each) for each in pairwise(accumulate(widths, initial=first))]
-
-    def _may_hide_lookups(self, type: int) -> bool:
-        record, name = self._schema.conventions, self._schema.type_names[type]
-        columns = self._columns[type]
-        starts = len(columns) - np.cumsum(table_widths(record, name)[::-1])
-        return topic(LOOKUPS, name) not in dict(record) and any(
-            may_be_chosen(features, columns, starts) for features in self._features_of(type)
-        )
+    def _require_described(self, type: int, categories: Iterable[Categories]) -> None:
+        """The new model's file must say what chooses each row: x, a category or an identity."""
+        is_unknown = self._columns[type].copy()
+        for each in categories:
+            is_unknown[each.start : each.stop] = False
+        for rows in self._chosen.get(type, ()):
+            is_unknown[rows.table] = False
+        if is_unknown.any():
+            raise InvalidInput(
+                "the model's file is from 0.9.0 or earlier, and does not say whether a category or "
+                "a vertex's identity chooses the rows of its tables. Export it again, with "
+                f"identity= for any integer that is an identity. {_UNCHECKED}"
+            )
 
     def _features_of(self, type: int) -> Iterator[Float32s]:
         for piece in self._pieces:

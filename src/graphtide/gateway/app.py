@@ -132,7 +132,7 @@ def _data_operations(data: DataEndpoints) -> list[Operation]:
         Operation(
             *("POST", "/v1/read", data.read, Role.READ),
             "Read embeddings",
-            query=messages.ReadQuery,
+            query=messages.AssumingQuery,
             body=messages.ReadRequest,
             answer=messages.Rows,
             arrow_body="The column id, uncompressed. Metadata: graphtide.seen, graphtide.assuming.",

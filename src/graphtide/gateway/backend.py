@@ -130,6 +130,7 @@ class Backend:
         timeout_s: float,
         type: str | None = None,
         assuming: Updates | None = None,
+        tables: str | None = None,
     ) -> tuple[ReadResult, str]:
         """Rows no older than `at_least` or `seen`, and the token that covers them too."""
         deadline_s = time.monotonic() + timeout_s
@@ -144,7 +145,14 @@ class Backend:
         while True:
             left_s = max(0.0, deadline_s - time.monotonic())
             reading = self._in_order(
-                client.read(ids, type=type, at_least=at_least, timeout=left_s, assuming=assuming)
+                client.read(
+                    ids,
+                    type=type,
+                    at_least=at_least,
+                    timeout=left_s,
+                    assuming=assuming,
+                    tables=tables,
+                )
             )
             result, is_sure = await self._outside_clock.vouch_for(reading, deadline_s)
             if not is_sure:

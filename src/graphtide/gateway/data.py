@@ -26,6 +26,7 @@ from graphtide.gateway.messages import (
     MAX_ARROW_IDS,
     MAX_JSON_IDS,
     MAX_JSON_VALUES,
+    AssumingQuery,
     ClockQuery,
     ClockRequest,
     Edge,
@@ -94,11 +95,11 @@ class DataEndpoints:
         return json_response(Written(str(position)))
 
     async def read(self, request: Request) -> Response:
-        query, is_arrow = requests.query(request, ReadQuery), requests.is_arrow(request)
+        query, is_arrow = requests.query(request, AssumingQuery), requests.is_arrow(request)
         deadline = Deadline.of(request, query.timeout)
         asked, room = await self._receive_read(request, is_arrow, deadline)
         async with aclosing(room):
-            reading = partial(self._read, asked, query, deadline)
+            reading = partial(self._read, asked, query, deadline, query.tables or None)
             answering = self._answer(asked.ids, room, reading, is_arrow)
             return await requests.while_connected(request, answering)
 
@@ -165,7 +166,7 @@ class DataEndpoints:
                     room = self._backend.rooms.hold("room", "writes", len(body))
                     await held.enter_async_context(room)
             batch = check(_updates(body, is_arrow, client.schema), client.schema)
-            tables = client.tables_called(None if query.tables is msgspec.UNSET else query.tables)
+            tables = query.tables or None
             return client.forward(
                 batch, writer, sequence, deadline.left_s, deadline.arrived_s, tables
             )
@@ -194,11 +195,11 @@ class DataEndpoints:
         return Response(await self._json_rows.encode(found, seen), media_type=JSON)
 
     async def _read(
-        self, asked: _Asked, query: ReadQuery, deadline: Deadline
+        self, asked: _Asked, query: ReadQuery, deadline: Deadline, tables: str | None = None
     ) -> tuple[ReadResult, str]:
         (ids, seen, assuming), left_s = asked, deadline.left_s
         return await self._backend.read(
-            ids, query.at_least, seen, left_s, _vertex_type(query), assuming
+            ids, query.at_least, seen, left_s, _vertex_type(query), assuming, tables
         )
 
 

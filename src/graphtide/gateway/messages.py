@@ -36,6 +36,11 @@ Timeout = Annotated[float, msgspec.Meta(ge=0, le=MAX_TIMEOUT_S), _about("In seco
 Seen = Annotated[str, _about("Pass it to the next read, at any gateway, never to go backwards.")]
 Clock = Annotated[JsonTime, _about("The clock at the position, if the model has `keep`.")]
 Model = Annotated[str, _about("The name of the model that every row came from.")]
+Tables = Annotated[
+    str,
+    msgspec.Meta(pattern=NAME_PATTERN, max_length=NAME_LENGTH),
+    _about("Which embedding tables its rows are of, once a rollout has replaced the first."),
+]
 
 
 class WriteQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -51,16 +56,7 @@ class WriteQuery(msgspec.Struct, forbid_unknown_fields=True):
         Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE), _about("Rises, and may have gaps.")]
         | msgspec.UnsetType
     ) = msgspec.UNSET
-    tables: (
-        Annotated[
-            str,
-            msgspec.Meta(pattern=NAME_PATTERN, max_length=NAME_LENGTH),
-            _about(
-                "Which embedding tables its rows are of, once a rollout has replaced the first."
-            ),
-        ]
-        | msgspec.UnsetType
-    ) = msgspec.UNSET
+    tables: Tables | msgspec.UnsetType = msgspec.UNSET
     timeout: Timeout = 30.0
 
 
@@ -131,6 +127,10 @@ class Vertex(msgspec.Struct, omit_defaults=True):
     embedding: list[float]
     model: Model
     clock: Clock | None = None
+
+
+class AssumingQuery(ReadQuery, forbid_unknown_fields=True):
+    tables: Tables | msgspec.UnsetType = msgspec.UNSET
 
 
 class EdgesQuery(ReadQuery, forbid_unknown_fields=True):

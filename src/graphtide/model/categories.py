@@ -2,8 +2,7 @@
 
 Only its row then tells a vertex's category. So the file lists a digest of each category beside one
 of its row, and two trainings' lists say whether an old row and a new one mean the same.
-An empty list says that each vertex has a row of its own, as with ids. A file from 0.8.0 or earlier
-has no list, and so says neither.
+A row that a vertex's identity chooses needs no list.
 """
 
 import numpy as np

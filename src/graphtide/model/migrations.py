@@ -10,7 +10,12 @@ def migrated(program: Program) -> Program:
     """Old exports of weighted GCN average a vertex's self loops, and should take the heaviest."""
     is_an_earlier_export = program.name and not program.conventions
     if not is_an_earlier_export:
-        return structs.replace(program, conventions=migrated_conventions(program.conventions))
+        return structs.replace(
+            program,
+            conventions=migrated_conventions(program.conventions),
+            # 0.9.0 wrote an empty list wherever it guessed at an identity, which says nothing.
+            categories=tuple(x for x in program.categories if x.is_identity or x.digests.size),
+        )
     known = dict(enumerate(program.operations))  # whose inputs have not been checked yet
     operations = (_heaviest_loop(each, known) or each for each in program.operations)
     return structs.replace(program, operations=tuple(operations))

@@ -165,12 +165,13 @@ Operation = (
 
 
 class Categories(_Strict, frozen=True):
-    """Columns of a type's features that a category chooses from a table. No operation uses it."""
+    """Columns of a type's features that are one row of a table. No operation uses it."""
 
     type: int
     start: int
     stop: int
     digests: Float64s  # [pairs, 2]: see `graphtide.model.categories`
+    is_identity: bool = False  # the row is the vertex's own, so no category chooses it
 
     @property
     def place(self) -> tuple[int, int, int]:

@@ -12,6 +12,7 @@ from graphtide.protocol.conventions import (
 )
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import tables_name
 
 CONVENTIONS_KEY = b"graphtide.conventions"
 
@@ -22,6 +23,13 @@ def recorded_in(columns: pa.Schema) -> Conventions:
         return migrated_conventions(msgspec.json.decode(recorded, type=Conventions))
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInput(f"its metadata {CONVENTIONS_KEY.decode()} is damaged: {error}") from None
+
+
+def recorded_tables(columns: pa.Schema, served: Schema, of_backup: Conventions = ()) -> str | None:
+    """The name of the tables that serve, if these rows or their backup's model say so."""
+    needed = set(of_tables(served.conventions))
+    says_so = needed and needed <= set(merged(of_backup, recorded_in(columns)))
+    return tables_name(served) if says_so else None
 
 
 def require_served_tables(columns: pa.Schema, served: Schema, of_backup: Conventions = ()) -> None:

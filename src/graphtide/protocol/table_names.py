@@ -1,8 +1,11 @@
 """The name by which a batch says which training its rows of embedding tables are from.
 
-The rows do not show that. So their writer names the tables that it knows, and the sequencer refuses
-any others than those that serve: see `graphtide.log.sequencer.tables`.
+The rows do not show that. So their writer names them, and the sequencer refuses any others than
+those that serve: see `graphtide.log.sequencer.tables`. A writer that is given no name uses that of
+the cluster's first tables. When it connected says nothing about where its rows came from.
 """
+
+import re
 
 import numpy as np
 import xxhash
@@ -23,27 +26,37 @@ def tables_name(schema: Schema) -> str:
     return xxhash.xxh3_64_hexdigest(digests.encode()) if digests else NO_TABLES
 
 
+def checked_name(name: str | None) -> str | None:
+    """A caller's `tables`. Raises `InvalidInput`."""
+    if name is not None and not (isinstance(name, str) and re.fullmatch(NAME_PATTERN, name)):
+        raise InvalidInput(
+            f"tables must be the {NAME_LENGTH} hexadecimal digits that export prints, not {name!r}"
+        )
+    return name
+
+
 def other_tables(serving: str) -> InvalidInput:
     return InvalidInput(
-        "the batch's writer knows other embedding tables than those of the model that serves, so "
-        "its rows may be of another training, and nothing was applied. Once they are that model's, "
-        f"connect again or run `ingest` again. Over HTTP, add ?tables={serving} to the write, and "
-        f"to `ingest --follow` add --tables {serving}"
+        "the rows are taken to be of other embedding tables than those of the model that serves, "
+        "so nothing was applied. A writer names the cluster's first tables unless it is given "
+        f'others. Once its rows are that model\'s, pass tables="{serving}" to connect or to the '
+        f"call. Over HTTP, add ?tables={serving}, and to `ingest` add --tables {serving}"
     )
 
 
 class KnownTables:
-    """What a writer knows of the tables: their name, and which columns they are."""
+    """The name that a writer gives its rows of tables. The schema says which columns those are."""
 
     def __init__(self, schema: Schema, name: str | None = None) -> None:
-        self._schema, own = schema, tables_name(schema)
-        self._name, self._knows_columns = name or own, own != NO_TABLES
+        self._schema, self._name = schema, name or tables_name(schema)
 
     def named_by(self, record: bytes) -> str:
         """Empty if the encoded batch is right for any training, as zeros are."""
         if not sets_features(record):
             return ""
-        return self._name if not self._knows_columns or self._has_rows(record) else ""
+        if not of_tables(self._schema.conventions):  # a rollout may have made any columns a table
+            return NO_TABLES
+        return self._name if self._has_rows(record) else ""
 
     def _has_rows(self, record: bytes) -> bool:
         schema = self._schema
@@ -54,3 +67,9 @@ class KnownTables:
         ends, nonzero = feature_widths(batch, schema)[is_set].cumsum(), np.flatnonzero(numbers)
         starts = ends - np.take(by_type, types)
         return bool((nonzero.searchsorted(starts) < nonzero.searchsorted(ends)).any())
+
+
+def require_serving(schema: Schema, name: str, record: bytes) -> None:
+    """For a batch that no sequencer judges. Raises `InvalidInput` if it has other tables' rows."""
+    if KnownTables(schema, name).named_by(record) not in ("", serving := tables_name(schema)):
+        raise other_tables(serving)

@@ -1,59 +1,96 @@
-"""The categories that choose rows of a model's tables: see `graphtide.model.categories`."""
+"""What chooses the rows of a model's tables: see `graphtide.model.categories`.
 
-from collections.abc import Iterator, Mapping
+Every integer is a category, unless the caller says that it is a vertex's identity. The example
+cannot show that: each of its vertices may happen to have a category of its own.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
 
 import numpy as np
 
 from graphtide.model.categories import pair_digests
 from graphtide.model.program import Categories
 from graphtide.protocol.arrays import Float64s, Int64s
+from graphtide.protocol.conventions import Lookup
+from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.example import Owner
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.layout import Identity, Layout
 from graphtide.pyg.tracing.integers import Choice
 
 _MOST_UNUSED_ROWS = 1 << 16  # in a larger table, only the example's categories are listed
 _NO_CATEGORY = np.empty((0, 2))
 
+Choices = Mapping[tuple[int, str], Choice | None]  # by the type's number and the table's name
+_Source = str | int  # the name of a tensor of the example, or a column of x
 
-def of_model(
-    layout: Layout, choices: Mapping[tuple[int, str], Choice | None]
-) -> Iterator[Categories]:
-    """But for those in a stored x. The list is empty where each vertex has a row of its own."""
+
+class _Field(NamedTuple):
+    """Consecutive columns of a type's features, which are one row of a table."""
+
+    type: int
+    start: int
+    sources: tuple[_Source, ...]  # none if the table is used whole
+    integers: Int64s  # [vertices, integers]
+    rows: Float64s  # [vertices, width]
+    table: Float64s | None = None  # in which the one integer is the number of the row
+
+
+def of_model(layout: Layout, choices: Choices) -> Iterator[Categories]:
+    """But for those in a stored x. Raises `InvalidInput` for an identity that chooses no row."""
+    _require_known_identities(layout, choices)
+    for field in _fields(layout, choices):
+        place = field.type, field.start, field.start + field.rows.shape[1]
+        if _categories_of(field, layout):
+            yield Categories(*place, _digests(field))
+        else:
+            yield Categories(*place, _NO_CATEGORY, is_identity=True)
+
+
+def describe(layout: Layout, choices: Choices) -> list[str]:
+    """A line for each type that has categories."""
+    found: dict[Owner, dict[_Source, None]] = {}
+    for field in _fields(layout, choices):
+        if sources := _categories_of(field, layout):
+            type = list(layout.example.counts)[field.type]
+            found.setdefault(type, {}).update(dict.fromkeys(sources))
+    return [
+        f"categories{f' of {type!r}' if type else ''}: {', '.join(map(_named, sources))}; "
+        "if one is a vertex's identity, pass "
+        f"identity={ ({type: [*sources]} if type else [*sources])!r}"
+        for type, sources in found.items()
+    ]
+
+
+def _fields(layout: Layout, choices: Choices) -> Iterator[_Field]:
     for number, type in enumerate(layout.example.counts):
-        first = 0
+        start, tables = 0, layout.choices.tables.get(type, {})
         for name, width in layout.widths(type).items():
-            lookups = layout.choices.lookups.get((type, name))
+            lookups = layout.choices.lookups.get((type, name), ())
             is_stored = lookups and type in layout.choices.with_x
-            if (choice := choices.get((number, name))) and not is_stored:
-                for start, stop, digests in _fields(choice, layout.choices.tables[type][name]):
-                    yield Categories(number, first + start, first + stop, digests)
-            elif not lookups and _is_a_table(layout, type, name):
-                yield Categories(number, first, first + width, _NO_CATEGORY)
-            first += width
+            if name in tables and (type, name) not in layout.choices.made_of_x and not is_stored:
+                rows, choice = tables[name], choices.get((number, name))
+                whole = _Field(number, start, (), np.empty((len(rows), 0), np.int64), rows)
+                yield from _chosen(whole, choice, lookups) if choice else [whole]
+            start += width
 
 
-def _is_a_table(layout: Layout, type: Owner, name: str) -> bool:
-    is_made_of_x = (type, name) in layout.choices.made_of_x
-    return name in layout.choices.tables.get(type, {}) and not is_made_of_x
-
-
-def _fields(choice: Choice, rows: Float64s) -> Iterator[tuple[int, int, Float64s]]:
+def _chosen(whole: _Field, choice: Choice, lookups: Collection[Lookup]) -> Iterator[_Field]:
     """Each integer chooses columns of its own, or else all choose the row together, as a bag."""
-    ids, table = choice.ids, _indexed_table(choice, rows)
-    if table is None:
-        if _are_ids(ids):
-            yield 0, rows.shape[1], _NO_CATEGORY
-        else:
-            _, some = np.unique(np.hstack([ids, rows]), axis=0, return_index=True)
-            yield 0, rows.shape[1], pair_digests(ids[some], rows[some])
+
+    def sources(start: int, stop: int) -> tuple[_Source, ...]:
+        columns = {
+            x for each in lookups if each.start < stop and start < each.stop for x in each.by
+        }
+        return tuple(sorted(columns)) or choice.names
+
+    if (table := _indexed_table(choice, whole.rows)) is None:
+        yield whole._replace(sources=sources(0, whole.rows.shape[1]), integers=choice.ids)
         return
-    for field, column in enumerate(ids.T):
-        start, stop = field * table.shape[1], (field + 1) * table.shape[1]
-        if _are_ids(column[:, np.newaxis]):
-            yield start, stop, _NO_CATEGORY
-        else:
-            listed = np.unique(column) if len(table) > _MOST_UNUSED_ROWS else np.arange(len(table))
-            yield start, stop, pair_digests(listed[:, np.newaxis], table[listed])
+    for number in range(choice.ids.shape[1]):
+        start, stop = number * table.shape[1], (number + 1) * table.shape[1]
+        integers, rows = choice.ids[:, [number]], whole.rows[:, start:stop]
+        yield _Field(whole.type, whole.start + start, sources(start, stop), integers, rows, table)
 
 
 def _indexed_table(choice: Choice, rows: Float64s) -> Float64s | None:
@@ -61,10 +98,47 @@ def _indexed_table(choice: Choice, rows: Float64s) -> Float64s | None:
     ids = choice.ids
     for table in choice.tables:
         fits = ((ids >= 0) & (ids < len(table))).all()
-        if fits and np.array_equal(table[ids].reshape(len(ids), -1), rows):
+        fits &= ids.shape[1] * table.shape[1] == rows.shape[1]
+        if fits and np.array_equal(table[ids].reshape(rows.shape), rows):
             return table
     return None
 
 
-def _are_ids(ids: Int64s) -> bool:
-    return bool((ids == ids[:, :1]).all()) and len(np.unique(ids[:, 0])) == len(ids)
+def _digests(field: _Field) -> Float64s:
+    if (table := field.table) is None:
+        _, some = np.unique(np.hstack([field.integers, field.rows]), axis=0, return_index=True)
+        return pair_digests(field.integers[some], field.rows[some])
+    listed = np.unique(field.integers) if len(table) > _MOST_UNUSED_ROWS else np.arange(len(table))
+    return pair_digests(listed[:, np.newaxis], table[listed])
+
+
+def _categories_of(field: _Field, layout: Layout) -> list[_Source]:
+    """Those of its sources that are not declared to be identities."""
+    declared = _declared(layout.choices.identity, list(layout.example.counts)[field.type])
+    return [each for each in field.sources if not _names_for(each) & declared]
+
+
+def _declared(identity: Identity, type: Owner) -> set[_Source]:
+    given = identity.get(type, ()) if isinstance(identity, Mapping) else identity
+    return {given} if isinstance(given, str | int) else set(given)
+
+
+def _names_for(source: _Source) -> set[_Source]:
+    return {source} if isinstance(source, str) else {source, "x"}
+
+
+def _named(source: _Source) -> str:
+    return source if isinstance(source, str) else f"column {source} of x"
+
+
+def _require_known_identities(layout: Layout, choices: Choices) -> None:
+    identity, types = layout.choices.identity, list(layout.example.counts)
+    fields = list(_fields(layout, choices))
+    for type in identity if isinstance(identity, Mapping) else [None]:
+        sources = {x for each in fields if type in (None, types[each.type]) for x in each.sources}
+        if unknown := _declared(identity, type).difference(*map(_names_for, sources)):
+            raise InvalidInput(
+                f"identity names {min(unknown, key=str)!r}{f' of {type!r}' if type else ''}, and "
+                "the integers that choose a table's row are "
+                f"{sorted(sources, key=str) or 'none'}. An x that is stored needs no identity"
+            )

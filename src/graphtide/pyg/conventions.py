@@ -3,8 +3,6 @@
 from collections.abc import Iterator
 from itertools import compress
 
-import numpy as np
-
 from graphtide.protocol import conventions as words
 from graphtide.protocol.conventions import Conventions, topic
 from graphtide.pyg.directions import Direction
@@ -72,14 +70,12 @@ def _features(layout: Layout) -> Iterator[tuple[str, str]]:
 
 
 def _lookups(layout: Layout) -> Iterator[tuple[str, str]]:
-    """An x that is not stored, and gives each vertex a row of its own, is an id and no category."""
+    """Those by an x that is stored. `graphtide.pyg.categories` has the others."""
     for type in layout.example.counts:
         found, first, tables = [], 0, layout.choices.tables.get(type, {})
-        for name, width in layout.widths(type).items():
+        for name, width in layout.widths(type).items() if type in layout.choices.with_x else ():
             for start, stop, by in layout.choices.lookups.get((type, name), ()):
-                rows = tables[name][:, start:stop]
-                if type in layout.choices.with_x or len(np.unique(rows, axis=0)) < len(rows):
-                    found.append(words.Lookup(first + start, first + stop, by))
+                found.append(words.Lookup(first + start, first + stop, by))
             first += width
         if any((type, name) not in layout.choices.made_of_x for name in tables):
             yield topic(words.LOOKUPS, type), words.name_lookups(found) or words.NONE

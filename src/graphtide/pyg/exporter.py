@@ -21,6 +21,7 @@ from graphtide.node.compiler.on_demand import compiling_on_demand
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT, KeepRule
+from graphtide.protocol.table_names import NO_TABLES, tables_name
 from graphtide.pyg.borrowing import exporting
 from graphtide.pyg.layout import batches_of, remember
 from graphtide.pyg.reference import Graph
@@ -49,6 +50,9 @@ def export(
     served exactly.
 
     `keep` says which edges count: a `graphtide.Keep`, or a dict of those by type of edge.
+    `identity` names the integers that give each vertex a row of its own in an `Embedding`, such as
+    "node_id", or the number of a column of x. It may be a list, or a dict by type of vertex. Any
+    other integer is a category, and a rollout replaces its row only by that of the same category.
     The other options are seldom needed:
 
     `direction` is how edges carry messages, if the example does not show it: "both" ways, only
@@ -65,6 +69,8 @@ def export(
         Path(path).write_bytes(exported.content)
         remember(example, exported.translation.layout.choices)
     lines = [*exported.translation.decisions, *str(cost_of(exported.model)).splitlines()]
+    if (tables := tables_name(exported.model.schema)) != NO_TABLES:
+        lines.append(f"tables: {tables}; after a rollout, writers of their rows give this name")
     print(f"Exported {type(model).__name__} to {path}", *lines, sep="\n  ")
 
 
@@ -78,7 +84,8 @@ def checked(
     if len(content) > most_bytes:
         raise InvalidInput(
             f"cannot export the model: its file would have {len(content):,} bytes, at 8 for each "
-            f"weight, and a cluster takes at most {most_bytes:,}. Make its layers narrower"
+            f"weight and 16 for each category, and a cluster takes at most {most_bytes:,}. Make "
+            "its layers narrower, or name with identity= the integers that are no category"
         )
     program, limit = read_program(content), options.get("feature_limit", DEFAULT_FEATURE_LIMIT)
     loaded = _loaded(model, program, limit)

@@ -22,6 +22,9 @@ from graphtide.pyg.reference import Graph
 _BATCH_NUMBERS = 1 << 24
 _remembered: dict[tuple[int, ...], "Choices"] = {}  # by the ids of an example's tensors
 
+_Integers = str | int | Collection[str | int]  # tensors of the example by name, or columns of x
+Identity = _Integers | Mapping[str, _Integers]  # for all types of vertex, or for each
+
 
 class Choices(NamedTuple):
     """All that an example does not say for itself. It holds none of the example's tensors."""
@@ -36,6 +39,7 @@ class Choices(NamedTuple):
     lookups: Mapping[tuple[Owner, str], Sequence[Lookup]] = {}  # within each table's own columns
     sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
     keep: Keeps | None = None
+    identity: Identity = ()  # the integers that choose a vertex's own row, and are no category
 
 
 class Layout:

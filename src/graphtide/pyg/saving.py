@@ -53,7 +53,7 @@ def save_graph(
 
 def _layout(example: object, options: Options) -> Layout:
     choices, omit = remembered(example), options.get("omit")
-    if unused := sorted({*options} - {"direction", "omit", "keep"}):
+    if unused := sorted({*options} - {"direction", "omit", "keep", "identity"}):
         raise InvalidInput(f"{unused[0]} says how to export a model: pass model= too")
     if omit is not None:
         choices = choices._replace(omit={omit} if isinstance(omit, str) else omit)

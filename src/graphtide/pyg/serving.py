@@ -41,6 +41,7 @@ from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
 from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
+from graphtide.protocol.table_names import require_serving, tables_name
 from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far_ahead, time_text
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
@@ -155,11 +156,16 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         return self.schema.type_widths
 
     def _write(
-        self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        batch: Batch,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        tables: str | None,
     ) -> int:
         write = _Write(batch, identity_of(writer, sequence), self._now())
         require_little_padding(batch, self.schema)  # these refuse what a cluster's client would
-        encode(batch)
+        require_serving(self.schema, tables or tables_name(self.schema), encode(batch))
         if self._clock_mode == "real":
             refuse_far_ahead(batch.time, write.clock)
         return self._hand_over(write, timeout_s)
@@ -200,6 +206,8 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         return shielded(apply, timeout_s, if_late)
 
     def _read(self, query: Query) -> ReadResult:
+        if query.assuming and query.tables:
+            require_serving(self.schema, query.tables, encode(query.assuming))
         is_typed = self.schema.is_typed
         width = output_width(query, self._type_widths, self.schema) if is_typed else None
         rows, position, clock = self._look(query, partial(self._rows, query))

@@ -502,6 +502,7 @@ class Subject:
                 type in self.layout.choices.tables or self.example.features(type) is None
             ):
                 yield f"features{f' of {type!r}' if type else ''}: {_listed(widths)}"
+        yield from categories.describe(self.layout, run.tracer.choices)
 
 
 def require_equal(computed: Any, expected: reference.Rows, place: str) -> None:

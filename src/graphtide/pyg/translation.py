@@ -20,7 +20,7 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.pyg import calling, latest_trial, reference, trials
 from graphtide.pyg.borrowing import borrowed, exporting
 from graphtide.pyg.directions import Override
-from graphtide.pyg.layout import Choices, Layout
+from graphtide.pyg.layout import Choices, Identity, Layout
 from graphtide.pyg.own_output import OwnOutput
 from graphtide.pyg.probes import probe
 from graphtide.pyg.subject import SIZES, Expectation, Subject
@@ -38,6 +38,7 @@ class Options(TypedDict, total=False):
     feature_limit: float
     omit: Collection[str]
     keep: Keeps | None
+    identity: Identity
 
 
 class Translation(NamedTuple):
@@ -60,6 +61,7 @@ def translate(
     feature_limit: float = DEFAULT_FEATURE_LIMIT,
     omit: Collection[str] = (),
     keep: Keeps | None = None,
+    identity: Identity = (),
 ) -> Translation:
     """Raises `InvalidInput` for whatever cannot be served exactly. `export` has the options."""
     if not isinstance(model, torch.nn.Module):
@@ -80,7 +82,7 @@ def translate(
     if direction == "inverse" and kinds is None:
         raise InvalidInput('the direction "inverse" is for a model with R-GCN; pass "both"')
     called = calling.Method(model, method)
-    choices = Choices(direction, called.names, omit, kinds or 0, keep=keep)
+    choices = Choices(direction, called.names, omit, kinds or 0, keep=keep, identity=identity)
     layout = Layout(_invented(width or 0, bool(kinds)) if example is None else example, choices)
     output = calling.usual_output(model, method) if output is None else output
     invocation = calling.Invocation(layout.example, called.name, output, omit, example is None)

@@ -94,12 +94,14 @@ def test_a_writer_that_knows_of_no_tables_is_stopped_only_by_a_rollout_of_some()
 def test_a_batch_names_the_tables_only_if_it_has_a_row_of_one(item, named):
     ops, types = [2, 3, 2, 2], ["user", "item", "item", "user"]
     updates = Updates(ops, [1, 2, 3, 4], features=[[1, 1], [], item, [1, 1]], type=types)
-    assert KnownTables(SCHEMA).named_by(encode(check(updates, SCHEMA))) == named
+    assert (
+        KnownTables(SCHEMA, tables_name(SCHEMA)).named_by(encode(check(updates, SCHEMA))) == named
+    )
 
 
 def test_any_features_may_be_rows_if_their_writer_knows_of_no_tables():
     def named(updates):
-        return KnownTables(Schema(1)).named_by(encode(check(updates, Schema(1))))
+        return KnownTables(Schema(1), NO_TABLES).named_by(encode(check(updates, Schema(1))))
 
     assert named(Updates(Op.SET_FEATURES, [1], features=[[1]])) == NO_TABLES
     assert named(Updates(Op.ADD_EDGE, [2], [2])) == ""

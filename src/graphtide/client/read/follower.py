@@ -82,7 +82,7 @@ class ReplicaSetFollower:
         ids: Int64s,
         at_least: int,
         timeout_s: float,
-        width_of: Callable[[ReplicaSet], int] | None = None,
+        width_of: Callable[[ReplicaSet], int | None] | None = None,
         assuming: bytes | None = None,
     ) -> ReadResult:
         """Read checked ids, int64 [n]. `width_of` says how many of a model's columns they have."""

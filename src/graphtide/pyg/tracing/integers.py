@@ -53,6 +53,7 @@ class Choice(NamedTuple):
 
     ids: Int64s  # [vertices, integers]
     tables: list[Float64s]
+    names: tuple[str, ...]  # of the example's tensors that the integers are computed from
 
 
 def choice_in(given: Any, symbols: Mapping[int, Symbol], count: int) -> Choice | None:
@@ -61,10 +62,18 @@ def choice_in(given: Any, symbols: Mapping[int, Symbol], count: int) -> Choice |
         [each for each in leaves(given) if isinstance(symbols.get(id(each)), kind)]
         for kind in (Ids, Table)
     )
-    own = [array(x).reshape(count, -1) for x in ids if x.shape[:1] == (count,) and x.numel()]
+    own = [array(x).reshape(count, x.shape[1:].numel()) for x in ids if x.shape[:1] == (count,)]
     if not own:
         return None
-    return Choice(np.hstack(own).astype(np.int64), [array(x) for x in tables if x.dim() == 2])
+    names = (each.removeprefix("argument ") for each in _names(symbols.values()))
+    matrices = [array(x) for x in tables if x.dim() == 2]
+    return Choice(np.hstack(own).astype(np.int64), matrices, tuple(sorted(names)))
+
+
+def _names(inputs: Iterable[Symbol]) -> frozenset[str]:
+    return frozenset(
+        x for ids in inputs if isinstance(ids, Ids) for x in (ids.name, *ids.mixed_with)
+    )
 
 
 def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Ids:
@@ -88,6 +97,7 @@ def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> I
         steps=first.steps if moves and name in _RESHAPING else _digest(name, given, symbols),
         is_changed=first.is_changed or not moves,
         is_widened=first.is_widened or result.numel() > inputs[0].numel(),
+        mixed_with=_names(symbols.values()) - {first.name},
     )
 
 

@@ -90,6 +90,7 @@ class Ids(Symbol):
     steps: str = ""  # a digest of the functions that led to them
     is_changed: bool = False  # one of those has done more than move numbers about
     is_widened: bool = False  # one has made more numbers than it was given
+    mixed_with: frozenset[str] = frozenset()  # the names of the other integers that went into them
 
 
 @dataclass(frozen=True)

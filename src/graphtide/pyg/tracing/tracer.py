@@ -549,7 +549,9 @@ class Tracer(TorchFunctionMode):
             or self.lookups.setdefault((type, name), tuple(lookups)) != tuple(lookups)
         ):
             name += " again"
-        self.choices.setdefault((type, name), choice)
+        if (earlier := self.choices.get((type, name))) and choice:  # equal on the example, at least
+            choice = earlier._replace(names=tuple(sorted({*earlier.names, *choice.names})))
+        self.choices[type, name] = choice or earlier
         return Rows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
 
     def _let_out(self, name: str, args: Any, result: Any, symbols: list[Symbol]) -> Any:
