@@ -191,7 +191,8 @@ class Subject:
         if self.fits(run, _MOST_OWN_NUMBERS):
             return trials.the_example(self.layout)
         if not self._has_a_graph():
-            return self.random_trial(SIZES[0], min(limit, reference.PLAIN_MAGNITUDE))
+            trial = self.random_trial(SIZES[0], min(limit, reference.PLAIN_MAGNITUDE))
+            return trial._replace(used={type: np.arange(n) for type, n in trial.counts.items()})
         rows = _MOST_OWN_NUMBERS // self._widest(run) // 2
         return trials.part_of_the_example(self.layout, rows, self.keeps_counts)
 
@@ -265,8 +266,11 @@ class Subject:
         for slot, tensor in tensors.items():
             tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))
         for edge_type in self.example.matrices:
-            if (weights := tensors.get(Slot(edge_type, "edge_weight"))) is not None:
-                tracer.weights_of_matrices[id(tensors[Slot(edge_type, "edge_index")])] = weights
+            index = tensors[Slot(edge_type, "edge_index")]
+            ones = torch.ones(index.shape[1], dtype=calling.dtype_of(model, self.example))
+            tracer.weights_of_matrices[id(index)] = tensors.get(
+                Slot(edge_type, "edge_weight"), ones
+            )
         for name, table, _ in calling.tables_of(model):
             if self._tables and name not in self._plain_tables:
                 tracer.mark(table, Table(name))
@@ -412,6 +416,12 @@ class Subject:
             if (type, name) in needed:
                 tables.setdefault(types[type], {})[name] = run.tracer.tables[type, name]
         with_x = {type for number, type in enumerate(types) if (number, "x") in needed}
+        for type in (each for each, count in self.example.counts.items() if not count):
+            if type in tables or (type in with_x and self.example.features(type) is None):
+                raise InvalidInput(
+                    f"the example has no vertices{f' of {type!r}' if type else ''}, and the model "
+                    "makes their features of integers or of a table. Give it at least one"
+                )
         for (type, _), ids in made.items():
             width = sum(run.tracer.tables[key].shape[1] for key in made if key[0] == type)
             passes_for_x = width == self.example.tensors[Slot(types[type], "x")].shape[1:].numel()

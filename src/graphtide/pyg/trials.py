@@ -69,14 +69,15 @@ def random_trial(
     """Of about `size` vertices a type, with hubs, repeats, self loops, and vertices with nothing.
 
     A model with a table for its vertices needs so many `times` the example's number of them.
-    Any other is given 0 times, and the size decides. Features that are "alike" are all near the
+    Any other is given 0 times, and the size decides, as it does for a type without vertices.
+    Features that are "alike" are all near the
     limit, so that their differences are small. "crowded" also has each edge several times, so that
     sums of squares no longer fit float64 exactly. "isolating" leaves a vertex without edges even in
     the smallest type, unless it is the only one.
     """
     random = np.random.default_rng(size)
     counts = {
-        type: count * times if times else size + 2 * number
+        type: count * times or size + 2 * number
         for number, (type, count) in enumerate(example.counts.items())
     }
     # The last vertex has edges, for a model that counts the vertices by them.
@@ -155,6 +156,8 @@ def _resized(
     ):
         if slot.name == "x" and tensor.is_floating_point():
             return torch.zeros(after[slot.owner], *tensor.shape[1:], dtype=torch.float64)
+        if not len(tensor):
+            return _copied(tensor.new_zeros(after[slot.owner], *tensor.shape[1:]))
         return _copied(tensor[torch.arange(after[slot.owner]) % len(tensor)])
     is_of_vertices = tensor.dtype == torch.int64 and before != after
     return tensor % min(after.values()) if is_of_vertices else _copied(tensor)

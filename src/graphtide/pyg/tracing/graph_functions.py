@@ -33,6 +33,7 @@ from graphtide.pyg.tracing.builder import (
 from graphtide.pyg.tracing.symbols import (
     WHOLE_GRAPH,
     Call,
+    Ids,
     Index,
     Kinds,
     Mask,
@@ -102,6 +103,11 @@ def _index_select(call: Call, input: Any, dim: int, index: Any) -> Any:
     if not isinstance(input, Symbol):
         axis = dim % len(shape)
         input = Rows(call.uniform(input, tuple(input.shape), axis, arcs.types[end]), shape, axis)
+    if isinstance(input, Ids):
+        raise Unsupported(
+            f"it fetches the integers of the example's {input.name} for each edge, which is not "
+            "served. Make them part of x, and cast them or look up their rows before that"
+        )
     if not isinstance(input, Rows) or input.axis != dim % len(shape):
         raise Unsupported(OTHER_EDGES)
     return Rows(_gather(call.builder, input.value, arcs, end), shape, input.axis)

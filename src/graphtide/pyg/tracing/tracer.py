@@ -643,9 +643,13 @@ class Tracer(TorchFunctionMode):
             self._given_cut_rows[module] = bool(rows) and rows[-1] in self.sizes.cut
         matrices = [id(x) for x in (*args, *kwargs.values()) if id(x) in self.weights_of_matrices]
         if matrices and isinstance(module, nn.MessagePassing):  # an adj_t brings its own weights
+            weights = self.weights_of_matrices[matrices[0]]
+            # Ones change nothing, but for `improved`, which PyG ignores for an index without any.
+            if self._symbol_of(weights) is None and not getattr(module, "improved", False):
+                return None
             bound = (signature := inspect.signature(module.forward)).bind(*args, **kwargs)
             if "edge_weight" in signature.parameters and bound.arguments.get("edge_weight") is None:
-                bound.arguments["edge_weight"] = self.weights_of_matrices[matrices[0]]
+                bound.arguments["edge_weight"] = weights
                 return bound.args, bound.kwargs
         return None
 
