@@ -46,6 +46,8 @@ class Sequencers:
 
     @contextlib.asynccontextmanager
     async def of(self, schema, **described):
+        described.setdefault("start_clock", now_ms())
+
         async def description(_):
             return Description(schema=schema, storage=Stores(), **described)
 
@@ -159,7 +161,7 @@ def test_a_jump_of_the_clock_that_all_log_nodes_share_moves_nothing(sequencers):
             sequencers.errors_ms = dict.fromkeys(NODES, 40 * DAY_MS)
             while len((await sequencer_status(log)).clock_errors_ms) < 2:
                 pass
-            with pytest.raises(Overloaded, match="clock has jumped"):
+            with pytest.raises(Overloaded, match="graphtide accept-clock"):
                 await write(edges(None), None, None, 60)
             sequencers.errors_ms = dict.fromkeys(NODES, 0)
             while not (await sequencer_status(log)).accepts_writes:

@@ -11,7 +11,9 @@ import typer
 from graphtide.cli import options as shared
 from graphtide.cli import parsing
 from graphtide.cli.bulk import PLAIN_PROGRESS_S
+from graphtide.log import sequencer_client
 from graphtide.log.registry import Registry
+from graphtide.log.sequencer.timekeeping import describe_leap
 from graphtide.metadata.skipped import dismiss_skipped
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
@@ -83,7 +85,7 @@ def up(
 ) -> None:
     """Start a cluster on this machine or on Ray, or restart whatever of it is down."""
     from graphtide.cli.display import progress_bar
-    from graphtide.cli.loaded import print_columns, print_loaded
+    from graphtide.cli.loaded import print_columns, print_held_clock, print_loaded
     from graphtide.cluster.config import load_config
     from graphtide.cluster.layout import ClusterFolder
     from graphtide.cluster.loading.report import ask_loaded
@@ -134,6 +136,7 @@ def up(
             "The model is an untrained GraphSAGE, so its embeddings mean nothing yet. "
             "To serve yours, use `graphtide rollout`, or `up --model FILE` in a new folder."
         )
+    print_held_clock(load_config(config_file).access)
 
 
 def status(
@@ -180,6 +183,31 @@ async def _dismiss(cluster: Access, position: int) -> None:
             )
         except TimeoutError:
             raise Unavailable("the log does not answer") from None
+
+
+def accept_clock(
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Say that the machine's clock is right, after a leap has held the cluster's."""
+    leap_ms = asyncio.run(_accept_clock(shared.access(folder, log, token)))
+    if not leap_ms:
+        typer.echo("The clock is not held, so nothing was changed.")
+        return
+    typer.echo(f"Accepted the machine's clock, which was {describe_leap(leap_ms)}.")
+    if leap_ms < 0:
+        typer.echo("The cluster's never goes back, so it stands still until that has caught up.")
+
+
+async def _accept_clock(cluster: Access) -> int:
+    async with shared.connected(cluster, Role.ADMIN) as log:
+        try:
+            async with asyncio.timeout(shared.CONNECT_TIMEOUT_S):
+                return await sequencer_client.accept_clock(log)
+        except TimeoutError:
+            raise Unavailable("no sequencer answers that hears two log nodes' clocks") from None
 
 
 def down(folder: shared.Folder) -> None:

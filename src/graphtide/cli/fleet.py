@@ -169,7 +169,7 @@ def init(
     """Give running nodes the cluster's size, model and graph, and wait until they serve."""
     from graphtide.cli.bulk import PLAIN_PROGRESS_S
     from graphtide.cli.display import progress_bar
-    from graphtide.cli.loaded import print_columns, print_loaded
+    from graphtide.cli.loaded import print_columns, print_held_clock, print_loaded
     from graphtide.cluster import fleet
 
     graph = None if loaders else graph  # one file of options may serve `load` too
@@ -183,6 +183,7 @@ def init(
     print_columns(options.graph, access, timeout)
     print_loaded(loaded)
     typer.echo("Serving.")
+    print_held_clock(access)
 
 
 def load(

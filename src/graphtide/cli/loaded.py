@@ -1,10 +1,11 @@
-"""What `up` and `init` say of the graph that a cluster began with."""
+"""What `up` and `init` say of the graph that a cluster began with, and of its clock."""
 
 from pathlib import Path
 
 import typer
 
 from graphtide.cli.column_uses import print_graph_uses
+from graphtide.cluster.bootstrap import why_clock_is_held
 from graphtide.cluster.loading.report import ask_schema
 from graphtide.metadata.description import Loaded
 from graphtide.protocol.access import Access
@@ -14,6 +15,11 @@ def print_columns(graph: Path | None, access: Access, timeout_s: float) -> None:
     """Of a graph that is on this machine."""
     if graph and graph.is_dir():
         print_graph_uses(graph, ask_schema(access, timeout_s))
+
+
+def print_held_clock(access: Access) -> None:
+    if reason := why_clock_is_held(access):
+        typer.echo(f"Writes are refused: {reason}.")
 
 
 def print_loaded(loaded: Loaded | None) -> None:

@@ -63,6 +63,7 @@ def _add(command: Callable[..., None], **details: Any) -> None:
 _add(cluster.up)
 _add(cluster.status)
 _add(cluster.down)
+_add(cluster.accept_clock)
 _add(replicas.resize)
 _add(replicas.rollout)
 _add(verify.verify)

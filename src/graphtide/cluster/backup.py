@@ -186,6 +186,11 @@ def clock_in(folder: Path, *, is_mode_chosen: bool) -> int | None:
     return manifest.clock_ms if manifest and manifest.clock else None
 
 
+def has_real_clock(folder: Path) -> bool:
+    manifest = _manifest_in(folder)
+    return manifest is not None and manifest.clock == "real"
+
+
 def files_listed_in(folder: Path) -> FileList | None:
     """As `read_list`, which covers neither the list itself, nor the model of `7adf3aaf`."""
     manifest, model = _manifest_in(folder), folder / MODEL

@@ -19,7 +19,10 @@ from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.connection import connected
 from graphtide.log.copies import create_streams
+from graphtide.log.messages import Answer
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import if_answered
+from graphtide.log.sequencer_client import ask_about_clock
 from graphtide.log.wall_clocks import real_time_ms
 from graphtide.metadata.description import (
     Description,
@@ -48,6 +51,7 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode, Schema
 CHECK_INTERVAL_S = 0.1
 
 _ANSWER_S = 0.5
+_CLOCK_ANSWER_S = 5.0
 
 T = TypeVar("T")
 Report = Callable[[str, float | None], None]  # what is being done, and the fraction that is done
@@ -203,12 +207,14 @@ def initialise(
         return
     if options.bucket is None:
         await_stores(access, shape.workers, patience)
+    is_on_one_machine = False
     if schema.has_times and wanted.clock == "real":
-        now_ms = patience.wait(_ask_time(access), lambda: "asking the log nodes for the time")
+        activity = "asking the log nodes for the time"
+        now_ms, is_on_one_machine = patience.wait(_ask_time(access), lambda: activity)
         wanted = msgspec.structs.replace(wanted, start_clock=now_ms)
     progress = partial(patience.report, "loading the graph")
     choices = options.model is not None, not options.unchecked, options.clock is not None
-    load = Load(access, wanted, design, progress, *choices)
+    load = Load(access, wanted, design, progress, *choices, is_on_one_machine)
     if options.loaders is not None:
         load.from_loaders(options.loaders, patience.timeout_s)
     elif options.graph is not None:
@@ -285,6 +291,17 @@ def await_upgrade(access: Access, patience: Patience) -> None:
     patience.wait(watch(), lambda: "waiting for the log")
 
 
+def why_clock_is_held(access: Access) -> str | None:
+    """None too if the sequencer cannot tell, as while two log nodes are paused."""
+
+    async def ask() -> Answer | None:
+        async with connected(access) as log:
+            return await if_answered(ask_about_clock(log), _CLOCK_ANSWER_S)
+
+    answer = asyncio.run(ask())
+    return answer.reason if answer and answer.clock_leap_ms else None
+
+
 def require_model(access: Access, model: bytes, patience: Patience) -> None:
     """Raise unless a loaded cluster serves this model. After a rollout, only the log can tell."""
     _require_serving(ask_topology(access, patience), model)
@@ -324,7 +341,7 @@ def _founding(options: Options, schema: Schema, recorded: int | None = None) -> 
     return Founding(*size, graph, is_restored=is_backup(folder))
 
 
-async def _ask_time(access: Access) -> int:
+async def _ask_time(access: Access) -> tuple[int, bool]:
     async with connected(access) as log:
         return await real_time_ms(log)
 

@@ -249,6 +249,8 @@ def _amiss_in_saving(answers: Answers) -> str | None:
 
 def _amiss_in_graph(answers: Answers) -> str | None:
     """No command waits for this, since waiting cannot mend it."""
+    if answers.sequencer and answers.sequencer.clock_leap_ms:
+        return "an operator to set the machine's clock right, or to run `graphtide accept-clock`"
     if not answers.skipped:
         return None
     return f"an operator to dismiss the batch that was skipped at position {answers.skipped[0]}"

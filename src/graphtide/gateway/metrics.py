@@ -239,6 +239,8 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
             "Log nodes whose clocks are a second or more from a real clock by which edges expire."
         )
         yield _gauge("wrong_clocks", about, len(sequencer.clock_errors_ms))
+        about = "1 while a leap of the machine's clock awaits `graphtide accept-clock`."
+        yield _gauge("clock_held", about, bool(sequencer.clock_leap_ms))
     if sequencer and sequencer.time_ms is not None:
         yield _gauge("clock_seconds", "By which edges expire, since 1970.", sequencer.time_ms / 1e3)
     if sequencer and sequencer.usage:

@@ -200,9 +200,15 @@ class FenceTables(msgspec.Struct, frozen=True, array_like=True, tag=23):
     layout: Count
 
 
+class AcceptClock(msgspec.Struct, frozen=True, array_like=True, tag=24):
+    """Follow the leap that holds a real clock at this time. Either way this takes a position."""
+
+    held_ms: int  # so that a late copy of the request accepts no later leap
+
+
 Request = (
     Commit | Withdraw | Enquiry | Probe | Recap | Mark | Forget | MoveBookmark | AddSources
-    | Inherit | Advance | FenceTables
+    | Inherit | Advance | FenceTables | AcceptClock
 )  # fmt: skip
 
 
@@ -268,6 +274,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     latest_time_ms: int = NO_TIME  # that an edge may be added with, from now on, if that is known
     clock_errors_ms: dict[str, int] = {}  # by how much each log node with a wrong clock is ahead
     spare_bytes: int = 0  # a record batch of up to this size need not wait, though others must
+    clock_leap_ms: int = 0  # how far the only machine's clock is ahead, if that holds the log's
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -316,6 +323,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     pace_bytes_per_s: int = 0  # at which the next sequencer is to accept writes, or 0 for any
     backlog_additions: int = ANY_ROOM  # there are at most so many in `backlog_bytes`
     caught_up_epochs: dict[int, int] = {}  # by replica. Only restarts since make a crash loop
+    accepted_lead_ms: int = 0  # what is left of a leap back that the operator has accepted
 
     @property
     def first_batch(self) -> int:
@@ -365,7 +373,7 @@ def subject_for(request: Request) -> str:
         return READERS_SUBJECT
     if isinstance(request, MoveBookmark) and request.is_import:
         return NODES_SUBJECT
-    is_of_nodes = isinstance(request, Probe | Mark | Forget | Inherit | FenceTables)
+    is_of_nodes = isinstance(request, Probe | Mark | Forget | Inherit | FenceTables | AcceptClock)
     return NODES_SUBJECT if is_of_nodes else WRITERS_SUBJECT
 
 

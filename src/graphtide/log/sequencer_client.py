@@ -13,6 +13,7 @@ from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer
 from graphtide.log.cuts import read_log_start
 from graphtide.log.messages import (
     ANY_ROOM,
+    AcceptClock,
     Answer,
     Enquiry,
     Probe,
@@ -27,6 +28,7 @@ from graphtide.log.messages import (
     subject_for,
 )
 from graphtide.log.nats.streams import PATIENCE_S
+from graphtide.log.sequencer.timekeeping import NO_AGREEMENT
 from graphtide.protocol.schema import NO_TIME
 
 logger = logging.getLogger(__name__)
@@ -97,6 +99,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     relapsing: tuple[str, ...] = ()  # as in `Answer`, like the next
     clock_errors_ms: dict[str, int] = {}
     time_ms: int | None = None  # the clock by which edges expire, if the model has `keep`
+    clock_leap_ms: int = 0  # as in `Answer`
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -116,4 +119,21 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.relapsing,
         answer.clock_errors_ms,
         None if answer.time_ms == NO_TIME else answer.time_ms,
+        answer.clock_leap_ms,
     )
+
+
+async def ask_about_clock(log: Log) -> Answer:
+    """An answer that tells whether the clock is held, which a new sequencer cannot at once."""
+    while (answer := await ask_until_answered(log, Enquiry())).reason == NO_AGREEMENT:  # noqa: ASYNC110
+        await asyncio.sleep(RETRY_PAUSE_S)
+    return answer
+
+
+async def accept_clock(log: Log) -> int:
+    """Follow any leap that holds the clock. Returns its `Answer.clock_leap_ms`, or 0."""
+    leap_ms = 0
+    while (answer := await ask_about_clock(log)).clock_leap_ms:
+        leap_ms = answer.clock_leap_ms
+        await ask_until_answered(log, AcceptClock(answer.time_ms))
+    return leap_ms

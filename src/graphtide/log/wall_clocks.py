@@ -67,10 +67,13 @@ async def read_clocks(log: Log) -> list[Reading]:
     return list(readings.values())
 
 
-async def real_time_ms(log: Log) -> int:
-    """For a new cluster's clock. It waits for all three nodes, since any one may be wrong."""
+async def real_time_ms(log: Log) -> tuple[int, bool]:
+    """For a new cluster's clock, and whether it has the word of only one machine.
+
+    It waits for all three nodes, since any one may be wrong.
+    """
     while len(readings := await read_clocks(log)) < COPIES:  # noqa: ASYNC110
         await asyncio.sleep(ASKING_INTERVAL_S)
     keeper = Timekeeper()
     keeper.note(readings, 0.0)
-    return keeper.least_ms(0.0)
+    return keeper.least_ms(0.0), keeper.is_on_one_machine

@@ -1,12 +1,18 @@
-"""One wrong clock among three moves nothing, whichever node has it."""
+"""One wrong clock among three moves nothing, and a leap of the only machine's holds the log's."""
 
 from itertools import product
 
 import pytest
 
-from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
+from graphtide.log.messages import AcceptClock, Enquiry, ReplyTo, Verdict
+from graphtide.log.sequencer.admission import Admission
+from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
+from graphtide.log.sequencer.timekeeping import NO_AGREEMENT, Reading, Timekeeper, least_leap_ms
+from graphtide.protocol.schema import KeepRule, Schema
 
-NOW_MS, YEAR_MS = 1_800_000_000_000, 365 * 86_400_000
+NOW_MS, HOUR_MS = 1_800_000_000_000, 3_600_000
+DAY_MS, YEAR_MS = 24 * HOUR_MS, 365 * 24 * HOUR_MS
 ERRORS = pytest.mark.parametrize("error_ms", [YEAR_MS, -YEAR_MS], ids=["ahead", "behind"])
 
 
@@ -53,35 +59,64 @@ def test_a_slow_answer_does_not_put_it_ahead():
 
 def test_one_node_alone_stops_it_within_half_a_second():
     keeper = real()
-    assert (keeper.is_lost(0), keeper.least_ms(0)) == (True, NOW_MS - 5000)
+    assert (keeper.objection(0), keeper.least_ms(0)) == (NO_AGREEMENT, NOW_MS - 5000)
     keeper.note([reading("a", 0), reading("b", 0)], 0)
-    assert not keeper.is_lost(1)
+    assert not keeper.objection(1)
     keeper.note([reading("a", 60)], 60)
-    assert (keeper.is_lost(60), keeper.least_ms(60)) == (True, NOW_MS + 500)
+    assert (keeper.objection(60), keeper.least_ms(60)) == (NO_AGREEMENT, NOW_MS + 500)
 
 
 class Nodes:
-    """Three sequencers on these machines, which answer 15 ms apart, and ask in turn."""
+    """Three sequencers on these machines, which answer 15 ms apart. Each in turn asks and cuts."""
 
-    def __init__(self, machines):
+    def __init__(self, machines, *within_ms, load_ms=0):
         self.machines = dict(zip("abc", machines, strict=True))
         self.errors_ms = dict.fromkeys(machines, 0)
-        self.elapsed_ms, self.running = 0, {}
+        self.elapsed_ms, self.running, self.state = 0, {}, SequencerState([0])
+        self._leap_ms = least_leap_ms(Schema(4, keep=tuple(map(KeepRule, within_ms))))
+        self._start_ms = NOW_MS + 100
         self.start(*"abc")
+        if load_ms:
+            list(map(self._answer, self.running))
+            self.elapsed_ms += load_ms
 
     def start(self, *nodes):
-        self.running |= {node: (f"since {self.elapsed_ms}", real()) for node in nodes}
+        self.state = decode_state(encode_state(self.state))
+        for node in nodes:
+            self.running[node] = f"since {self.elapsed_ms}", (keeper := Timekeeper())
+            keeper.start("real", self._start_ms, self._leap_ms)
 
     def leads_ms(self, turns):
-        """By how much each agreement was ahead of real time."""
+        """By how much the log's clock was ahead of real time, as each cut was made."""
         leads = []
         for _, keeper in turns * list(self.running.values()):
+            keeper.note_log(self.state.time_ms, self.state.accepted_lead_ms)
             keeper.note(list(map(self._answer, self.running)), self.elapsed_ms / 1000)
-            leads.append(keeper.least_ms(self.elapsed_ms / 1000) - NOW_MS - self.elapsed_ms)
+            leads.append(self.ask(Enquiry(), keeper).time_ms - NOW_MS - self.elapsed_ms)
         return leads
 
-    def keep_real_time(self, turns=200):
-        return all(abs(lead) <= 100 for lead in self.leads_ms(turns))
+    def keep_real_time(self, turns=30, error_ms=0):
+        is_near = [abs(lead - error_ms) <= 100 for lead in self.leads_ms(turns)]
+        return all(is_near) and self.ask(Enquiry()).outcomes[0].verdict is Verdict.DONE
+
+    def stay_held(self):
+        before_ms = max(self.state.time_ms, self._start_ms)
+        self.leads_ms(30)
+        answer = self.ask(Enquiry())
+        is_refusing = answer.outcomes[0].verdict is Verdict.WAIT and "accept-clock" in answer.reason
+        return is_refusing and self.state.time_ms == answer.time_ms == before_ms
+
+    def accept(self):
+        self.ask(AcceptClock(self.state.time_ms))
+
+    def ask(self, request, keeper=None):
+        """Each cut has another leader, as after a failover."""
+        keeper, now_s = keeper or [*self.running.values()][-1][1], self.elapsed_ms / 1000
+        leader = Leader("s", self.state, Admission(1 << 30), 5, now_s, timekeeper=keeper)
+        leader.receive(ReplyTo("inbox", b""), request, now_s)
+        cut, [(_, answer)] = leader.propose(now_s)
+        leader.confirm(cut, now_s)
+        return answer
 
     def _answer(self, node):
         self.elapsed_ms += 15
@@ -91,52 +126,37 @@ class Nodes:
         return keeper.with_count(Reading(node, incarnation, wall_ms, uptime_ms, machine))
 
 
-@pytest.mark.parametrize(
-    ("machines", "error_ms"), [("xxx", YEAR_MS), *product(["xxy", "xyz"], [YEAR_MS, -YEAR_MS])]
-)
-def test_one_machines_jump_moves_nothing_even_as_its_sequencers_restart(machines, error_ms):
-    nodes = Nodes(machines)
+def running(machines, *within_ms):
+    nodes = Nodes(machines, *within_ms)
     assert nodes.keep_real_time()
+    return nodes
+
+
+@pytest.mark.parametrize(("machines", "error_ms"), [*product(["xxy", "xyz"], [YEAR_MS, -YEAR_MS])])
+def test_one_machines_jump_moves_nothing_even_as_its_sequencers_restart(machines, error_ms):
+    nodes = running(machines)
     nodes.errors_ms["x"] = error_ms
     for node in "abc":
-        assert nodes.keep_real_time()
+        assert nodes.keep_real_time(200)
         del nodes.running[node]
-        assert nodes.keep_real_time()
+        assert nodes.keep_real_time(200)
         nodes.start(node)
-    assert nodes.keep_real_time()
+    assert nodes.keep_real_time(200)
     assert len(nodes.running["a"][1].errors_ms) == machines.count("x")
     nodes.errors_ms["x"] = 0
     assert nodes.keep_real_time() and not nodes.running["a"][1].errors_ms
 
 
-def test_the_only_machines_clock_is_followed_back_and_then_forward_again():
-    nodes = Nodes("xxx")
-    assert nodes.keep_real_time()
-    nodes.errors_ms["x"] = -YEAR_MS
-    assert max(nodes.leads_ms(10)) < 0
-    nodes.errors_ms["x"] = 0
-    assert nodes.keep_real_time()
-
-
-def test_a_clock_that_began_ahead_is_followed_once_it_is_set_right():
-    nodes = Nodes("xxx")
-    nodes.errors_ms["x"] = 20_000
-    assert not nodes.keep_real_time()
-    nodes.errors_ms["x"] = 0
+@pytest.mark.parametrize("machines", ["xxy", "xyz"])
+def test_a_start_while_one_of_several_machines_is_ahead_moves_nothing(machines):
+    nodes = running(machines)
+    nodes.errors_ms["x"] = YEAR_MS
+    nodes.start(*"abc")
     assert nodes.keep_real_time()
 
 
-@pytest.mark.parametrize(("machines", "do_wait"), [("xxx", True), ("xxy", False), ("xyz", False)])
-def test_writes_wait_while_the_only_machines_clock_is_far_ahead(machines, do_wait):
-    nodes, found = Nodes(machines), []
-    for nodes.errors_ms["x"] in 0, 7_200_000, 0:
-        assert nodes.keep_real_time()
-        found.append(nodes.running["c"][1].is_lost(nodes.elapsed_ms / 1000))
-    assert found == [False, do_wait, False]
-
-
-def test_small_jumps_of_one_machine_do_not_add_up():
-    nodes, leads_ms = Nodes("xxx"), []
+def test_small_jumps_of_one_of_two_machines_do_not_add_up():
+    nodes, leads_ms = Nodes("xxy"), []
     for _ in range(100):
         leads_ms += nodes.leads_ms(1)
         nodes.errors_ms["x"] += 400
@@ -145,41 +165,101 @@ def test_small_jumps_of_one_machine_do_not_add_up():
 
 @pytest.mark.parametrize("machines", ["xxy", "xyz"])
 def test_a_jump_that_two_machines_make_is_followed(machines):
-    nodes = Nodes(machines)
-    assert nodes.keep_real_time()
+    nodes = running(machines, HOUR_MS)
     nodes.errors_ms |= {"x": YEAR_MS, "y": YEAR_MS}
-    assert nodes.leads_ms(1)[0] == pytest.approx(YEAR_MS, abs=100)
+    assert nodes.keep_real_time(error_ms=YEAR_MS)
 
 
-def test_a_long_stop_is_caught_up_with_at_once():
-    nodes = Nodes("xxx")
-    assert nodes.keep_real_time()
-    nodes.elapsed_ms += YEAR_MS
+@pytest.mark.parametrize(("machines", "stop_ms"), [("xyz", YEAR_MS), ("xxx", HOUR_MS - 5000)])
+def test_a_stop_that_is_no_leap_is_caught_up_with_at_once(machines, stop_ms):
+    nodes = running(machines, HOUR_MS)
+    nodes.elapsed_ms += stop_ms
     nodes.start(*"abc")
     assert nodes.keep_real_time()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/known_k1_one_clock_expires_edges.md")
-def test_a_start_while_the_only_machines_clock_is_ahead_moves_nothing():
-    nodes = Nodes("xxx")
-    assert nodes.keep_real_time()
-    nodes.errors_ms["x"] = YEAR_MS
-    nodes.start(*"abc")
-    assert nodes.keep_real_time()
-
-
-NEEDS_A_RESTART = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/corrected_clock_stays_wrong_and_drops_edges.md",
+LEAPS = pytest.mark.parametrize(
+    ("within_ms", "leap_ms"),
+    [((0,), DAY_MS + 2000), ((30 * DAY_MS,), YEAR_MS), ((0, DAY_MS, HOUR_MS), HOUR_MS)],
+    ids=["over a day", "a year", "the shortest within"],
 )
 
 
-@pytest.mark.parametrize("error_ms", [YEAR_MS, pytest.param(-YEAR_MS, marks=NEEDS_A_RESTART)])
-def test_the_only_machines_clock_is_followed_once_it_has_been_put_right(error_ms):
-    nodes = Nodes("xxx")
-    nodes.errors_ms["x"] = error_ms
-    nodes.leads_ms(10)
+@LEAPS
+@pytest.mark.parametrize("sign", [1, -1], ids=["ahead", "back"])
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["running", "stopped"])
+def test_a_leap_of_the_only_machine_holds_the_clock_until_it_is_undone(
+    within_ms, leap_ms, sign, is_stopped
+):
+    nodes = running("xxx", *within_ms)
+    nodes.errors_ms["x"] = sign * (leap_ms + 20_000 * (sign < 0))  # real time eats a leap back
+    nodes.start(*"abc" * is_stopped)
+    for node in "abc":
+        assert nodes.stay_held()
+        nodes.start(node)
     nodes.errors_ms["x"] = 0
-    nodes.elapsed_ms += 2 * YEAR_MS
+    assert nodes.keep_real_time()
+
+
+@LEAPS
+def test_an_accepted_leap_is_followed_and_the_next_is_held_again(within_ms, leap_ms):
+    nodes = running("xxx", *within_ms)
+    nodes.errors_ms["x"] = leap_ms
+    assert nodes.stay_held()
+    nodes.start(*"abc")
+    assert nodes.stay_held()
+    late_copy = AcceptClock(nodes.state.time_ms)
+    nodes.accept()
+    assert nodes.keep_real_time(error_ms=leap_ms)
+    nodes.errors_ms["x"] += leap_ms
+    assert nodes.stay_held()
+    nodes.ask(late_copy)
+    assert nodes.stay_held()
+
+
+def test_an_accepted_leap_back_lets_writes_in_while_the_clock_stands_still():
+    nodes = running("xxx", HOUR_MS)
+    nodes.errors_ms["x"], before_ms = -DAY_MS, nodes.state.time_ms
+    assert nodes.stay_held()
+    nodes.accept()
+    nodes.start(*"abc")
+    nodes.leads_ms(30)
+    answer = nodes.ask(Enquiry())
+    assert (answer.outcomes[0].verdict, answer.time_ms) == (Verdict.DONE, before_ms)
+    nodes.elapsed_ms += DAY_MS
+    assert nodes.keep_real_time(error_ms=-DAY_MS) and not nodes.state.accepted_lead_ms
+    nodes.errors_ms["x"] -= 2 * HOUR_MS
+    assert nodes.stay_held()
+
+
+@pytest.mark.parametrize("jump_ms", [2000, 61_000, HOUR_MS - 2000])
+def test_a_smaller_jump_is_followed_and_once_it_is_undone_the_clock_waits(jump_ms):
+    nodes = running("xxx", HOUR_MS)
+    nodes.errors_ms["x"] = jump_ms
+    assert nodes.keep_real_time(error_ms=jump_ms)
+    nodes.errors_ms["x"], before_ms = 0, nodes.state.time_ms
+    nodes.leads_ms(3)
+    assert (nodes.state.time_ms, nodes.ask(Enquiry()).clock_leap_ms) == (before_ms, 0)
+    nodes.elapsed_ms += jump_ms
+    assert nodes.keep_real_time()
+
+
+def test_time_that_any_sequencer_has_counted_is_no_leap_unless_it_is_over_a_day():
+    nodes = Nodes("xxx", 1000, load_ms=HOUR_MS)
+    assert nodes.keep_real_time()
+    nodes.elapsed_ms += HOUR_MS
+    nodes.start(*"ab")
+    assert nodes.keep_real_time()
+    nodes.elapsed_ms += DAY_MS + 2000
+    assert nodes.stay_held()
+
+
+def test_a_long_hold_ends_when_the_leap_is_undone():
+    nodes = running("xxx", 60_000)
+    nodes.errors_ms["x"] = YEAR_MS
+    nodes.start(*"abc")
+    assert nodes.stay_held()
+    nodes.elapsed_ms += HOUR_MS
+    assert nodes.stay_held()
+    nodes.errors_ms["x"] = 0
     assert nodes.keep_real_time()

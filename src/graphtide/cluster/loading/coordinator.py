@@ -27,6 +27,7 @@ from graphtide.cluster.loading.messages import (
 )
 from graphtide.log.connection import Message
 from graphtide.log.registry import Registry
+from graphtide.log.sequencer.timekeeping import least_leap_ms
 from graphtide.metadata.description import Description, Loaded
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
@@ -124,12 +125,17 @@ class LoaderStates:
         )
 
     def _clock(self) -> int:
-        """At position 0. A backup has its own, since its edges may be ahead of that."""
+        """At position 0. A backup has its own, since its edges may be ahead of that.
+
+        A real clock starts at the backup's if the present is a leap away, and is then held there.
+        """
         wanted, bulletins = self._orders.description, self._bulletins.values()
-        if wanted.clock == "real":
-            return wanted.start_clock
         of_backups = [each.backup_clock for each in bulletins if each.backup_clock is not None]
-        return max(of_backups or [each.latest_time for each in bulletins])
+        if wanted.clock == "manual":
+            return max(of_backups or [each.latest_time for each in bulletins])
+        goes_on = self._orders.is_on_one_machine and any(x.is_backup_clock_real for x in bulletins)
+        is_leap = goes_on and wanted.start_clock - max(of_backups) >= least_leap_ms(wanted.schema)
+        return max(of_backups) if is_leap else wanted.start_clock
 
     def _balances(self) -> mirrors.Balances:
         """An older backup's files do not say that they are ours."""

@@ -54,6 +54,7 @@ class Load(NamedTuple):
     is_model_chosen: bool = True  # and not the stand-in for lack of one
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
     is_clock_chosen: bool = True  # and not real by default
+    is_on_one_machine: bool = False  # whether the log is, if its clock is real
 
     def from_folder(self, folder: Path, scratch: Path | None) -> None:
         """With loaders on this machine."""
@@ -113,6 +114,7 @@ class Load(NamedTuple):
                 is_model_chosen=self.is_model_chosen,
                 is_checked=self.is_checked,
                 is_clock_chosen=self.is_clock_chosen,
+                is_on_one_machine=self.is_on_one_machine,
             )
             standing = await coordinate(registry, orders, watch)
             await describe(registry, standing.description())

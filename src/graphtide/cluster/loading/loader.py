@@ -324,6 +324,7 @@ class _Loader:
         require_agreement(orders.description.schema.conventions, of_backup, _OWN_MODEL)
         self._bulletin.is_backup = backup.is_backup(folder)
         self._bulletin.backup_clock = backup.clock_in(folder, is_mode_chosen=orders.is_clock_chosen)
+        self._bulletin.is_backup_clock_real = backup.has_real_clock(folder)
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
             self._loaded_before = backup.loaded_before(folder)

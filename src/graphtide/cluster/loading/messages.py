@@ -41,6 +41,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
     is_backup: bool = False  # whether its folder is
     backup_clock: int | None = None  # if so, and if that has times
+    is_backup_clock_real: bool = False
     used_tokens: tuple[str, ...] = ()  # if its folder is a backup, as `BackupManifest.tokens`
     first_tables: str = ""  # likewise
     conventions: Conventions = ()  # that its files record, or its backup's model
@@ -81,6 +82,7 @@ class Orders(msgspec.Struct, frozen=True):
     is_model_chosen: bool = True  # and not the stand-in for lack of one
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
     is_clock_chosen: bool = True  # and not real by default
+    is_on_one_machine: bool = False  # whether the log is, if its clock is real
 
 
 def bulletin_interval_s(loaders: int) -> float:

@@ -26,6 +26,7 @@ from graphtide.log.messages import (
     HEARTBEAT_S,
     MAX_BATCHES_PER_RECORD,
     MAX_SOURCES,
+    AcceptClock,
     AddSources,
     Advance,
     Answer,
@@ -58,7 +59,7 @@ from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
 from graphtide.log.sequencer.tables import TableGuard
-from graphtide.log.sequencer.timekeeping import NO_AGREEMENT, Timekeeper
+from graphtide.log.sequencer.timekeeping import Timekeeper
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 from graphtide.protocol.times import NO_TIME, TICK_MS
 
@@ -220,7 +221,7 @@ class Leader:
         self._stored_bytes = state.stored_bytes
         self._requests: deque[_Queued] = deque()
         self._marks: deque[tuple[ReplyTo, Mark]] = deque()
-        self._advances: deque[tuple[ReplyTo, Advance]] = deque()
+        self._advances: deque[tuple[ReplyTo, Advance | AcceptClock]] = deque()
         self._claims = 0  # of the queued commits and withdrawals
         self._urgent = 0  # of the queued requests: all but probes, recaps and streamed commits
         self._has_recaps = False
@@ -279,7 +280,7 @@ class Leader:
         self._claims += _claims_of(request)
         if isinstance(request, Mark):
             self._marks.append((reply, request))
-        elif isinstance(request, Advance):
+        elif isinstance(request, Advance | AcceptClock):
             self._advances.append((reply, request))
         else:
             self._requests.append(_Queued(reply, request, now_s))
@@ -309,12 +310,13 @@ class Leader:
         mark_reply, mark = self._next_mark(now_s)
         self._giants.note_workers(self._admission.applied_position(now_s), state.position)
         is_open = self._admission.is_open(self._stored_bytes, now_s, self._giants.is_at_work)
-        is_timeless = self._timekeeper.is_lost(now_s)
-        is_open &= not is_timeless
-        is_trickling = self._admission.is_trickling and not is_timeless
+        self._timekeeper.note_log(state.time_ms, state.accepted_lead_ms)
+        why_timeless = self._timekeeper.objection(now_s)
+        is_open &= not why_timeless
+        is_trickling = self._admission.is_trickling and not why_timeless
         self._uncounted_s = now_s if is_trickling else self._uncounted_s
         room = self._admission.room(now_s) if is_open or is_trickling else 0
-        tick_replies, time_ms = self._next_time(now_s)
+        tick_replies, time_ms, lead_ms = self._next_time(now_s)
         has_tick = bool(tick_replies)
         latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
         end = state.position + (mark is not None or has_tick)
@@ -354,6 +356,7 @@ class Leader:
             pace_bytes_per_s=self._admission.pacer.lasting_bytes_per_s,
             backlog_additions=self._admission.backlog_additions + draft.additions,
             caught_up_epochs=self._admission.caught_up_epochs,
+            accepted_lead_ms=lead_ms,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
@@ -366,7 +369,7 @@ class Leader:
             sequencer=self._name,
             hold_s=hold_s,
             room=room - draft.additions,
-            reason=NO_AGREEMENT if is_timeless else reason,
+            reason=why_timeless or reason,
             crash_looping=self._admission.crash_looping,
             writers=self._census.count(now_s),
             is_full=self._admission.why_full(self._stored_bytes) is not None,
@@ -375,6 +378,7 @@ class Leader:
             time_ms=time_ms,
             latest_time_ms=latest_ms,
             clock_errors_ms=self._timekeeper.errors_ms,
+            clock_leap_ms=self._timekeeper.leap_ms(now_s),
         )
         answers = []
         for reply, outcomes, enquires, sources in decided:
@@ -430,14 +434,19 @@ class Leader:
     def _queued(self) -> int:
         return len(self._requests) + len(self._marks) + len(self._advances)
 
-    def _next_time(self, now_s: float) -> tuple[list[ReplyTo], int]:
-        """The edges' clock at the next cut's positions, and all who have asked to move it.
+    def _next_time(self, now_s: float) -> tuple[list[ReplyTo], int, int]:
+        """All who have asked to move the edges' clock, and the next cut's time and accepted lead.
 
         They share a position, since a busy log may make fewer cuts than it gets such requests.
         """
         asked = [self._advances.popleft() for _ in range(len(self._advances))]
-        times_ms = self._state.time_ms, *(advance.time_ms for _, advance in asked)
-        return [reply for reply, _ in asked], max(self._timekeeper.least_ms(now_s), *times_ms)
+        state, keeper, requests = self._state, self._timekeeper, [each for _, each in asked]
+        time_ms = max(state.time_ms, keeper.least_ms(now_s))
+        is_accepted = AcceptClock(time_ms) in requests
+        wanted_ms = [each.time_ms for each in requests if isinstance(each, Advance)]
+        time_ms = max(time_ms, keeper.least_ms(now_s, is_accepted=is_accepted), *wanted_ms)
+        lead_ms = keeper.accepted_lead_ms(now_s, is_accepted=is_accepted)
+        return [reply for reply, _ in asked], time_ms, lead_ms
 
     def _is_tick_due(self, time_ms: int) -> bool:
         return self._timekeeper.mode == "real" and time_ms - self._state.time_ms >= TICK_MS

@@ -61,7 +61,7 @@ from graphtide.log.sequencer.leader import STORED_LIFE_S, Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
 from graphtide.log.sequencer.takeover import TAKEOVER_S, Patience
-from graphtide.log.sequencer.timekeeping import Timekeeper
+from graphtide.log.sequencer.timekeeping import Timekeeper, least_leap_ms
 from graphtide.log.sequencer.trimming import GracePeriod, last_offsets, trim
 from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
 from graphtide.metadata.description import end_with_cluster, upgrade_format, wait_for_description
@@ -122,10 +122,12 @@ class Sequencer:
         with telling_the_time(self._log, self._config.node, boot_id(), self._timekeeper):
             description = await wait_for_description(Registry(self._log))
             if description.schema.has_times:
-                self._timekeeper.start(description.clock, description.start_clock)
+                leap_ms = least_leap_ms(description.schema)
+                self._timekeeper.start(description.clock, description.start_clock, leap_ms)
             while self._timekeeper.mode == "real":
                 asked_s = self._now()  # so that answers from before a pause count as old
                 readings = await read_clocks(self._log)
+                self._timekeeper.note_log(self._state.time_ms, self._state.accepted_lead_ms)
                 self._timekeeper.note(readings, asked_s, self._now() - asked_s)
                 await asyncio.sleep(ASKING_INTERVAL_S)
             await asyncio.Future()  # gateways ask for the time too
