@@ -66,7 +66,7 @@ class RawClient:
             kind, self.flags, _, size, position = REFUSAL.unpack(header)
             if kind != Answer.REFUSED:
                 header += await self.reader.readexactly(ANSWER.size - REFUSAL.size)
-                self.clock_s = ANSWER.unpack(header)[-1]
+                self.clock_s = ANSWER.unpack(header)[6]
             return kind, position, await self.reader.readexactly(size)
 
     async def relayed(self):

@@ -139,7 +139,7 @@ async def test_a_question_that_is_too_large_ends_only_its_own_connection():
     async with fake_cluster(1) as cluster:
         answer_with(cluster[0, 0], 3)
         client = await greeted(cluster[0, 0])
-        client.writer.write(HEADER.pack(MAX_QUESTION_BYTES + 1, 0, 0, 0, 0, 0, 0))
+        client.writer.write(HEADER.pack(size := MAX_QUESTION_BYTES + 1, 0, 0, 0, 0, 0, 0, size))
         with suppress(ConnectionError):
             assert await client.reader.read() == b""
         assert (await assume(cluster)).positions[0] == 3

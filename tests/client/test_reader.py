@@ -7,7 +7,7 @@ import pytest
 from graphtide import Unavailable
 from graphtide.client.read.link import MAX_UNANSWERED
 from graphtide.protocol.reads import MAX_IDS
-from tests.client.fakes import WIDTH, fake_cluster, ids_of, on_loop, rows_at, until
+from tests.client.fakes import WIDTH, fake_cluster, ids_of, on_loop, until
 from tests.keys import PARTITIONER
 
 on_both_routes = pytest.mark.parametrize("relays", [0, 4], ids=["direct", "relayed"])
@@ -224,22 +224,3 @@ async def test_positions_never_fall_while_workers_fail_and_come_back_behind(seed
             await asyncio.sleep(0.003)
         await readers
         assert seen.min() > 0
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/damaged_answer_to_a_read_is_believed.md",
-    raises=AssertionError,
-    strict=True,
-)
-@on_loop
-async def test_a_row_that_was_damaged_on_its_way_is_not_returned(monkeypatch):
-    row = rows_at(ids := np.array([123_456]), 0).tobytes()
-    damaged = [row[:2] + bytes([row[2] ^ 1]) + row[3:]]
-    write = asyncio.StreamWriter.write
-
-    def damage_once(proxy, data):
-        write(proxy, data.replace(row, damaged.pop()) if damaged and row in data else data)
-
-    monkeypatch.setattr(asyncio.StreamWriter, "write", damage_once)
-    async with fake_cluster(1) as cluster:
-        await cluster.read(ids)

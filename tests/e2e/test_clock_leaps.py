@@ -53,7 +53,7 @@ def test_a_leap_expires_nothing_until_it_is_accepted(tmp_path):
         eventually(lambda: local.status(first).sequencer.accepts_writes)
         run("down", "--dir", first)
         move(LEAP_S)
-        assert "graphtide accept-clock" in run("up", "--dir", first)
+        assert "graphtide accept-clock" in run("up", "--dir", first, "--cores", 1)
         assert_held(first)
     with local.running(second, local.Options(graph=backup, **small)):
         assert_held(second)
@@ -63,4 +63,4 @@ def test_a_leap_expires_nothing_until_it_is_accepted(tmp_path):
             edges = client.edges(1, at_least=position)
         assert edges.dst.tolist() == [3]
         assert edges.time[0] > np.datetime64("now") + np.timedelta64(39, "D")
-        assert "accept-clock" not in run("up", "--dir", second)
+        assert "accept-clock" not in run("up", "--dir", second, "--cores", 1)

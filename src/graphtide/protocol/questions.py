@@ -37,7 +37,9 @@ SHARDED = (
     "`graphtide resize --workers 1` changes that"
 )
 
-HEADER = struct.Struct("<IqBIqIq")  # the body's bytes, the ticket, and then as `Question`
+# The body's bytes, the ticket, as `Question`, and the body's bytes again. A server that believed a
+# damaged length would wait for the rest, and send statuses that keep its client waiting too.
+HEADER = struct.Struct("<IqBIqIqI")
 _REPLY = struct.Struct("<BB6xqq")  # as `Reply`
 _COUNT = struct.Struct("<q")
 _EDGE_LIST = struct.Struct("<qq")
@@ -79,7 +81,8 @@ class Question(NamedTuple):
         return self.caller, self.topic, len(self.body).bit_length() // 3
 
     def encode(self, ticket: int) -> bytes:
-        return HEADER.pack(len(self.body), ticket, *self[:3], self.range, self.origin) + self.body
+        size = len(self.body)
+        return HEADER.pack(size, ticket, *self[:3], self.range, self.origin, size) + self.body
 
 
 class Reply(NamedTuple):

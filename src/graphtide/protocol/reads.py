@@ -8,6 +8,11 @@ Every answer also carries the server's clock, and a read carries its *deadline* 
 clocks need agree. Since an answer takes time to arrive, a deadline errs on the early side. A read
 that is past it is answered without any rows, and a client that still wants them asks again.
 
+TCP's checksum misses some damage, so an answer has two of its own. One is of its body, seeded with
+that of the request as the server received it, which is seeded with that of the greeting. A status
+has the greeting's for its seed. The other is of its header, so that no client waits for a length
+that was damaged. A client that finds either wrong hangs up, and asks again.
+
 To a worker:
 
 - A *read* is a header and 1 to `MAX_IDS` ids. Reads are answered in order, and none ever waits.
@@ -30,9 +35,11 @@ import struct
 from enum import IntEnum
 
 import numpy as np
+import xxhash
 
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.schema import NO_TIME
 from graphtide.protocol.tokens import Role, narrow, password
 
 PROMISE_S = 2.0  # a row that may be further behind is marked
@@ -49,14 +56,20 @@ STALE, BUSY = 1, 2  # an answer's flags
 UNSURE = 2  # beside STALE in a relayed row: the relay cannot reach every replica
 UNPROVEN = 4  # in a relayed row: its worker's clock may have stood still unnoticed
 
-FORMAT = b"GTr5"
+FORMAT = b"GTr6"
 GREETING = struct.Struct("<4s32sII")  # format, digest of the token, replica, partition
 # Ids that follow, whether eager, position watched for or ticket, deadline.
 REQUEST = struct.Struct("<I?xxxqd")
 # Kind, flags, pause in ms, bytes that follow, position or ticket, the log's clock at that position
-# in ms, the server's clock in seconds.
-ANSWER = struct.Struct("<BBHIqqd")
+# in ms, the server's clock in seconds, the checksum of the body, and that of all before it.
+ANSWER = struct.Struct("<BBHIqqdQQ")
+CHECKED_HEADER_BYTES = ANSWER.size - 8
 REFUSAL = struct.Struct("<BBHIq")  # has no clock, so that every release can read the reason
+MAX_REFUSAL_BYTES = 1024
+
+_CHECKED_HEADER = struct.Struct(ANSWER.format[:-1])
+
+read_checksum = xxhash.xxh64_intdigest  # of bytes and a seed. Kernels have `kernels.xxh64`
 
 
 class Answer(IntEnum):
@@ -98,6 +111,15 @@ def objection_to(greeting: bytes, accepted: bytes) -> str | None:
     if hmac.compare_digest(digest, accepted):
         return None
     return "the token is wrong, or this is another cluster"
+
+
+def encode_answer_header(
+    kind: Answer, flags: int, pause_ms: int, number: int, clock_s: float, body: bytes, seed: int
+) -> bytes:
+    """As the servers on an event loop send it, which have no clock of the log's to put in it."""
+    about = kind, flags, pause_ms, len(body), number, NO_TIME, clock_s
+    header = _CHECKED_HEADER.pack(*about, read_checksum(body, seed))
+    return header + read_checksum(header).to_bytes(8, "little")
 
 
 def encode_refusal(reason: str) -> bytes:

@@ -210,7 +210,7 @@ def worker_port() -> Target:
             client.sendall(data)
             client.shutdown(socket.SHUT_WR)
             served.setblocking(False)
-            threads.add(served.fileno(), 0)
+            threads.add(served.fileno(), 0, b"")
             assert ended.get(timeout=20) == served.fileno()
             assert threads.remove(served.fileno())
             served.shutdown(socket.SHUT_WR)

@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
 
-from graphtide.client.read.channel import CHECK_INTERVAL_S, GIBBERISH, Greeting, ServerChannel
+from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting, ServerChannel
 from graphtide.client.read.direct import Addresses
 from graphtide.client.read.link import RECONNECT_DELAY_S
 from graphtide.client.read.lookup import ReplicaSet
@@ -39,7 +39,8 @@ class QuestionLink(ServerChannel):
         super().__init__(address, greeting, Pacer(self._depart), RECONNECT_DELAY_S)
         self._unfit_until_s = 0.0
         self._tickets = itertools.count()
-        self._open: dict[int, tuple[float, Callable[[Reply], None]]] = {}  # with when each left
+        # By ticket: when each left, and its checksum.
+        self._open: dict[int, tuple[float, int, Callable[[Reply], None]]] = {}
         self._lanes: Counter[Hashable] = Counter()  # of those, and of each lane's origins
         self._gathered: list[bytes] = []  # they wait for the pacer, or for the first connection
         self._last_was_shared = False
@@ -53,7 +54,7 @@ class QuestionLink(ServerChannel):
 
     @property
     def is_late(self) -> bool:
-        asked_s, _ = next(iter(self._open.values()), (time.monotonic(), None))
+        asked_s = next((each[0] for each in self._open.values()), time.monotonic())
         return time.monotonic() - max(asked_s, self.heard_s) > LATE_AFTER_S
 
     @property
@@ -71,8 +72,8 @@ class QuestionLink(ServerChannel):
 
         ticket, keys = next(self._tickets), (lane := question.lane, (lane, question.origin))
         self._lanes.update(keys)
-        self._open[ticket] = time.monotonic(), close
-        self._gathered.append(question.encode(ticket))
+        self._gathered.append(request := question.encode(ticket))
+        self._open[ticket] = time.monotonic(), self._checksum(request), close
         self._pacer.expect(overlapping=len(self._open) > 1 or self._last_was_shared)
         if not self._is_checking:
             self._check()
@@ -94,11 +95,11 @@ class QuestionLink(ServerChannel):
         self._judge_clock(self._connected_s)
         self._depart()
 
+    def _seed(self, kind: int, number: int) -> int | None:
+        return self._open[number][1] if kind == Answer.REPLY and number in self._open else None
+
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        if kind != Answer.REPLY or number not in self._open:
-            self._hang_up(GIBBERISH)
-            return
-        (asked_s, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
+        (asked_s, _, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
         arrived_s = self._clock_s - (self.heard_s - asked_s)  # at the earliest. It was marked then
         if mark := self._judge_clock(asked_s) or self._frozen_clock.mark_at(arrived_s):
             reply = reply._replace(mark=reply.mark | mark)
@@ -109,7 +110,7 @@ class QuestionLink(ServerChannel):
     def _forget_connection(self) -> None:
         lost, self._open = self._open, {}
         self._gathered.clear()
-        for _, hear in lost.values():
+        for *_, hear in lost.values():
             hear(Reply.failure(Outcome.LATER, self.trouble))
 
 

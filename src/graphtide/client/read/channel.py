@@ -4,6 +4,7 @@ A channel reconnects until it is closed. What the frames mean is up to its subcl
 """
 
 import asyncio
+import logging
 import math
 import ssl
 import threading
@@ -14,18 +15,21 @@ from typing import NamedTuple, Self, cast
 from graphtide.client.read.frozen_clocks import FrozenClockDetector
 from graphtide.client.read.overload import BUSY_FOR_S, ConnectionBacklog
 from graphtide.client.read.pacing import Pacer
-from graphtide.protocol.access import Address
+from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.connecting import open_tcp
 from graphtide.protocol.forks import hide_from_children
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import (
     ANSWER,
     BUSY,
+    CHECKED_HEADER_BYTES,
+    MAX_REFUSAL_BYTES,
     MAX_SILENCE_S,
     REFUSAL,
     STALE,
     Answer,
     encode_greeting,
+    read_checksum,
 )
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.tls import client_context
@@ -37,6 +41,9 @@ CONNECT_TIMEOUT_S = 2.0
 RECEIVED_AT_ONCE_BYTES = 1 << 19
 CONNECTING = "connecting"  # for the first time
 GIBBERISH = "it does not speak the read protocol"
+DAMAGED = "a request or its answer was damaged on its way"
+
+logger = logging.getLogger(__name__)
 
 
 class Greeting(NamedTuple):
@@ -104,6 +111,7 @@ class ServerChannel(ABC):
         self._frozen_clock = FrozenClockDetector()
         self._connected_s = 0.0
         self._greeting = greeting
+        self._greeting_checksum = read_checksum(greeting.message)
         self._pacer = pacer
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
@@ -146,12 +154,27 @@ class ServerChannel(ABC):
         while data and self._transport:
             end = ANSWER.size
             if len(data) >= end:
-                kind, flags, pause_ms, size, number, log_clock, clock_s = ANSWER.unpack_from(data)
-                end = size + (REFUSAL.size if kind == Answer.REFUSED else ANSWER.size)
+                header = ANSWER.unpack_from(data)
+                kind, flags, pause_ms, size, number, log_clock, clock_s, of_body, of_header = header
+                is_refusal = kind == Answer.REFUSED and size <= MAX_REFUSAL_BYTES
+                if not is_refusal and of_header != read_checksum(data[:CHECKED_HEADER_BYTES]):
+                    self._reject_damage()
+                    return
+                end = size + (REFUSAL.size if is_refusal else ANSWER.size)
             if len(data) < end:
                 self._received, self._awaited_bytes = bytearray(data), end
                 return
             body, data = data[end - size : end], data[end:]
+            if is_refusal:
+                self._hang_up(f"it refused: {str(body, errors='replace')}")
+                return
+            seed = self._greeting_checksum if kind == Answer.STATUS else self._seed(kind, number)
+            if seed is None:
+                self._hang_up(GIBBERISH)
+                return
+            if of_body != read_checksum(body, seed):
+                self._reject_damage()
+                return
             self._pacer.hear(pause_ms)
             self.log_clock = log_clock
             stale = bool(flags & STALE)
@@ -163,10 +186,12 @@ class ServerChannel(ABC):
                 self.trouble = None
                 self._greeted.set()
                 self._take_status(number, stale)
-            elif kind == Answer.REFUSED:
-                self._hang_up(f"it refused: {str(body, errors='replace')}")
             else:
                 self._take_rows(kind, number, stale, body)
+
+    @abstractmethod
+    def _seed(self, kind: int, number: int) -> int | None:
+        """The checksum of the request that such an answer is for. None if there is none."""
 
     @abstractmethod
     def _take_status(self, position: int, stale: bool) -> None:
@@ -179,6 +204,13 @@ class ServerChannel(ABC):
     @abstractmethod
     def _forget_connection(self) -> None:
         """Nothing that was sent will be answered."""
+
+    def _checksum(self, request: bytes) -> int:
+        return read_checksum(request, self._greeting_checksum)
+
+    def _reject_damage(self) -> None:
+        logger.warning("asking %s again, since %s", host_and_port(*self.address), DAMAGED)
+        self._hang_up(DAMAGED)
 
     def _judge_clock(self, asked_s: float) -> int:
         """The mark that the server's clock earns its last answer. Call it for every answer."""

@@ -11,7 +11,7 @@ from typing import Generic, Protocol, TypeVar
 
 import numpy as np
 
-from graphtide.client.read.channel import GIBBERISH, Greeting, ServerChannel
+from graphtide.client.read.channel import Greeting, ServerChannel
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol import reads
 from graphtide.protocol.access import Address
@@ -62,7 +62,8 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         self.strained_s = -math.inf  # when it last said that it was stale or busy
         self.full = False  # it must be sent no reads, until half of those in flight are answered
         self._listener = listener
-        self._unanswered: deque[tuple[float, int, Tag]] = deque()  # when sent, and how many ids
+        # When each was sent, how many ids it has, and its checksum.
+        self._unanswered: deque[tuple[float, int, int, Tag]] = deque()
         self._watching = False
         self._hurried_at = UNPUBLISHED  # a position
         self._allowance_s = 0.0
@@ -71,10 +72,11 @@ class WorkerLink(ServerChannel, Generic[Tag]):
     def read(self, ids: Int64s, deadline: float, tag: Tag) -> None:
         """Ask for the rows of `ids`, int64 [1 to MAX_IDS]."""
         self.asked_s = now_s = time.monotonic()
-        self._unanswered.append((now_s, len(ids), tag))
+        request = reads.encode_read(ids, deadline_s=deadline + self._clock_offset_s)
+        self._unanswered.append((now_s, len(ids), self._checksum(request), tag))
         self.backlog.note_read(len(ids), now_s)
         self.full = len(self._unanswered) == MAX_UNANSWERED
-        self._send(reads.encode_read(ids, deadline_s=deadline + self._clock_offset_s))
+        self._send(request)
 
     def watch(self) -> None:
         """Ask to hear when the worker next publishes, unless that is asked already."""
@@ -94,7 +96,7 @@ class WorkerLink(ServerChannel, Generic[Tag]):
 
     def unanswered(self) -> list[Tag]:
         """The tags of the reads in flight."""
-        return [tag for _, _, tag in self._unanswered]
+        return [tag for *_, tag in self._unanswered]
 
     def delay_s(self, now_s: float) -> float:
         """The age of its oldest unanswered read."""
@@ -115,11 +117,12 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         self._allowance_s, self._checked_s = allowance_s, now_s
         return before != (self.late, self.slow)
 
+    def _seed(self, kind: int, number: int) -> int | None:
+        is_due = kind in (Answer.ROWS, Answer.EXPIRED) and self._unanswered
+        return self._unanswered[0][2] if is_due else None
+
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        if kind not in (Answer.ROWS, Answer.EXPIRED) or not self._unanswered:
-            self._hang_up(GIBBERISH)
-            return
-        sent_s, count, tag = self._unanswered.popleft()
+        sent_s, count, _, tag = self._unanswered.popleft()
         position, before = self.position, (self.stale, self.late, self.slow, self.full)
         self._note(number, stale, sent_s)
         now_s, late_after_s = self.heard_s, self.late_after_s()

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from graphtide.client.read.channel import GIBBERISH, Greeting, ServerChannel
+from graphtide.client.read.channel import Greeting, ServerChannel
 from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
@@ -39,7 +39,8 @@ class RelayLink(ServerChannel):
     def __init__(self, address: Address, greeting: Greeting, pacer: Pacer) -> None:
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self._tickets = itertools.count()
-        self._open: dict[int, tuple[Receiver, int, float]] = {}  # by ticket: how many ids, and when
+        # By ticket: how many ids each has, when it was sent, and its checksum.
+        self._open: dict[int, tuple[Receiver, int, float, int]] = {}
         self._asked_s = math.inf  # when the first read since the last rows was sent
         self._early: list[bytes] = []  # frames that wait for the first connection
         self._shunned_until_s = 0.0
@@ -55,13 +56,15 @@ class RelayLink(ServerChannel):
     def read(self, ids: Int64s, receiver: Receiver, eager: bool, deadline: float) -> None:
         """Ask for `ids`, int64 [1 to MAX_IDS]."""
         ticket = next(self._tickets)
-        self._open[ticket] = receiver, len(ids), time.monotonic()
+        deadline_s = deadline + self._clock_offset_s if self.trouble is None else math.inf
+        request = encode_read(ids, ticket, eager, deadline_s)
+        self._open[ticket] = receiver, len(ids), time.monotonic(), self._checksum(request)
         self.backlog.note_read(len(ids), time.monotonic())
         self._asked_s = min(self._asked_s, time.monotonic())
         if self.trouble is None:
-            self._send(encode_read(ids, ticket, eager, deadline + self._clock_offset_s))
+            self._send(request)
         else:
-            self._early.append(encode_read(ids, ticket, eager))
+            self._early.append(request)
 
     def check(self, patience_s: float) -> None:
         """Notice lateness and silence. To be called every `CHECKS_AT_ONCE` check intervals."""
@@ -77,11 +80,12 @@ class RelayLink(ServerChannel):
             self._send(frame)
         self._early.clear()
 
+    def _seed(self, kind: int, number: int) -> int | None:
+        is_due = kind in (Answer.SOME_ROWS, Answer.LAST_ROWS) and number in self._open
+        return self._open[number][3] if is_due else None
+
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        if kind not in (Answer.SOME_ROWS, Answer.LAST_ROWS) or number not in self._open:
-            self._hang_up(GIBBERISH)
-            return
-        receiver, count, sent_s = self._open[number]
+        receiver, count, sent_s, _ = self._open[number]
         # It may have been frozen together with the workers whose clocks it watches.
         is_unproven = bool(self._judge_clock(sent_s))
         if kind == Answer.LAST_ROWS:

@@ -16,8 +16,7 @@ from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk
 from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
 from graphtide.protocol import reads
 from graphtide.protocol.questions import ASKS
-from graphtide.protocol.reads import ANSWER, GREETING, ID_BYTES, MAX_IDS, REQUEST, Answer
-from graphtide.protocol.times import NO_TIME
+from graphtide.protocol.reads import GREETING, ID_BYTES, MAX_IDS, REQUEST, Answer
 from graphtide.protocol.tls import server_context
 
 BEAT_S = 0.2
@@ -34,6 +33,7 @@ class PendingRead(NamedTuple):
     number: int  # the ticket, or the position watched for
     eager: bool
     deadline: float  # by `time.monotonic`
+    checksum: int
 
 
 def is_remote(here: Any, there: Any) -> bool:
@@ -120,14 +120,24 @@ class Server(ABC):
             return None
         if count:
             self._recent_reads[connection] = self._recent_reads.get(connection, 0) + 1
-        return PendingRead(connection.take(size)[REQUEST.size :], number, eager, deadline)
+        frame = connection.take(size)
+        checksum = reads.read_checksum(frame, connection.greeting_checksum)
+        return PendingRead(frame[REQUEST.size :], number, eager, deadline, checksum)
+
+    def _send_status(self, connection: "ReadConnection", flags: int) -> None:
+        self._answer(connection, Answer.STATUS, 0, flags, b"", connection.greeting_checksum)
 
     def _answer(
-        self, connection: "ReadConnection", kind: Answer, number: int, flags: int, body: bytes = b""
+        self,
+        connection: "ReadConnection",
+        kind: Answer,
+        number: int,
+        flags: int,
+        body: bytes,
+        seed: int,
     ) -> None:
-        header = ANSWER.pack(
-            kind, flags, self.pause_ms, len(body), number, NO_TIME, time.monotonic()
-        )
+        now_s = time.monotonic()
+        header = reads.encode_answer_header(kind, flags, self.pause_ms, number, now_s, body, seed)
         if not self._unsent:
             self._loop.call_soon(self._flush)
         self._unsent.setdefault(connection, []).extend((header, body))
@@ -165,6 +175,7 @@ class Server(ABC):
 
     def _greet(self, connection: "ReadConnection") -> None:
         greeting = bytes(connection.take(GREETING.size))
+        connection.greeting_checksum = reads.read_checksum(greeting)
         _, _, replica, partition = GREETING.unpack(greeting)
         asks, replica = replica & ASKS, replica & ~ASKS
         objection = reads.objection_to(greeting, self._digest)
@@ -175,7 +186,7 @@ class Server(ABC):
         elif asks:
             self._strangers.remove(connection)
             asker = QuestionConnection(
-                self._desk, self._handler(replica), connection.caller.release
+                self._desk, self._handler(replica), connection.caller.release, greeting
             )
             connection.transport.set_protocol(asker)
             asker.begin(connection.transport)
@@ -193,6 +204,7 @@ class ReadConnection(asyncio.Protocol):
     def __init__(self, server: Server, caller: Caller) -> None:
         self.caller = caller
         self.unserved = bytearray()
+        self.greeting_checksum = 0
         self.congested = False
         self.is_remote = False
         self._server = server

@@ -14,8 +14,7 @@ from typing import Protocol
 
 from graphtide.node.exchange.secure_socket import Receiving
 from graphtide.protocol.questions import HEADER, MAX_QUESTION_BYTES, Outcome, Question, Reply
-from graphtide.protocol.reads import ANSWER, Answer
-from graphtide.protocol.times import NO_TIME
+from graphtide.protocol.reads import Answer, encode_answer_header, read_checksum
 
 BEAT_S = 0.2
 MAX_HELD_BYTES = 64 << 20  # each: of open questions, large ones that are arriving, unsent replies
@@ -95,7 +94,10 @@ class QuestionDesk:
 class QuestionConnection(asyncio.Protocol):
     """That of a client who has greeted. `on_end` is called once it is lost."""
 
-    def __init__(self, desk: QuestionDesk, handle: Handler, on_end: Callable[[], None]) -> None:
+    def __init__(
+        self, desk: QuestionDesk, handle: Handler, on_end: Callable[[], None], greeting: bytes = b""
+    ) -> None:
+        self._greeting_checksum = read_checksum(greeting)
         self._desk, self._handle, self._on_end = desk, handle, on_end
         self._wire: Wire | None = None
         self._received, self._unsent = bytearray(), list[bytes]()
@@ -111,7 +113,7 @@ class QuestionConnection(asyncio.Protocol):
     def begin(self, wire: Wire) -> None:
         self._wire = wire
         self._desk.connections.add(self)
-        self._send(Answer.STATUS)
+        self._send(Answer.STATUS, self._greeting_checksum)
         self._beat()
 
     def hang_up(self) -> None:
@@ -138,16 +140,16 @@ class QuestionConnection(asyncio.Protocol):
         received, desk = self._received, self._desk
         if not self._wire or len(received) < HEADER.size:
             return False
-        size, ticket, *fields, id_range, origin = HEADER.unpack_from(received)
+        size, ticket, *fields, id_range, origin, size_again = HEADER.unpack_from(received)
         self._expect(size * (size > _BUFFER_BYTES))
-        if size > MAX_QUESTION_BYTES or (
-            self._arriving_bytes and desk.arriving_bytes > MAX_HELD_BYTES
-        ):
+        has_no_room = self._arriving_bytes and desk.arriving_bytes > MAX_HELD_BYTES
+        if size != size_again or size > MAX_QUESTION_BYTES or has_no_room:
             self.hang_up()
             return False
         if len(received) < HEADER.size + size or self._unsent_bytes() > _BUFFER_BYTES:
             return False
-        body = bytes(received[HEADER.size : HEADER.size + size])
+        frame = bytes(received[: HEADER.size + size])
+        body, seed = frame[HEADER.size :], read_checksum(frame, self._greeting_checksum)
         question = Question._make([*fields, body, id_range, origin, id(self)])
         del received[: HEADER.size + size]
         self._expect(0)
@@ -155,7 +157,7 @@ class QuestionConnection(asyncio.Protocol):
         self._open_bytes += held_bytes
         is_too_much = self._open_bytes > MAX_HELD_BYTES - desk.open_bytes
         desk.open_bytes += held_bytes
-        reply = partial(self._reply, ticket, held_bytes)
+        reply = partial(self._reply, ticket, seed, held_bytes)
         if is_too_much:
             reply(Reply.failure(Outcome.LATER, "it has too many questions"))
         else:
@@ -177,22 +179,22 @@ class QuestionConnection(asyncio.Protocol):
             self._is_reading = has_room
             (self._wire.resume_reading if has_room else self._wire.pause_reading)()
 
-    def _reply(self, ticket: int, held_bytes: int, reply: Reply) -> None:
+    def _reply(self, ticket: int, seed: int, held_bytes: int, reply: Reply) -> None:
         self._open_bytes -= held_bytes
         self._desk.open_bytes -= held_bytes
-        self._send(Answer.REPLY, ticket, reply.encode())
+        self._send(Answer.REPLY, seed, ticket, reply.encode())
 
     def _beat(self) -> None:
         if self._wire:
             self._loop.call_later(BEAT_S, self._beat)
             if (self._open_bytes or self._received) and not self.buffered_bytes:
-                self._send(Answer.STATUS)
+                self._send(Answer.STATUS, self._greeting_checksum)
 
-    def _send(self, kind: Answer, ticket: int = 0, body: bytes = b"") -> None:
+    def _send(self, kind: Answer, seed: int, ticket: int = 0, body: bytes = b"") -> None:
         if not self._unsent:
             self._loop.call_soon(self._flush)
         now_s = time.clock_gettime(time.CLOCK_BOOTTIME)
-        self._unsent += ANSWER.pack(kind, 0, 0, len(body), ticket, NO_TIME, now_s), body
+        self._unsent += encode_answer_header(kind, 0, 0, ticket, now_s, body, seed), body
 
     def _flush(self) -> None:
         """One system call for all the replies of a turn."""

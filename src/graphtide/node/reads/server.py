@@ -155,11 +155,13 @@ class ReadServer:
             if objection := self._objection(greeting, connection):
                 self._refuse(connection, objection)
             elif asks := GREETING.unpack(greeting)[2] >= ASKS:
-                asker = QuestionConnection(self.desk, self._take_question, connection.close)
+                asker = QuestionConnection(
+                    self.desk, self._take_question, connection.close, greeting
+                )
                 asker.begin(StreamWire(connection.stream, asker))
             else:
                 session = connection.session.address if connection.session else 0
-                self.threads.add(connection.descriptor, session)
+                self.threads.add(connection.descriptor, session, greeting)
                 self._clients[connection.descriptor] = connection
         except OSError as error:
             logger.debug("no greeting from %s: %r", caller.host, error)

@@ -27,6 +27,7 @@ from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.kernels.atomics import compare_and_swap, fence, fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, padded
+from graphtide.kernels.xxh64 import xxh64
 from graphtide.node import tuning
 from graphtide.node.reads import system_calls as libc
 from graphtide.node.reads.openssl import OpenSslFunctions, move_records
@@ -42,6 +43,7 @@ from graphtide.protocol.reads import (
     STALE,
     UNPUBLISHED,
     Answer,
+    read_checksum,
 )
 from graphtide.protocol.times import NO_TIME
 
@@ -71,6 +73,7 @@ _EAGER_WATCHES = _BUSY_IDS + 1  # counted like those, but only until it is next 
 _CONNECTION = np.dtype(
     [
         ("session", np.int64),  # the address of OpenSSL's, or 0 without TLS
+        ("greeting_checksum", np.uint64),
         ("received_bytes", np.int64),
         ("sent_bytes", np.int64),  # of those in its outbox
         ("outbox_bytes", np.int64),
@@ -166,6 +169,7 @@ class _Space(NamedTuple):
     event: Int32s
     clock: Int64s
     counts: Int64s  # the ids of each read of a turn, or 0 if it has expired
+    checksums: NDArray[np.uint64]  # of each of those reads
     answers: Float32s
 
 
@@ -227,11 +231,12 @@ class ReadThreads:
             self._shared.totals[_EAGER_WATCHES] = 0
         return is_hurried
 
-    def add(self, descriptor: int, session: int) -> None:
+    def add(self, descriptor: int, session: int, greeting: bytes) -> None:
         """Take over a socket that does not block, and send it a status."""
         self._connections[descriptor] = 0
         connection = self._connections[descriptor]
         connection["session"], connection["wants_status"] = session, True
+        connection["greeting_checksum"] = read_checksum(greeting)
         self._shared.states[descriptor] = _WAITING
         self._epoll.register(descriptor, _WRITABLE)
 
@@ -315,9 +320,9 @@ def _most_answer_floats(width: int) -> int:
 def _empty_space(width: int) -> _Space:
     context, folded, clock, counts = (np.zeros(size, np.int64) for size in (1, 1, 2, _MOST_READS))
     answers = np.zeros(_most_answer_floats(width), np.float32)
-    return _Space(
-        SourceCall.empty(width), context, folded, np.zeros(4, np.int32), clock, counts, answers
-    )
+    event, checksums = np.zeros(4, np.int32), np.zeros(_MOST_READS, np.uint64)
+    call = SourceCall.empty(width)
+    return _Space(call, context, folded, event, clock, counts, checksums, answers)
 
 
 @inline
@@ -363,6 +368,9 @@ def _parse(shared: _Shared, space: _Space, descriptor: int, now_s: float) -> tup
             return reads, ids, Ending.TOO_MANY_IDS.value
         if first + count > arrived:
             break
+        if count:
+            seed, words = connection.greeting_checksum, inbox.view(np.uint32)
+            space.checksums[reads] = xxh64(words, 2 * at, 2 * (first + count), seed)
         if count == 0:
             connection.watched, connection.is_watching = inbox[at + 1], True
             if inbox[at] >> 32 & 1:  # the header's flag
@@ -396,7 +404,19 @@ def _is_busy(shared: _Shared, descriptor: int, now_s: float) -> bool:
 
 
 @inline
-def _frame(shared: _Shared, space: _Space, reads: int, has_status: bool, flags: int) -> int:
+def _seal(words: NDArray[np.uint32], start: int, stop: int, seed: np.uint64) -> None:
+    """Put the two checksums in the header of the answer that is between these places."""
+    body = start + _HEADER_FLOATS
+    checksum = xxh64(words, body, stop, seed)
+    words[body - 4], words[body - 3] = checksum, checksum >> np.uint64(32)
+    checksum = xxh64(words, start, body - 2, np.uint64(0))
+    words[body - 2], words[body - 1] = checksum, checksum >> np.uint64(32)
+
+
+@inline
+def _frame(
+    shared: _Shared, space: _Space, descriptor: int, reads: int, has_status: bool, flags: int
+) -> int:
     """Lay out any status, and then an answer to each read. Returns how many bytes."""
     position, now_s = space.call.position[0], _time_s(space, _CLOCK)
     width = 0 if position == UNPUBLISHED else shared.width
@@ -410,12 +430,15 @@ def _frame(shared: _Shared, space: _Space, reads: int, has_status: bool, flags: 
         headers[at + 2], headers[at + 3] = position, position >> 32
         headers[at + 4], headers[at + 5] = space.call.log_clock[0], space.call.log_clock[0] >> 32
         headers[at + 6], headers[at + 7] = clock_bits, clock_bits >> 32
-        at += _HEADER_FLOATS
+        start, at = at, at + _HEADER_FLOATS
         for each in range(row, row + count):
             for column in range(width):
                 space.answers[np.uint64(at + column)] = space.call.rows[each, np.uint64(column)]
             at += width
         row += count
+        greeting_checksum = shared.connections[descriptor].greeting_checksum
+        seed = greeting_checksum if read < 0 else space.checksums[read]
+        _seal(space.answers.view(np.uint32), start, at, seed)
     return 4 * at
 
 
@@ -437,7 +460,7 @@ def _answer(
     connection.reads, space.folded[0] = connection.reads + reads, ids
     for total, amount in enumerate((min(1, ids), reads, ids, ids * is_stale, 0, ids * is_busy)):
         fetch_add(shared.totals, total, amount)
-    return _frame(shared, space, reads, has_status, STALE * is_stale | BUSY * is_busy)
+    return _frame(shared, space, descriptor, reads, has_status, STALE * is_stale | BUSY * is_busy)
 
 
 @inline

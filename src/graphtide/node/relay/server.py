@@ -56,10 +56,11 @@ WORKER_BUSY_FOR_S = 0.25  # after its last word of that
 
 class _Read(NamedTuple):
     connection: ReadConnection
+    ids: bytearray  # from here on, as `PendingRead`
     ticket: int
-    ids: bytearray
     eager: bool
     deadline: float
+    checksum: int
 
 
 _Send = Callable[[_Read, Answer, bytes], None]
@@ -119,7 +120,7 @@ class RelayServer(Server):
 
     def _welcome(self, connection: ReadConnection, replica: int) -> None:
         self._desk_of[connection] = self._desks[replica]
-        self._answer(connection, Answer.STATUS, 0, 0)
+        self._send_status(connection, 0)
 
     def _handler(self, replica: int) -> Handler:
         return self._desks[replica].pass_on
@@ -137,7 +138,7 @@ class RelayServer(Server):
         self.pause_ms = max(self.pause_ms, passed_on_ms)
         self._open_reads = +self._open_reads
         for connection in [*self._open_reads, *self._kept_waiting]:
-            self._answer(connection, Answer.STATUS, 0, self._flags(connection))
+            self._send_status(connection, self._flags(connection))
 
     def _tick(self, due_s: float, had_run_s: float) -> None:
         """Reads that queue in its sockets show in nothing but the lateness of its loop.
@@ -172,7 +173,7 @@ class RelayServer(Server):
                 return
             self._open_reads[connection] += 1
             self.open_ids += len(request.ids) // ID_BYTES
-            read = _Read(connection, request.number, request.ids, request.eager, request.deadline)
+            read = _Read(connection, *request)
             if read.deadline >= time.monotonic():
                 self._desk_of[connection].take(read)
             else:
@@ -180,7 +181,8 @@ class RelayServer(Server):
         self._kept_waiting[connection] = None
 
     def _send(self, read: _Read, kind: Answer, body: bytes) -> None:
-        self._answer(read.connection, kind, read.ticket, self._flags(read.connection), body)
+        flags = self._flags(read.connection)
+        self._answer(read.connection, kind, read.ticket, flags, body, read.checksum)
         if kind == Answer.LAST_ROWS:
             self._open_reads[read.connection] -= 1
             self.open_ids -= len(read.ids) // ID_BYTES
