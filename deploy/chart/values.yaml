@@ -55,6 +55,7 @@ init:
   model: ""  # a path in that volume; by default, an untrained model
   graph: ""  # likewise; by default, an empty graph
   clock: ""  # for a model with `keep`: manual, or by default real
+  removals: ""  # either-order or as-written, if an earlier release's graph leaves that open
   scratch: {}  # a volume for the loaders' files, up to 36 bytes an edge; by default, an emptyDir
   timeoutSeconds: 1800
   resources:

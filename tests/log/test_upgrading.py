@@ -12,6 +12,7 @@ from graphtide.metadata.description import (
     Description,
     Founding,
     Loaded,
+    prepare_upgrade,
     read_description,
     upgrade_format,
 )
@@ -20,6 +21,7 @@ from graphtide.metadata.topology import Design, Topology, change_topology, store
 from graphtide.model.files import read_program, save_program, stand_in
 from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import IN_EITHER_ORDER
+from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from tests.log.helpers import record
 from tests.log.rig import LogCluster
@@ -78,30 +80,12 @@ def test_removals_are_those_of_the_undirected_model_that_format_10_rolled_out(tm
 
 
 SAVED = (("edges", "undirected"), ("features", "16 of x"), ("kinds of edge", "left out"))
-UNKNOWABLE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/upgraded_undirected_graph_keeps_removed_edges.md",
-)
 
 
-@pytest.mark.parametrize(
-    ("recorded", "is_restored", "kinds"),
-    [
-        (SAVED, False, 256),
-        (SAVED[:1], False, 0),
-        pytest.param(SAVED[:2], False, 0, id="saved without edges"),
-        (SAVED, True, 256),
-        (SAVED[:2], True, 0),
-        pytest.param(SAVED[:2], False, 256, id="saved with an edge_type", marks=UNKNOWABLE),
-    ],
-)
-def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
-    tmp_path, recorded, is_restored, kinds
-):
-    founding = Founding(1, 1, is_restored=is_restored, loaded=Loaded(6, 6))
+def upgraded(folder, recorded, founding, *words, log_format=10):
+    """The schema, after an attempt without the operator's word for each that is given."""
     schema = Schema(16, conventions=recorded)
-    old = Description(schema=schema, storage=Stores(), format=10, founding=founding)
+    old = Description(schema=schema, storage=Stores(), format=log_format, founding=founding)
 
     async def scenario(cluster):
         async with asyncio.timeout(60), cluster.connected() as log:
@@ -110,16 +94,65 @@ def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
             loaded = Topology().with_load_begun().with_first_replicas(design, 0)
             await change_topology(registry, lambda _: loaded)
             await registry.put(DESCRIPTION_KEY, msgspec.json.encode(old))
+            for word in words:
+                for attempt in upgrade_format(registry), prepare_upgrade(registry, None):
+                    with pytest.raises(InvalidInput, match="--removals either-order"):
+                        await attempt
+                await prepare_upgrade(registry, word)
+            await prepare_upgrade(registry, None)
             await upgrade_format(registry)
             return (await read_description(registry)).schema
 
-    with LogCluster(tmp_path, sequencers=False) as cluster:
-        assert len(asyncio.run(scenario(cluster)).undirected_kinds) == kinds
+    with LogCluster(folder, sequencers=False) as cluster:
+        return asyncio.run(scenario(cluster))
 
 
-def test_so_they_are_in_a_restore_of_a_backup_that_it_made():
+@pytest.mark.parametrize(
+    ("recorded", "is_restored", "edge_rows", "kinds"),
+    [
+        (SAVED, False, 6, 256),
+        (SAVED[:1], False, 6, 0),
+        pytest.param(SAVED[:2], False, 0, 0, id="saved without edges"),
+        (SAVED, True, 6, 256),
+    ],
+)
+def test_removals_are_those_of_the_saved_graph_that_format_10_loaded(
+    tmp_path, recorded, is_restored, edge_rows, kinds
+):
+    founding = Founding(1, 1, is_restored=is_restored, loaded=Loaded(6, edge_rows))
+    assert len(upgraded(tmp_path, recorded, founding).undirected_kinds) == kinds
+
+
+WORDS = pytest.mark.parametrize(("word", "kinds"), [("either-order", 256), ("as-written", 0)])
+
+
+@WORDS
+@pytest.mark.parametrize(("log_format", "is_restored"), [(10, False), (14, True)])
+def test_a_graph_in_doubt_is_upgraded_only_on_the_operators_word(
+    tmp_path, word, kinds, log_format, is_restored
+):
+    founding = Founding(1, 1, is_restored=is_restored, loaded=Loaded(6, 6))
+    schema = upgraded(tmp_path, SAVED[:2], founding, word, log_format=log_format)
+    restored = as_loaded(Schema(16), schema.conventions, is_backup=True)
+    assert len(schema.undirected_kinds) == len(restored.undirected_kinds) == kinds
+
+
+@WORDS
+def test_a_backup_in_doubt_is_restored_only_on_the_operators_word(word, kinds):
+    with pytest.raises(InvalidInput, match="--removals either-order"):
+        as_loaded(Schema(16), SAVED[:2], is_backup=True)
+    schema = as_loaded(Schema(16), SAVED[:2], word, is_backup=True)
+    again = as_loaded(Schema(16), schema.conventions, is_backup=True)
+    assert len(schema.undirected_kinds) == len(again.undirected_kinds) == kinds
+
+
+def test_no_other_backup_needs_a_word_and_a_wrong_one_is_refused():
     assert as_loaded(Schema(16), SAVED, is_backup=True).undirected_kinds == tuple(range(256))
-    assert as_loaded(Schema(16), SAVED[:2], is_backup=True).undirected_kinds == ()
+    without_edges = as_loaded(Schema(16, conventions=SAVED[:1]), SAVED[1:2], is_backup=False)
+    for recorded in SAVED[:1], without_edges.conventions:
+        assert as_loaded(Schema(16), recorded, is_backup=True).undirected_kinds == ()
+    with pytest.raises(InvalidInput, match="known to be either-order"):
+        as_loaded(Schema(16), SAVED, "as-written", is_backup=True)
 
 
 def test_removals_that_a_rollout_has_made_undirected_stay_so_before_the_upgrade(tmp_path):

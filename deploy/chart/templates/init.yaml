@@ -23,6 +23,9 @@ spec:
             {{- with $init.clock }}
             - {name: GRAPHTIDE_CLOCK, value: "{{ . }}"}
             {{- end }}
+            {{- with $init.removals }}
+            - {name: GRAPHTIDE_REMOVALS, value: "{{ . }}"}
+            {{- end }}
             {{- with $init.graph }}
             - {name: GRAPHTIDE_GRAPH, value: "/input/{{ . }}"}
             {{- end }}

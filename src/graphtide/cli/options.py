@@ -21,6 +21,7 @@ from graphtide.log.rpc import if_answered
 from graphtide.metadata.description import read_description
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.removals import RemovalOrder
 from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.tokens import Role, narrow
 
@@ -110,6 +111,10 @@ FeatureLimit = Annotated[
 Clock = Annotated[
     ClockMode | None,
     setting("clock", "By which edges expire: real (the default), or manual, for advance_clock."),
+]
+Removals = Annotated[
+    RemovalOrder | None,
+    setting("removals", "How they match, if an earlier release's graph or backup does not say."),
 ]
 # Snapshots then outlive any number of the nodes' disks. Off because it needs a bucket; a save took
 # 0.69 to 0.80 s, against 0.45 to 0.61 to the stores. Turn it on if several workers' disks may be

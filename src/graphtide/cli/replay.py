@@ -52,6 +52,7 @@ def replay(
     listed_once: bulk.ListedOnce = False,
     cores: Annotated[int | None, typer.Option(min=1, help="By default, all.")] = None,
     feature_limit: shared.FeatureLimit = None,
+    removals: shared.Removals = None,
 ) -> None:
     """Add to each query its vertex's embedding as of its time. No cluster is needed.
 
@@ -74,9 +75,9 @@ def replay(
     inputs = command.Inputs(graph, events, queries, choices, finished, listed_once)
     began_s = time.monotonic()
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
-        content = checked_model(model, graph, feature_limit, is_replayed=True)
+        content = checked_model(model, graph, feature_limit, None, removals, is_replayed=True)
         loaded = load_model(content, feature_limit)
-        agreed = agreed_schema(content, loaded.schema, graph)
+        agreed = agreed_schema(content, loaded.schema, graph, removals)
         loaded = loaded._replace(schema=loaded.schema.with_removals_of(agreed))
         with compiling_on_demand(loaded, cores := cores or allowed_cores()):
             count = command.replay(loaded, inputs, target, cores, report)

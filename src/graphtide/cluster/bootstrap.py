@@ -28,6 +28,7 @@ from graphtide.metadata.description import (
     Description,
     Founding,
     new_identity,
+    prepare_upgrade,
     wait_for_description,
 )
 from graphtide.metadata.storage import Bucket, Stores
@@ -46,6 +47,7 @@ from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.removals import RemovalOrder, require_removals
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode, Schema
 
 CHECK_INTERVAL_S = 0.1
@@ -112,6 +114,7 @@ def checked_model(
     graph: Path | None,
     feature_limit: float | None,
     clock: ClockMode | None = None,
+    removals: RemovalOrder | None = None,
     *,
     is_replayed: bool = False,
 ) -> bytes:
@@ -131,7 +134,7 @@ def checked_model(
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         if schema.has_times:
             backup.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
-        agreed_schema(content, schema, graph)
+        agreed_schema(content, schema, graph, removals)
     return content
 
 
@@ -142,7 +145,9 @@ def with_feature_limit(options: Options, model: bytes) -> Options:
     return replace(options, feature_limit=limit_for(read_program(model), options.feature_limit))
 
 
-def agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
+def agreed_schema(
+    model: bytes, schema: Schema, graph: Path | None, removals: RemovalOrder | None = None
+) -> Schema:
     """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
     from graphtide.cluster import backup, graph_files, table_files
     from graphtide.model.files import stand_in
@@ -156,7 +161,7 @@ def agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
     if model != stand_in():
         table_files.require_own_rows(schema, pieces, backup.conventions_of(graph))
     is_backup = backup.is_backup(graph)
-    return as_loaded(schema._replace(conventions=needed), recorded, is_backup=is_backup)
+    return as_loaded(schema._replace(conventions=needed), recorded, removals, is_backup=is_backup)
 
 
 @contextmanager
@@ -185,7 +190,7 @@ def initialise(
     from graphtide.model.files import load_model, read_program
 
     parsed, shape = load_model(model, options.feature_limit), options.shape
-    schema = agreed_schema(model, parsed.schema, options.graph)
+    schema = agreed_schema(model, parsed.schema, options.graph, options.removals)
     wanted = Description(
         schema=schema,
         storage=options.bucket or Stores(),
@@ -214,7 +219,7 @@ def initialise(
         wanted = msgspec.structs.replace(wanted, start_clock=now_ms)
     progress = partial(patience.report, "loading the graph")
     choices = options.model is not None, not options.unchecked, options.clock is not None
-    load = Load(access, wanted, design, progress, *choices, is_on_one_machine)
+    load = Load(access, wanted, design, progress, *choices, is_on_one_machine, options.removals)
     if options.loaders is not None:
         load.from_loaders(options.loaders, patience.timeout_s)
     elif options.graph is not None:
@@ -281,12 +286,12 @@ def require_room(access: Access, patience: Patience, nodes: int | None, *, is_ne
         )
 
 
-def await_upgrade(access: Access, patience: Patience) -> None:
+def await_upgrade(access: Access, patience: Patience, removals: RemovalOrder | None) -> None:
     """Wait until a sequencer of this release has raised the log's format, if that is older."""
 
     async def watch() -> None:
         async with connected(access) as log:
-            await wait_for_description(Registry(log))
+            await _upgraded(Registry(log), removals)
 
     patience.wait(watch(), lambda: "waiting for the log")
 
@@ -346,6 +351,14 @@ async def _ask_time(access: Access) -> tuple[int, bool]:
         return await real_time_ms(log)
 
 
+async def _upgraded(registry: Registry, removals: RemovalOrder | None) -> Description:
+    await prepare_upgrade(registry, removals)
+    description = await wait_for_description(registry)
+    layout = (await current_topology(registry)).serving[0].layout
+    require_removals(layout.schema_of(description.schema), removals)
+    return description
+
+
 async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
     """Returns whether the graph is still to be loaded."""
     async with connected(access) as log:
@@ -356,7 +369,7 @@ async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
             return True
         if options.model:
             _require_serving(topology, model)
-        _require_agreement(options, await wait_for_description(registry), topology)
+        _require_agreement(options, await _upgraded(registry, options.removals), topology)
         return False
 
 

@@ -8,7 +8,7 @@ has its connection bound to that cluster, and can never act on another.
 import asyncio
 import logging
 import secrets
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import msgspec
 
@@ -19,6 +19,7 @@ from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
 from graphtide.protocol.conventions import (
     IN_EITHER_ORDER,
+    merged,
     migrated_conventions,
     of_tables,
     was_saved_as_undirected,
@@ -33,10 +34,17 @@ from graphtide.protocol.formats import (
     require_format,
 )
 from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.removals import (
+    RemovalOrder,
+    RemovalOrderUnknown,
+    leaves_removals_open,
+    record_of,
+)
 from graphtide.protocol.schema import ClockMode, Schema, undirected_kinds
 from graphtide.protocol.table_names import NO_TABLES, tables_name
 
 DESCRIPTION_KEY = "description"
+REMOVALS_KEY = "removals"  # the operator's word for an upgrade, apart from what old nodes read
 
 _READS_OF_AN_OLDER_FORMAT = 12
 _WITH_TABLES_IN_LAYOUTS = 8  # the first format
@@ -191,10 +199,35 @@ async def is_own_log(registry: Registry) -> bool:
 
 
 async def upgrade_format(registry: Registry) -> None:
-    """Shut older releases out, before writing what they would misread. Raises `UnknownFormat`."""
+    """Shut older releases out, before writing what they would misread.
+
+    Raises `UnknownFormat`, or `RemovalOrderUnknown` until `prepare_upgrade` has been told.
+    """
     old = _as_description(await registry.get(DESCRIPTION_KEY))
     if old is None or old.format == LOG_FORMAT:
         return
+    schema = await _upgraded_schema(registry, old)
+
+    def upgraded(found: Description | None) -> Description | None:
+        if found is None or found.format == LOG_FORMAT:  # another sequencer came first
+            return found
+        return msgspec.structs.replace(found, format=LOG_FORMAT, schema=schema)
+
+    await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
+
+
+async def prepare_upgrade(registry: Registry, removals: RemovalOrder | None) -> None:
+    """Leave the operator's word for the sequencers. Raises `RemovalOrderUnknown` without it."""
+    old = _as_description(await registry.get(DESCRIPTION_KEY))
+    if old is None or old.format == LOG_FORMAT or not leaves_removals_open(old.schema):
+        return
+    if removals:
+        await registry.put(REMOVALS_KEY, msgspec.json.encode(removals))
+    else:
+        await _upgraded_schema(registry, old)
+
+
+async def _upgraded_schema(registry: Registry, old: Description) -> Schema:
     schema = old.schema._replace(conventions=migrated_conventions(old.schema.conventions))
     model = await _rolled_out(registry) if old.format < _WITH_REMOVALS_IN_LAYOUTS else None
     kinds = undirected_kinds(schema.edge_types, ())
@@ -203,21 +236,28 @@ async def upgrade_format(registry: Registry) -> None:
     if model and old.founding and old.founding.loaded:
         kinds = model.undirected_kinds
     is_saved = old.founding and old.founding.loaded and was_saved_as_undirected(schema.conventions)
-    if is_saved and not await _is_undirected_by_a_rollout(registry):
-        kinds = undirected_kinds(schema.edge_types, schema.conventions)
+    is_open = not kinds and leaves_removals_open(schema)
+    if (is_saved or is_open) and not await _is_undirected_by_a_rollout(registry):
+        if not is_saved:
+            record = record_of(await _removals_of(registry, old.founding))
+            schema = schema._replace(conventions=merged(schema.conventions, record))
+        if is_saved or IN_EITHER_ORDER in schema.conventions:
+            kinds = undirected_kinds(schema.edge_types, schema.conventions)
     if kinds and not schema.undirected_kinds:
         position = await last_position(registry.log)
         schema = schema._replace(undirected_kinds=kinds, undirected_after=position)
     # They also rolled out other tables, and went on naming those that were loaded.
     if model and old.format < _WITH_TABLES_IN_LAYOUTS and of_tables(schema.conventions):
         schema = schema._replace(conventions=with_tables_of(schema.conventions, model.conventions))
+    return schema
 
-    def upgraded(found: Description | None) -> Description | None:
-        if found is None or found.format == LOG_FORMAT:  # another sequencer came first
-            return found
-        return msgspec.structs.replace(found, format=LOG_FORMAT, schema=schema)
 
-    await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
+async def _removals_of(registry: Registry, founding: Founding | None) -> RemovalOrder | None:
+    """Only 0.4.0's `save_graph` is in doubt, and only if it saved some edges."""
+    if not (founding and founding.loaded and (founding.loaded.edge_rows or founding.is_restored)):
+        return "as-written"
+    entry = await registry.get(REMOVALS_KEY)
+    return cast(RemovalOrder, msgspec.json.decode(entry.value)) if entry else None
 
 
 async def _is_undirected_by_a_rollout(registry: Registry) -> bool:
@@ -273,6 +313,11 @@ async def require_upgraded(registry: Registry) -> None:
     """For admins, who may ask the leader, and so need only one answer. Raises `UnknownFormat`."""
     description = _as_description(await registry.get(DESCRIPTION_KEY))
     if description and description.format != LOG_FORMAT:
+        try:
+            await prepare_upgrade(registry, None)
+        except RemovalOrderUnknown as error:
+            remedy = f"The upgrade needs `graphtide up` or `init`, since {error}"
+            raise NotUpgraded(f"{_not_upgraded(description)}. {remedy}") from None
         raise _not_upgraded(description)
 
 

@@ -23,6 +23,13 @@ from graphtide.protocol.conventions import (
 )
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.keep import keep_text
+from graphtide.protocol.removals import (
+    AS_WRITTEN,
+    RemovalOrder,
+    leaves_removals_open,
+    record_of,
+    require_removals,
+)
 from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
 
@@ -65,14 +72,22 @@ def require_same_tables(model: Conventions, graph: Conventions, remedy: str) -> 
             )
 
 
-def as_loaded(model: Schema, recorded: Conventions, *, is_backup: bool) -> Schema:
+def as_loaded(
+    model: Schema, recorded: Conventions, removals: RemovalOrder | None = None, *, is_backup: bool
+) -> Schema:
     """That of a graph which begins with files that agree with the model, and have this record.
 
     A saved graph has each undirected pair in one order, which its users do not know. A backup's
     edges are also called undirected if they only carry messages both ways, so it must say more.
+    If it does not, the operator must. Raises `InvalidInput`.
     """
     has_pairs = was_saved_as_undirected(recorded) if is_backup else (EDGES, UNDIRECTED) in recorded
-    return model.with_conventions(recorded, (IN_EITHER_ORDER,) * has_pairs)
+    has_pairs &= AS_WRITTEN not in recorded
+    schema = model.with_conventions(recorded, (IN_EITHER_ORDER,) * has_pairs)
+    if leaves_removals_open(schema):
+        schema = schema.with_conventions(record_of(removals if is_backup else "as-written"))
+    require_removals(schema, removals)
+    return schema
 
 
 def as_read_by(model: Schema, graph: Schema) -> Schema:

@@ -33,7 +33,8 @@ from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, of_tables
-from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.errors import ClusterError, InvalidInput
+from graphtide.protocol.schema import Schema
 
 _TICK_S = 0.05
 _FAREWELL_S = 5.0  # for which a failure waits for loaders that are busy, or still starting
@@ -69,6 +70,7 @@ class LoaderStates:
                 if self.has_routed():
                     self._refuse_mixed_lists()
                     self._refuse_foreign_rows()
+                    self._refuse_unknown_removals()
         if self.failure:
             self._told.add(bulletin.part)
         sources = self.sources if bulletin.awaits_sources else None
@@ -98,7 +100,6 @@ class LoaderStates:
     def description(self) -> Description:
         """That of the orders, with what only the loaders have seen of the graph."""
         wanted, bulletins = self._orders.description, self._bulletins.values()
-        recorded = merged(*(each.conventions for each in bulletins))
         founding, is_backup = wanted.founding, any(each.is_backup for each in bulletins)
         if founding and is_backup:
             used = sorted({token for each in bulletins for token in each.used_tokens})
@@ -108,8 +109,7 @@ class LoaderStates:
             )
         if founding:
             founding = replace(founding, loaded=self._loaded())
-        schema = as_loaded(wanted.schema, recorded, is_backup=is_backup)
-        return replace(wanted, schema=schema, founding=founding, start_clock=self._clock())
+        return replace(wanted, schema=self._schema(), founding=founding, start_clock=self._clock())
 
     def giants(self) -> Int64s:
         """The vertices that the samples show to be giants, largest first."""
@@ -157,6 +157,19 @@ class LoaderStates:
             mirrored=tuple(mirrors.relation_name(each, schema) for each in self._mirrored()),
             other_data=tuple(sorted({name for each in bulletins for name in each.other_data})[:10]),
         )
+
+    def _schema(self) -> Schema:
+        """Raises `InvalidInput`."""
+        orders, bulletins = self._orders, self._bulletins.values()
+        recorded = merged(*(each.conventions for each in bulletins))
+        is_backup = any(each.is_backup for each in bulletins)
+        return as_loaded(orders.description.schema, recorded, orders.removals, is_backup=is_backup)
+
+    def _refuse_unknown_removals(self) -> None:
+        try:
+            self._schema()
+        except InvalidInput as error:
+            self.failure = self.failure or Failure(str(error), is_invalid_input=True)
 
     def _refuse_mixed_lists(self) -> None:
         literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))

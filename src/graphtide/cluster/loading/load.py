@@ -31,6 +31,7 @@ from graphtide.metadata.split_list import SPLIT_KEY
 from graphtide.metadata.topology import Design, Layout, Topology, TopologyConflict, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.removals import RemovalOrder
 from graphtide.snapshots.content import Stored
 from graphtide.snapshots.saving import Snapshots, open_storage, sweep_dropped_layouts
 from graphtide.snapshots.stores.blobs import StorageError
@@ -55,6 +56,7 @@ class Load(NamedTuple):
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
     is_clock_chosen: bool = True  # and not real by default
     is_on_one_machine: bool = False  # whether the log is, if its clock is real
+    removals: RemovalOrder | None = None
 
     def from_folder(self, folder: Path, scratch: Path | None) -> None:
         """With loaders on this machine."""
@@ -115,6 +117,7 @@ class Load(NamedTuple):
                 is_checked=self.is_checked,
                 is_clock_chosen=self.is_clock_chosen,
                 is_on_one_machine=self.is_on_one_machine,
+                removals=self.removals,
             )
             standing = await coordinate(registry, orders, watch)
             await describe(registry, standing.description())

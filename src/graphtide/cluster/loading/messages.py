@@ -14,6 +14,7 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.formats import LOG_FORMAT
+from graphtide.protocol.removals import RemovalOrder
 
 LOAD_SUBJECT = f"loading.v{LOG_FORMAT}"
 SILENCE_S = 90.0  # after which the other side is taken for dead
@@ -83,6 +84,7 @@ class Orders(msgspec.Struct, frozen=True):
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
     is_clock_chosen: bool = True  # and not real by default
     is_on_one_machine: bool = False  # whether the log is, if its clock is real
+    removals: RemovalOrder | None = None
 
 
 def bulletin_interval_s(loaders: int) -> float:

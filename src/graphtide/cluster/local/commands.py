@@ -52,6 +52,7 @@ from graphtide.protocol.access import ACCESS_FILE
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.files import write_private
 from graphtide.protocol.formats import FOLDER_FORMAT, NotUpgraded
+from graphtide.protocol.removals import RemovalOrder
 from graphtide.protocol.stamp import Stamp, is_copy, new_stamp, refuse_copy
 from graphtide.protocol.tokens import Role, narrow
 
@@ -263,9 +264,9 @@ def _up(
         folder.start_mark.touch(0o600)
     try:
         if folder.stop_mark.exists():
-            config = _withdraw_joining(folder, config, patience)
+            config = _withdraw_joining(folder, config, patience, options.removals)
             folder.stop_mark.unlink()
-        _start(folder, config, origin, expected_model, options.unchecked, patience)
+        _start(folder, config, origin, expected_model, options, patience)
         if origin.loaded and options.graph:
             bootstrap.require_graph(config.access, options.graph, patience)
         if is_cold:
@@ -297,7 +298,7 @@ def _settle_in(
 ) -> Origin:
     """Make the cluster this folder's own. The stamp comes last, so a failure leaves it refused."""
     if arrival is Arrival.COPY:
-        _separate(folder, patience)
+        _separate(folder, patience, options.removals)
     elif is_copy(folder.path):
         config = load_config(folder.config_file)
         if not config.ray and not _is_running(folder):
@@ -312,13 +313,16 @@ def _settle_in(
     return _save_stamped(folder, origin)
 
 
-def _separate(folder: ClusterFolder, patience: bootstrap.Patience) -> None:
+def _separate(
+    folder: ClusterFolder, patience: bootstrap.Patience, removals: RemovalOrder | None
+) -> None:
     _stop_all(folder)  # what an attempt that was killed has left running
     leave_original_its_address(folder)
     config = msgspec.structs.replace(load_config(folder.config_file), format=FOLDER_FORMAT)
     save_config(config, folder.config_file)
     start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
     try:
+        bootstrap.await_upgrade(config.access, patience.checking(start_log), removals)
         separating = separate_from_original(config.access)
         patience.checking(start_log).wait(separating, lambda: "separating from the original")
     finally:
@@ -348,7 +352,10 @@ def _refuse_older_nodes(folder: ClusterFolder) -> None:
 
 
 def _withdraw_joining(
-    folder: ClusterFolder, config: ClusterConfig, patience: bootstrap.Patience
+    folder: ClusterFolder,
+    config: ClusterConfig,
+    patience: bootstrap.Patience,
+    removals: RemovalOrder | None,
 ) -> ClusterConfig:
     """Before the workers start, since the new ones may not fit beside the old.
 
@@ -360,7 +367,7 @@ def _withdraw_joining(
     with_stores = [node.name for node in assigned if config.settings_of(node).has_store]
     start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
     patience = patience.checking(start_log)
-    bootstrap.await_upgrade(config.access, patience)
+    bootstrap.await_upgrade(config.access, patience, removals)
     if bootstrap.ask_topology(config.access, patience).in_state("joining"):
         processes.launch(folder, config, with_stores)
         replace_replicas(config.access, Wish(), StartingNodes(folder), patience)
@@ -403,7 +410,7 @@ def _change_memory_limit(folder: ClusterFolder, limit_bytes: int) -> None:
 def _create(folder: ClusterFolder, options: Options) -> Origin:
     """Check the operator's choices, and write a new cluster's files over any unfinished one."""
     model = bootstrap.checked_model(
-        options.model, options.graph, options.feature_limit, options.clock
+        options.model, options.graph, options.feature_limit, options.clock, options.removals
     )
     options = bootstrap.with_feature_limit(options, model)
     if options.cpus and not set(options.cpus) <= set(range(os.cpu_count() or 1)):
@@ -437,10 +444,11 @@ def _start(
     config: ClusterConfig,
     origin: Origin,
     expected_model: bytes | None,
-    unchecked: bool | None,
+    chosen: Options,
     patience: bootstrap.Patience,
 ) -> None:
-    options = Options(unchecked=unchecked).over(_existing_options(folder, origin))
+    options = Options(unchecked=chosen.unchecked, removals=chosen.removals)
+    options = options.over(_existing_options(folder, origin))
     given = read_model_file(options.model) if options.model else b""  # only at the first start
     with bootstrap.compiling_kernels(patience.report, given, options.feature_limit) as compiled:
 
@@ -459,7 +467,7 @@ def _start(
             bootstrap.initialise(config.access, options, model, folder.path, patience)
             loaded = msgspec.structs.replace(origin, loaded=True)
             write_private(folder.origin_file, msgspec.json.encode(loaded))
-        bootstrap.await_upgrade(config.access, patience)
+        bootstrap.await_upgrade(config.access, patience, options.removals)
         if expected_model is not None:
             bootstrap.require_model(config.access, expected_model, patience)
     folder.model_file.unlink(missing_ok=True)

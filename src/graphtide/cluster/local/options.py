@@ -14,6 +14,7 @@ from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.removals import RemovalOrder
 from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.tls import is_encrypted
 
@@ -34,6 +35,7 @@ class Options:
     unchecked: bool | None = None  # load a backup or a saved graph even if it may not be whole
     feature_limit: float | None = None
     clock: ClockMode | None = None
+    removals: RemovalOrder | None = None  # for a graph that an earlier release left in doubt
     bucket: Bucket | None = None
     snapshot_interval_s: float | None = None
     memory_limit_bytes: int | None = None  # of each worker
@@ -137,7 +139,7 @@ class Options:
 
 _ALL = [field.name for field in fields(Options)]
 _CHANGEABLE = ["model", "certificate", "gateway_cores", "memory_limit_bytes", "plaintext"]
-_FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked")]
+_FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked", "removals")]
 _RESIZED = ["workers", "cores", "replicas"]
 _COUNTS = ["workers", "replicas", "spares", "relays"]
 _SHAPE = [*_COUNTS, "cores"]

@@ -11,6 +11,7 @@ the sequencer looks that one up before it appends.
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import math
 import random
@@ -75,6 +76,7 @@ from graphtide.node.sequencer.replacements import ReplacementWatch, abandon
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
+from graphtide.protocol.removals import RemovalOrderUnknown
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.updates import times_in
@@ -84,6 +86,7 @@ from graphtide.snapshots.holds import Holds, gather_holds
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _APPEND_PATIENCE_S = 0.2
+_WORD_POLL_S = 0.5
 _LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
 
 logger = logging.getLogger(__name__)
@@ -394,9 +397,21 @@ def served_tables(topology: Topology, described: Schema, first: str) -> ServedTa
     )
 
 
+async def _upgrade(registry: Registry) -> None:
+    """Its log node must keep running meanwhile, since the operator's word comes through that."""
+    attempts = itertools.count(1)
+    while True:
+        try:
+            return await upgrade_format(registry)
+        except RemovalOrderUnknown as error:
+            if next(attempts).bit_count() == 1:
+                logger.warning("the upgrade waits for `graphtide up` or `init`: %s", error)
+            await asyncio.sleep(_WORD_POLL_S)
+
+
 async def _run(config: SequencerConfig) -> None:
     log = await connect(config.log_urls, config.token)
-    await upgrade_format(Registry(log))
+    await _upgrade(Registry(log))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(end_with_cluster(log))
         await Sequencer(log, config, await load_state(log)).run()
