@@ -67,7 +67,8 @@ class RawClient:
             if kind != Answer.REFUSED:
                 header += await self.reader.readexactly(ANSWER.size - REFUSAL.size)
                 self.clock_s = ANSWER.unpack(header)[6]
-            return kind, position, await self.reader.readexactly(size)
+            body = await self.reader.readexactly(size)
+            return kind, position, body.rstrip() if kind == Answer.REFUSED else body
 
     async def relayed(self):
         """The next answer that is not a relay's sign of life."""

@@ -166,7 +166,7 @@ class ServerChannel(ABC):
                 return
             body, data = data[end - size : end], data[end:]
             if is_refusal:
-                self._hang_up(f"it refused: {str(body, errors='replace')}")
+                self._hang_up(f"it refused: {str(body, errors='replace').rstrip()}")
                 return
             seed = self._greeting_checksum if kind == Answer.STATUS else self._seed(kind, number)
             if seed is None:
