@@ -1,14 +1,12 @@
 # One machine's wrong clock expired every edge
 
-**Fixed for a running cluster. Open** if all log nodes share a machine, and start while its clock is ahead.
-
 **How it showed.** After a plain `up`, the wall clock was 40 days ahead for 3 s. All edges were gone, and new ones with their true times were dropped.
 
 **Found by.** The review of 0.4.0, by reading. The tester of time reproduced it.
 
 **Cause.** The log's clock moved to any time that two log nodes had reached, though all three read one clock.
 
-**Fix.** Each node counts the time by `CLOCK_BOOTTIME`. It follows a jump of its wall clock, in either direction, only as far as a machine with another boot id has gone.
+**The first fix.** Each node counts the time by `CLOCK_BOOTTIME`. It follows a jump of its wall clock, in either direction, only as far as a machine with another boot id has gone.
 A sequencer that restarts takes up the count of another on its machine. Differences of under a second are followed, but correct the count by only a millisecond in each agreement.
 
 **Options.**
@@ -18,9 +16,10 @@ A sequencer that restarts takes up the count of another on its machine. Differen
 - Keeping the count on disk, so that it outlasts `down` and `up` within one boot. A virtual machine that was frozen for a week would then need an operator after an ordinary stop,
   and a right jump could be accepted only by a reboot or a new command.
 
-**Why the rest stays.** Take a stopped cluster on one machine, which reboots. In one history a month passes. In the other its clock is set a month ahead. Its disks and all its clocks are the same in both,
-so it does the same, and in the first it must expire a month of edges with no operator. Within one boot the two can be told apart, at the price above.
+**Why that was not enough.** Take a stopped cluster on one machine, which reboots. In one history a month passes. In the other its clock is set a month ahead. Its disks and all its clocks are the same in both.
 
-**Test.** `tests/log/sequencer/test_timekeeping.py`, which has the expected failure too, and `test_a_jump_of_the_clock_that_all_log_nodes_share_moves_nothing`.
+**The last fix.** Only the operator knows, so [a leap holds the clock](../a-leap-of-the-only-clock.md) until `graphtide accept-clock`. The count above still serves log nodes on several machines.
 
-**Cost.** If the only machine's clock jumps rightly, the log's stays behind until `down` and `up`. `status` and `graphtide_wrong_clocks` show that. That [lost edges](corrected_clock_stays_wrong_and_drops_edges.md), so the only machine's jump back is now followed, and writes are refused after all while it is over a minute ahead.
+**Test.** `tests/log/sequencer/test_timekeeping.py` and `tests/e2e/test_clock_leaps.py`.
+
+**Cost.** On one machine, a stop of over a day, or of the shortest `within`, needs the operator.
