@@ -58,6 +58,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [recipes-with-time.md](recipes-with-time.md): two recipes with time, and what a user's trial of it found
 - [replay-by-overlays.md](replay-by-overlays.md): embeddings as of past moments
 - [the-clock-in-the-log.md](the-clock-in-the-log.md): the clock in the log
+- [a-leap-of-the-only-clock.md](a-leap-of-the-only-clock.md): holding the clock until the operator accepts a leap
 
 **The dataflow**
 
@@ -95,6 +96,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [memory-over-hours.md](memory-over-hours.md): what a worker gains in an hour, array by array, and blocks that fit
 - [pushing-or-pulling.md](pushing-or-pulling.md): what pulling rows for cold vertices would save
 - [checking-each-window.md](checking-each-window.md): a checksum from the log to each owner, compared before anything is applied
+- [checksums-of-answers.md](checksums-of-answers.md): noticing a damaged read without TLS, and what that costs
 - [recovery-by-rebuilding.md](recovery-by-rebuilding.md): never replaying a delta
 - [resuming.md](resuming.md): what survivors keep, and recovering in 10 s under load
 

@@ -4,7 +4,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Open, wholly or in part
 
-- [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
 - [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
@@ -17,11 +16,9 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
 - [An orphan that moved to another partition got its edge back (open)](postgres_orphan_that_changes_partition_gets_its_edge_back.md).
 - [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
-- [An undirected graph from 0.4.0 still missed reversed removals (partly open)](upgraded_undirected_graph_keeps_removed_edges.md).
 - [A row that an earlier release set aside was taken for added (partly open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
 - [A row that outlived its vertex was mistaken for another (partly open)](postgres_orphan_is_mistaken_for_an_equal_row.md).
 - [A plain topic misses an unused date in another language (open)](kafka_plain_topic_misses_a_date_in_another_language.md).
-- [Without TLS, a row that is damaged on its way is believed (open)](damaged_answer_to_a_read_is_believed.md).
 - [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
 - [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
 - [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
@@ -30,7 +27,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
 - [Trusting an empty disk does not resume writes (open)](trusted_empty_disk_does_not_resume_writes.md).
 - [A burst of refused writes filled the log's disks for good](refused_writes_fill_the_logs_disks_for_good.md).
-- [A clock that was set right was ignored, and later edges were lost](corrected_clock_stays_wrong_and_drops_edges.md).
 - [Trusting copies that lack batches does not resume writes (a limit)](trusting_short_copies_does_not_resume_writes.md).
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
@@ -63,6 +59,13 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 ## No bug
 
 - [An empty type of edge is taken for undirected (no bug)](empty_type_of_edge_is_undirected.md).
+
+## Fixed since `61a93650`
+
+- [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
+- [A clock that was set right was ignored, and later edges were lost](corrected_clock_stays_wrong_and_drops_edges.md).
+- [Without TLS, a row that was damaged on its way was believed](damaged_answer_to_a_read_is_believed.md).
+- [An undirected graph from 0.4.0 still missed reversed removals](upgraded_undirected_graph_keeps_removed_edges.md).
 
 ## Fixed since `ec24e35a`
 
