@@ -237,7 +237,7 @@ def test_a_vertex_without_features_or_edges_gets_a_row_only_on_request(
     }
     expected = list(zip(IDS, new.rows.tolist(), strict=False))
     assert found == dict(expected if adds_vertices else expected[:3])
-    assert ("2 vertices of the folder" in caplog.text) != adds_vertices
+    assert ("get no row: 2," in caplog.text) != adds_vertices
 
 
 class History:

@@ -206,8 +206,8 @@ class TableRows:
             is_due |= ~np.isin(new.ids, np.fromiter(removed, np.int64))
         elif len(lacking := new.ids[~is_held & ~is_due]):
             logger.warning(
-                f"{len(lacking):,} vertices of the folder, such as {self._name(lacking[0])}, have "
-                "no features or edges in the cluster, and get no row. --add-vertices adds them"
+                "the folder's vertices that have no features or edges in the cluster get no row: "
+                f"{len(lacking):,}, such as {self._name(lacking[0])}. --add-vertices adds them"
             )
         missing = new.ids[~is_held & is_due]
         size = 1 + _NUMBERS_AT_ONCE // widths.widest
