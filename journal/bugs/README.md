@@ -4,11 +4,8 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Open, wholly or in part
 
-- [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
-- [A rollout of old files undoes a category beside x](rollout_of_old_files_undoes_a_category_beside_x.md).
-- [A rollout undoes a category if no two vertices share one (open)](rollout_undoes_a_category_if_one_training_has_no_shared_row.md).
 - [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
 - [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
 - [Two names in a comment passed for prose, and edges were reversed](two_names_in_a_comment_pass_for_prose.md).
@@ -44,7 +41,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [`edges` cannot list all the edges of a giant (open)](edges_cannot_list_all_of_a_giant.md).
 - [A file of repeat purchases was refused](repeat_purchases_are_refused.md).
 - [A daily file with the same first edge is taken for a copy (open)](daily_file_with_the_same_first_edge_is_taken_for_a_copy.md).
-- [With old files, a rollout is refused once an id moves to a shared row (open)](old_files_rollout_is_refused_once_an_id_moves_to_a_shared_row.md).
 - [Comments and chance sums stopped ordinary files](comments_and_chance_sums_stop_ordinary_files.md).
 - [Ordinary comments stopped edge lists](ordinary_comments_now_stop_files.md).
 - [Ordinary columns were taken for times](ordinary_columns_are_taken_for_times.md).
@@ -62,6 +58,12 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `61a93650`
 
+- [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
+- [A rollout of old files undoes a category beside x](rollout_of_old_files_undoes_a_category_beside_x.md).
+- [A rollout undoes a category if no two vertices share one](rollout_undoes_a_category_if_one_training_has_no_shared_row.md).
+- [With old files, a rollout is refused once an id moves to a shared row](old_files_rollout_is_refused_once_an_id_moves_to_a_shared_row.md).
+- [An empty type with a `rev_` partner was made undirected](empty_type_with_a_reverse_is_made_undirected.md).
+- [Three refusals of `export` blamed the wrong thing](export_blames_the_wrong_thing.md).
 - [One machine's wrong clock expired every edge](known_k1_one_clock_expires_edges.md).
 - [A clock that was set right was ignored, and later edges were lost](corrected_clock_stays_wrong_and_drops_edges.md).
 - [Without TLS, a row that was damaged on its way was believed](damaged_answer_to_a_read_is_believed.md).
