@@ -550,7 +550,7 @@ class Leader:
             elif stored is None or claim.slot not in unclaimed:
                 outcomes += [Outcome(Verdict.MISSING)] * len(claims)
             elif outcome := (
-                self._judge_times(stored.latest_times.get(claim.slot), draft)
+                self._judge_times(claim, stored.latest_times.get(claim.slot), draft)
                 or self._delay(claim, stored, now_s)
             ):
                 outcomes += [outcome] * len(claims)
@@ -584,7 +584,7 @@ class Leader:
             and (name not in draft.writers or draft.positions.keys().isdisjoint(identities))
             and (not draft.withdrawn or draft.withdrawn.keys().isdisjoint(identities))
             and not self._judge_identity(first, commit.seen_ms, draft)
-            and not self._judge_times(max(stored.latest_times.values(), default=None), draft)
+            and not self._judge_times(first, max(stored.latest_times.values(), default=None), draft)
         )
 
     def _judge_identity(self, claim: Claim, seen_ms: int, draft: _Draft) -> Outcome | None:
@@ -603,13 +603,17 @@ class Leader:
             return Outcome(Verdict.AGAIN)
         return None if self._has_room_for(identity.writer, draft) else Outcome(Verdict.NO_ROOM)
 
-    def _judge_times(self, latest_ms: int | None, draft: _Draft) -> Outcome | None:
-        """None if a batch has no times, or if its latest may be applied."""
+    def _judge_times(self, claim: Claim, latest_ms: int | None, draft: _Draft) -> Outcome | None:
+        """None if a batch has no times, or if its latest may be applied.
+
+        A bookmarked batch can no longer be corrected, so its writer has judged its times first.
+        """
         if latest_ms is None:
             return None
         if draft.latest_time_ms == NO_TIME:  # its writer has read the cluster's description first
             return Outcome(Verdict.AGAIN)
-        return Outcome(Verdict.AHEAD) if latest_ms > draft.latest_time_ms else None
+        is_ahead = latest_ms > draft.latest_time_ms and not claim.is_bookmarked
+        return Outcome(Verdict.AHEAD) if is_ahead else None
 
     def _delay(self, claim: Claim, stored: _Stored, now_s: float) -> Outcome | None:
         """None if the batch has its turn."""
