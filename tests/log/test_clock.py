@@ -46,9 +46,10 @@ class Sequencers:
 
     @contextlib.asynccontextmanager
     async def of(self, schema, **described):
-        described.setdefault("start_clock", now_ms())
-
-        async def description(_):
+        async def description(registry):
+            if "start_clock" not in described:  # as `initialise` does
+                start_ms, _ = await wall_clocks.real_time_ms(registry.log)
+                described.setdefault("start_clock", start_ms)
             return Description(schema=schema, storage=Stores(), **described)
 
         self._monkeypatch.setattr(process, "wait_for_description", description)
