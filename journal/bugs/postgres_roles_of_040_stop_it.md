@@ -18,3 +18,5 @@ So the grant is a step of the upgrade. Without it the connector stops before tha
 
 **Options.** The list has no other place. A bookmark has a byte to spare, a temporary table ends with its connection, and a file would not reach the process that takes over on another machine.
 Keeping the slot from passing the row would hold the server's log until the row's time is allowed, which may be never.
+
+**Closed in 0.10.0.** No new row is set aside for being ahead of the clock, so the connector no longer makes that table, and the test went with it. The one exception is a row that 0.9.0 was setting aside as it stopped.

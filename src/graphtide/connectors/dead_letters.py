@@ -12,8 +12,6 @@ import msgspec
 from graphtide.protocol.errors import Error
 from graphtide.protocol.files import sync
 
-Place = tuple[str, str]  # a letter's source and offset
-
 
 class DeadLetterError(Error):
     """The file cannot be written, so the connector must not go past the record."""

@@ -109,11 +109,6 @@ class Destination:
     def submit(self, work: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(work, self.loop)
 
-    def accepts_time(self, time: int) -> bool:
-        """Whether an edge may be added with it."""
-        is_known = time <= self.sender.latest_time
-        return is_known or self.submit(self.sender.accepts_time(time)).result()
-
     def reject(self, source: str, offset: str, reason: str, record: bytes) -> None:
         """Raises `BadRecord` if there is no file for it."""
         if self.dead_letters is None:
@@ -223,9 +218,6 @@ class Stream:
             self.flush()
             self.wait()
         self._destination.reject(source or self.source, offset, reason, record)
-
-    def uphold_dead_letters(self, sources: object, place: object) -> None:
-        """No verdict depends on the dead-letter file any more. It goes with its last caller."""
 
     def flush(self, even_if_empty: bool = False) -> None:
         """Send what precedes the last boundary. Call this often, also when nothing arrives."""

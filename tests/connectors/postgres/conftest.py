@@ -11,7 +11,11 @@ from tests.e2e.rig import Rig, open_rig
 
 @pytest.fixture(scope="module")
 def cluster_and_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Rig, Server]]:
-    with open_rig(tmp_path_factory.mktemp("shops"), workers=1) as rig, open_server() as server:
+    """PostgreSQL 18. The tests of held rows and of identity, and `test_postgres.py`, have 15."""
+    with (
+        open_rig(tmp_path_factory.mktemp("shops"), workers=1) as rig,
+        open_server(is_newest=True) as server,
+    ):
         yield rig, server
 
 

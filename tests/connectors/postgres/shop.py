@@ -15,9 +15,10 @@ from tests.e2e.rig import WIDTH, Rig
 IDS = 1000  # that each shop has to itself. In SQL, `v(n)` is one of them, and `x(n)` some features.
 EDGES = 'edges = [{table = "views", src = "a", dst = "b"}]\n'
 VERTICES = 'vertices = [{table = "users", id = "id", features = ["x"]}]\n'
+REMOVING = VERTICES.replace("}", ', on_delete = "remove_vertex"}')
 ROLE = """
     CREATE PUBLICATION SLOT FOR TABLE views, users WITH (publish_via_partition_root);
-    CREATE ROLE SLOT LOGIN REPLICATION; GRANT CREATE ON SCHEMA public TO SLOT;
+    CREATE ROLE SLOT LOGIN REPLICATION PASSWORD 'tide'; GRANT CREATE ON SCHEMA public TO SLOT;
     GRANT SELECT (a, b) ON views TO SLOT; GRANT SELECT ON users TO SLOT;
 """
 
@@ -54,7 +55,7 @@ class Shop:
         self.rig, self.connectors = rig, connectors
         server.run(f"CREATE DATABASE {self.slot}")
         self.server = copy.copy(server)
-        self.server.url = f"{server.url.rpartition('/')[0]}/{self.slot}"
+        self.server.url = server.url.replace("/postgres?", f"/{self.slot}?")
         self.run(f"CREATE FUNCTION v(n int) RETURNS int RETURN {self.ids[0]} + n; {_TABLES}")
 
     def run(self, statements: str) -> list[tuple]:
@@ -63,6 +64,10 @@ class Shop:
 
     def mapping(self, entries: str = EDGES + VERTICES) -> str:
         return f'{entries}[postgres]\nurl = "{self.server.url}"\nslot = "{self.slot}"\n'
+
+    def as_role(self, entries: str = EDGES + VERTICES) -> str:
+        """A mapping for the role that has the slot's name."""
+        return self.mapping(entries).replace("postgres@", f"{self.slot}@")
 
     def start(self, *words: object) -> Connector:
         return self.connectors.start(self.mapping(), *words)

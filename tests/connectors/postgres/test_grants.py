@@ -7,7 +7,7 @@ from tests.connectors.postgres.shop import ROLE, Shop, views
 
 
 def start(shop: Shop, *words: object) -> Connector:
-    return shop.connectors.start(shop.mapping().replace("postgres@", f"{shop.slot}@"), *words)
+    return shop.connectors.start(shop.as_role(), *words)
 
 
 def test_only_the_first_copy_needs_to_read_a_marker(shop: Shop) -> None:

@@ -1,8 +1,7 @@
-"""Orphans and their twins, against a model of one table. No database is needed."""
+"""The orphans that an earlier release listed, and their twins, against a model of one table."""
 
 import random
 from collections import Counter
-from dataclasses import replace
 
 import pytest
 from psycopg import sql
@@ -11,7 +10,6 @@ from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, Listings, edge_of
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
-from graphtide.protocol.times import time_text
 from graphtide.protocol.updates import Op, decode
 from tests.protocol.test_times import TIMED
 
@@ -34,7 +32,9 @@ class Follower:
             self.edges[b"%d" % dst] += 1 if op == Op.ADD_EDGE else -1
 
     def remove_vertex(self, rows: list[Row]) -> None:
-        self.listings.add(self._held.removal(Counter(edge_of(self.table, each) for each in rows)))
+        """As 0.9.0 listed the rows that it left."""
+        self.listings.add({each: -count for each, count in self.listings.counts.items()})
+        self.listings.add(Counter(edge_of(self.table, each).orphans() for each in rows))
         self.edges.clear()
 
 
@@ -67,19 +67,6 @@ def test_just_the_rows_that_are_no_orphans_have_edges(seed: int, key: tuple[str,
         assert follower.edges == live if is_exact else Counter() <= follower.edges <= every
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/postgres_orphan_is_mistaken_for_an_equal_row.md",
-)
-def test_a_twin_without_a_key_is_known_after_a_migration() -> None:
-    follower, orphan = Follower(()), {"n": b"1", "a": b"1", "b": b"2"}
-    follower.remove_vertex([orphan])
-    follower.change(None, twin := orphan | {"n": b"2"})
-    follower.change(twin | {"note": b"its default"}, None)
-    assert not +follower.edges
-
-
 def test_an_orphan_that_080_listed_is_still_known_and_hides_no_later_row() -> None:
     follower, orphan = Follower(("n",)), {"n": b"1", "a": b"1", "b": b"2"}
     digests = "48d7c98c6f1e220c", "0d77038a82b9532e"  # by its whole row, and by its key
@@ -90,12 +77,3 @@ def test_an_orphan_that_080_listed_is_still_known_and_hides_no_later_row() -> No
     follower.change(None, orphan)  # which the listing by the whole row still fits
     follower.change(orphan, None)
     assert follower.edges == {b"2": 1}
-
-
-def test_a_rows_dead_letter_names_each_time_that_is_too_far_ahead() -> None:
-    """After a restore, only those that it names are refused again."""
-    mapper = RowMapper([Edges(src="a", dst="b", time=name, time_unit="ms") for name in "xyz"])
-    held = HeldRows([replace(Follower(()).table, mapper=mapper)], Listings())
-    row = {"a": b"1", "b": b"2", "x": b"15", "y": b"16", "z": b"no time"}
-    _, reason = held.change(mapper, None, row, BatchBuilder(TIMED, lambda _: False))
-    assert all(each in str(reason) for each in (time_text(15), time_text(16), "z must"))

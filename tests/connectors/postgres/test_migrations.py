@@ -7,14 +7,21 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.waiting import eventually
-from tests.connectors.following import dead_letters
-from tests.connectors.postgres.shop import EDGES, ROLE, VERTICES, Shop, partition, views
+from tests.connectors.following import Connector, dead_letters
+from tests.connectors.postgres.shop import EDGES, REMOVING, VERTICES, Shop, partition, views
 from tests.e2e.rig import PATIENCE_S, WIDTH
 
 LOOSE = "CREATE TABLE loose (LIKE views INCLUDING ALL); ALTER TABLE loose REPLICA IDENTITY FULL;"
 ATTACH = "ALTER TABLE views ATTACH PARTITION loose FOR VALUES IN (3);"
 REPUBLISH = "ALTER PUBLICATION SLOT SET TABLE views, users"
-REMOVING = VERTICES.replace("}", ', on_delete = "remove_vertex"}')
+
+
+def follow_removing(shop: Shop, vertices: str = REMOVING) -> Connector:
+    """A client writes the edges, since vertices with several rows can have no foreign keys."""
+    if not shop.connectors.started:
+        src, dst, _ = zip(*shop.tables().edges.elements(), strict=True)
+        shop.rig.client.add_edges(list(src), list(dst))
+    return shop.follow(entries=vertices)
 
 
 def test_ordinary_migrations_do_not_stop_it(shop: Shop) -> None:
@@ -349,7 +356,7 @@ def test_a_dead_letter_holds_what_was_sent_and_a_vertex_needs_no_old_row(
 
 
 def test_a_row_that_moves_to_another_partition_is_not_deleted(shop: Shop) -> None:
-    connector = shop.follow(entries=EDGES + REMOVING)
+    connector = follow_removing(shop)
     shop.run("UPDATE users SET region = 2; UPDATE users SET region = 1, x = x(8) WHERE id = v(1)")
     shop.assert_in_step(connector)
     shop.run("DELETE FROM users WHERE id = v(1)")
@@ -370,12 +377,12 @@ def test_a_vertex_may_have_two_rows_for_a_while(shop: Shop) -> None:
 
 def test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row(shop: Shop) -> None:
     """In the end, all three have a row that is newer than their delete."""
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    shop.kill(follow_removing(shop))
     shop.run("INSERT INTO users VALUES (2, v(1), x(9)), (2, v(4), x(9))")
     shop.run("DELETE FROM east WHERE id IN (v(1), v(3), v(4))")
     shop.run("INSERT INTO users VALUES (2, v(3), x(7))")
     shop.run("UPDATE users SET x = x(8) WHERE id = v(1); UPDATE users SET region = 1")
-    shop.follow(entries=EDGES + REMOVING)
+    follow_removing(shop)
     expected = shop.tables()
     del expected.edges[shop.ids[1], shop.ids[3], 0], expected.edges[shop.ids[2], shop.ids[3], 0]
     assert shop.graph() == expected
@@ -402,135 +409,16 @@ def test_later_changes_do_not_decide_whether_a_vertex_is_deleted(shop: Shop) -> 
     assert shop.graph() == expected
 
 
-@pytest.mark.parametrize("backlog", [0, 2000], ids=["read ahead", "surveyed"])
-def test_a_row_that_outlives_its_vertex_takes_no_other_rows_edge(shop: Shop, backlog: int) -> None:
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
-    shop.run("DELETE FROM users WHERE id IN (v(1), v(3))")
-    shop.run(views(1) + views(2) + "DELETE FROM views WHERE n = 2")  # 1 to 10 are the older rows
-    shop.run(f"INSERT INTO views SELECT 99 + g, 1 FROM generate_series(1, {backlog}) g")  # no edges
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
-    connector, expected = shop.follow(entries=EDGES + REMOVING), shop.graph()
-    shop.run("UPDATE views SET n = -n; DELETE FROM views WHERE n = -13")
-    assert shop.catches_up(connector), connector.output()
-    del expected.edges[shop.ids[1], shop.ids[3], 0]
-    assert shop.graph() == expected
-    shop.run("UPDATE views SET b = v(9) WHERE n = -4; DELETE FROM views WHERE n > -11 AND b < v(9)")
-    shop.assert_in_step(connector)
-
-
-NO_KEY = "ALTER TABLE views DROP CONSTRAINT views_pkey;"
-OTHER_KEY = "ALTER TABLE views ADD PRIMARY KEY (n, month, a)"
-
-
-@pytest.mark.parametrize(
-    ("before", "after"),
-    [
-        (f"{NO_KEY} {OTHER_KEY} DEFERRABLE;", "ALTER TABLE views ADD note text"),
-        ("", NO_KEY + OTHER_KEY),
-        ("", "ALTER TABLE views ADD note text DEFAULT ''"),
-        (NO_KEY, "ALTER TABLE views ADD note text DEFAULT ''"),
-        (NO_KEY, "ALTER TABLE views RENAME month TO moon"),
-    ],
-    ids=["deferrable key", "new key", "new column", "new column and no key", "renamed"],
-)
-def test_an_orphan_is_told_from_a_row_with_an_equal_edge(
-    shop: Shop, before: str, after: str
-) -> None:
-    shop.run(f"{before} DELETE FROM views WHERE n <> 2")
-    connector = shop.follow(entries=EDGES + REMOVING)
-    shop.run("DELETE FROM users WHERE id = v(1)")
-    assert shop.catches_up(connector), connector.output()
-    shop.kill(connector)
-    shop.run(after)
-    connector, expected = shop.follow(entries=EDGES + REMOVING), shop.graph()
-    again = "INSERT INTO views VALUES (11, 1, v(1), v(2));"
-    shop.run(again + "DELETE FROM views WHERE n = 11")
-    assert shop.catches_up(connector), connector.output()
-    assert shop.graph() == expected
-    shop.run(again + "DELETE FROM views WHERE n = 2")
-    shop.assert_in_step(connector)
-
-
-def test_an_orphan_leaves_no_listing_that_hides_a_later_rows_delete(shop: Shop) -> None:
-    connector = shop.follow(entries=EDGES + REMOVING)
-    shop.run("DELETE FROM users WHERE id = v(1)")
-    assert shop.catches_up(connector), connector.output()
-    shop.kill(connector)
-    shop.run("ALTER TABLE views ADD muted bool DEFAULT false; DELETE FROM views")
-    shop.run("INSERT INTO views VALUES (2, 1, v(1), v(2), NULL); DELETE FROM views")
-    shop.assert_in_step(shop.follow(entries=EDGES + REMOVING))
-
-
-@pytest.mark.parametrize("month", [1, 2], ids=["same partition", "another"])
-def test_a_row_that_replaces_an_orphan_gets_its_edge(shop: Shop, month: int) -> None:
-    shop.run("DELETE FROM views; DROP TABLE month_1;" + partition("views", "early", "0, 1"))
-    shop.run("INSERT INTO views VALUES (2, 0, v(1), v(2))")
-    connector = shop.follow(entries=EDGES + REMOVING)
-    shop.run("DELETE FROM users WHERE id = v(1)")
-    assert shop.catches_up(connector) and not shop.graph().edges
-    shop.run(f"DELETE FROM views; INSERT INTO views VALUES (2, {month}, v(1), v(2))")
-    shop.assert_in_step(connector)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/postgres_orphan_that_changes_partition_gets_its_edge_back.md",
-)
-def test_an_orphan_stays_one_in_another_partition(shop: Shop) -> None:
-    shop.run("DELETE FROM views WHERE n <> 2")
-    connector = shop.follow(entries=EDGES + REMOVING)
-    shop.run("DELETE FROM users WHERE id = v(1)")
-    shop.run("UPDATE views SET month = 2")
-    assert shop.catches_up(connector) and not shop.graph().edges
-
-
-def test_looking_for_orphans_reads_only_the_mapped_columns(shop: Shop) -> None:
-    """The others may be large."""
-    shop.run(f"{ROLE} GRANT SELECT (n) ON views TO SLOT")
-    mapping = shop.mapping(EDGES + REMOVING).replace("postgres@", f"{shop.slot}@")
-    assert shop.catches_up(connector := shop.connectors.start(mapping))
-    shop.run("REVOKE SELECT (n) ON views FROM SLOT; DELETE FROM users WHERE id = v(1)")
-    assert shop.catches_up(connector), connector.output()
-
-
-def test_a_vertex_is_removed_just_after_a_key_of_edges_is_renamed(shop: Shop) -> None:
-    shop.run("INSERT INTO users VALUES (1, v(9), x(9))")
-    connector = shop.follow(entries=EDGES + REMOVING)
-    shop.run("ALTER TABLE views RENAME n TO m; DELETE FROM users WHERE id = v(9)")
-    shop.assert_in_step(connector)
-
-
-def test_a_backlog_of_deleted_vertices_shares_its_scans_of_the_edges(shop: Shop) -> None:
-    shop.run("INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(10, 39) g")
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
-    for number in range(10, 40):
-        shop.run(f"DELETE FROM users WHERE id = v({number})")
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
-    [(scans,)] = shop.run("SELECT seq_scan FROM pg_stat_user_tables WHERE relname = 'month_1'")
-    assert scans < 30
-
-
-def test_vertices_that_share_a_lookup_have_the_orphans_of_their_own_moments(shop: Shop) -> None:
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
-    shop.run("DELETE FROM users WHERE id = v(5)")
-    shop.run("INSERT INTO views VALUES (21, 1, v(9), v(4))")
-    shop.run("DELETE FROM users WHERE id = v(4)")
-    shop.run("INSERT INTO views VALUES (22, 1, v(9), v(4)), (23, 1, v(9), v(4))")
-    shop.run("DELETE FROM views WHERE n <= 22")
-    shop.assert_in_step(shop.follow(entries=EDGES + REMOVING))
-
-
 def test_what_precedes_a_survey_is_not_given_up_for_it(shop: Shop) -> None:
     """Or with one survey after another, nothing would be applied."""
-    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    shop.kill(shop.follow())
     shop.run("INSERT INTO west SELECT 2, v(g), x(g) FROM generate_series(1, 500) g")
     expected = shop.tables()
     shop.run("DELETE FROM east")
     shop.run("UPDATE west SET x = x WHERE id = v(1)")  # so the tables alone cannot tell
     with shop.server.connect() as migration, migration.transaction():
         migration.execute("LOCK month_1")  # which holds up the survey
-        connector = shop.connectors.start(shop.mapping(EDGES + REMOVING))
+        connector = shop.connectors.start(shop.mapping())
         eventually(lambda: connector.check_running() or "lock timeout" in connector.output())
         assert shop.graph() == expected
     shop.assert_in_step(connector)
@@ -554,10 +442,11 @@ def test_looking_for_a_vertexs_rows_gives_way_to_a_migration(shop: Shop) -> None
 
 
 def test_a_row_that_a_policy_hides_is_not_taken_for_deleted(shop: Shop) -> None:
-    shop.run("""CREATE ROLE SLOT LOGIN REPLICATION; GRANT SELECT ON views, users TO SLOT;
+    shop.run("""CREATE ROLE SLOT LOGIN REPLICATION PASSWORD 'tide';
+        GRANT SELECT ON views, users TO SLOT;
         GRANT CREATE ON SCHEMA public TO SLOT;
         CREATE PUBLICATION SLOT FOR TABLE views, users WITH (publish_via_partition_root)""")
-    connector = shop.connectors.start(shop.mapping().replace("postgres@", f"{shop.slot}@"))
+    connector = shop.connectors.start(shop.as_role())
     assert shop.catches_up(connector)
     shop.run("ALTER TABLE users ENABLE ROW LEVEL SECURITY; INSERT INTO west VALUES (2, v(1), x(1))")
     shop.run("DELETE FROM east WHERE id = v(1)")
@@ -587,9 +476,9 @@ def test_a_vertex_is_not_deleted_while_another_table_has_its_row(shop: Shop, ver
     shop.run(f"DROP TABLE users; {keyed_table('users')} {keyed_table('former', 'int')}")
     shop.run("INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(1, 5) g")
     entry = vertices.partition("[")[2].removesuffix("]\n")
-    entries = f"{EDGES}vertices = [{entry}, {entry.replace('users', 'former')}]\n"
+    entries = f"vertices = [{entry}, {entry.replace('users', 'former')}]\n"
     expected = shop.tables()
-    shop.kill(shop.follow(entries=entries))
+    shop.kill(follow_removing(shop, entries))
     insert, delete = (
         "INSERT INTO former VALUES (1, v({0}), x(9));",
         "DELETE FROM users WHERE id = v({0});",
@@ -610,13 +499,13 @@ def test_a_keyed_row_that_is_replaced_keeps_its_edges(shop: Shop) -> None:
     shop.run(f"DROP TABLE users; {keyed_table('users')}")
     insert = "INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(1, 5) g;"
     shop.run(insert)
-    connector = shop.follow(entries=EDGES + REMOVING)
+    connector = follow_removing(shop)
     shop.run(f"DELETE FROM users; {insert} UPDATE users SET x = x(9) WHERE id = v(1)")
     shop.assert_in_step(connector)
     shop.kill(connector)
     shop.run(f"DELETE FROM users; {insert} DELETE FROM users WHERE id = v(3)")
     shop.run("INSERT INTO users VALUES (1, v(3), x(7))")
-    connector, expected = shop.follow(entries=EDGES + REMOVING), shop.tables()
+    connector, expected = follow_removing(shop), shop.tables()
     del expected.edges[shop.ids[1], shop.ids[3], 0], expected.edges[shop.ids[2], shop.ids[3], 0]
     assert shop.graph() == expected
     assert "only the slot can tell" not in connector.output()  # since the key can
@@ -643,7 +532,7 @@ def test_a_key_may_change_in_the_middle_of_a_split_transaction(
         CREATE TABLE padding (a int, b int); {make if is_dropped else ""}
         ALTER TABLE users REPLICA IDENTITY FULL; ALTER TABLE padding REPLICA IDENTITY FULL""")
     kinds = "".join(f', {{table = "padding", src = "a", dst = "b", kind = {n}}}' for n in range(50))
-    entries = EDGES.replace("}", "}" + kinds) + REMOVING
+    entries = EDGES.replace("}", "}" + kinds) + VERTICES
     insert = "INSERT INTO padding SELECT v(1), v(g) FROM generate_series(1, 50) g"
     over_a_batch = 100 * f"{insert}; DELETE FROM padding;"  # 500,000 updates
     connector = shop.follow(entries=entries)
@@ -666,8 +555,8 @@ def test_a_connector_that_lags_keeps_the_edges_of_a_vertex_whose_last_table_keep
     shop: Shop,
 ) -> None:
     shop.run(keyed_table("former"))
-    entries = EDGES + REMOVING.replace("}", '}, {table = "former", id = "id", features = ["x"]}')
-    shop.kill(shop.follow(entries=entries))
+    entries = REMOVING.replace("}", '}, {table = "former", id = "id", features = ["x"]}')
+    shop.kill(follow_removing(shop, entries))
     shop.run("INSERT INTO former VALUES (1, v(3), x(9))")
     shop.run("DELETE FROM users WHERE id IN (v(3), v(4))")
     shop.run("DELETE FROM former")

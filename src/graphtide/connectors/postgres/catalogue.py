@@ -12,10 +12,13 @@ import msgspec
 from psycopg import sql
 
 from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.foreign_keys import removable_ends, require_foreign_keys
+from graphtide.connectors.postgres.publication import Publication
 from graphtide.connectors.postgres.tables import MappedTable, bare_name
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
 from graphtide.protocol.errors import Error
+from graphtide.protocol.schema import Schema
 
 _SHAPE = """
     WITH RECURSIVE tree(oid) AS (
@@ -102,9 +105,11 @@ class TableShape(NamedTuple):
     keys: list[Key]
     publication: list[str]
     left_out: list[tuple[str, str]]  # a mapped table, and an unmapped one that inherits from it
+    foreign_keys: tuple[int, ...] = ()  # the transactions since which `remove_vertex` has its keys
 
     def checksums(self) -> ShapeChecksums:
-        facts = sorted(self._versions().items()), (self.columns, self.keys), self.publication
+        columns = self.columns, self.keys, *self.foreign_keys
+        facts = sorted(self._versions().items()), columns, self.publication
         return ShapeChecksums(*(checksum(msgspec.json.encode(each)) for each in facts))
 
     def difference(self, newer: "TableShape") -> str:
@@ -128,7 +133,11 @@ class TableShape(NamedTuple):
 
 
 class TableCatalogue:
-    def __init__(self, database: Database, publication: str, tables: list[MappedTable]) -> None:
+    def __init__(
+        self, database: Database, publication: str, tables: list[MappedTable], schema: Schema
+    ) -> None:
+        self.publication = Publication(database, publication)
+        self._removable_ends = removable_ends(tables, schema)
         self.database = database
         self.tables = tables
         named = {entry.table or "": table.oid for table in tables for entry in table.mapper.entries}
@@ -142,7 +151,7 @@ class TableCatalogue:
         )
 
     def shape(self) -> TableShape:
-        """Raises `SourceError` if some changes would never be sent."""
+        """Raises `SourceError` if some changes would never be sent, or cannot be applied."""
         [(text,)] = self.database.execute(self._query, prepare=True)
         shape = msgspec.json.decode(text, type=TableShape)
         for (name, oid), found in zip(self._oids.items(), shape.oids, strict=True):
@@ -163,7 +172,14 @@ class TableCatalogue:
                 f"copy, map it too. Or give table = 'ONLY {parent}', and if you need those rows, "
                 "follow them by another slot"
             )
-        return shape
+        foreign_keys = require_foreign_keys(self.database, self._removable_ends)
+        return shape._replace(foreign_keys=tuple(foreign_keys))
+
+    def require_old_rows(self, shape: TableShape) -> None:
+        """Raises `SourceError`, whose advice leaves the application's statements working."""
+        if lacking := [oid for oid, part in shape.parts.items() if not part.has_old_rows]:
+            self.publication.require_room_for_old_rows(lacking)
+            raise SourceError(shape.lack_of_old_rows())
 
     def require_unchanged(self, old: TableShape) -> TableShape:
         """The shape now. Raises `ShapeChanged`, unless it has only gained empty partitions."""

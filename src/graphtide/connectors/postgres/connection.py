@@ -2,6 +2,8 @@
 
 import re
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import psycopg
@@ -14,9 +16,12 @@ Database = psycopg.Connection[tuple[Any, ...]]
 _DEFAULTS = {"application_name": "graphtide", "connect_timeout": 10, "tcp_user_timeout": 60_000}
 # connection, shutdown or cancel, too many clients, slot in use, lock timeout, deadlock, idleness
 _PASSING = ("08", "57", "53300", "55006", "55P03", "40P01", "25P03")
-# The connection for replication is idle throughout a comparison. The setting came with version 14.
-_NEVER_IDLE = """
-    SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'idle_session_timeout'
+# One statement may read all that the slot holds, one transaction reads all the tables, and the
+# connection for replication is idle meanwhile. Older versions lack some of these settings.
+_NO_TIMEOUTS = """
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
+        'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout',
+        'lock_timeout')
 """
 # A password's own `@` or `/` would pass the rest of it off as the host, the port or the database.
 _EARLY_END_OF_PASSWORD = re.compile(r"postgres(ql)?://[^@/]*(@|/)[^?]*@")
@@ -44,10 +49,18 @@ def connect(settings: dict[str, Any], **more: Any) -> Database:
     database.execute("SET DateStyle = ISO")  # these two give a time one text on every connection
     database.execute("SET TimeZone = UTC")
     database.execute("SET jit = off")  # it can take longer than a query of the catalogue
-    database.execute("SET statement_timeout = 0")  # one statement may read all that the slot holds
+    database.execute("SET default_transaction_isolation = 'read committed'")
     database.execute("SET row_security = off")  # an error, where a policy would hide rows
-    database.execute(_NEVER_IDLE)
+    database.execute(_NO_TIMEOUTS)
     return database
+
+
+@contextmanager
+def committing_locally(database: Database) -> Iterator[None]:
+    """A transaction that does not wait for a synchronous standby, which may be this connector."""
+    with database.transaction():
+        database.execute("SET LOCAL synchronous_commit = local")
+        yield
 
 
 def is_passing(error: psycopg.Error) -> bool:

@@ -7,13 +7,12 @@ saves it as encoded batches in a table of the same database. Any process can the
 That table is made before the slot, and its comment holds a *claim*: a random number that is in the
 bookmark too. So it also shows whose the slot is, until the bookmark holds the digest of the copy.
 
-Until the bookmark names the copy, it may be made again, and a row that was too far ahead may be
-valid by then. So dead letters are staged too, in rows without an LSN, and written only after that.
+Until the bookmark names the copy, it may be made again, and a bad row may be mended by then. So
+dead letters are staged too, in rows without an LSN, and written only after that.
 """
 
 import logging
 import secrets
-from collections import Counter
 from collections.abc import Collection, Iterator
 from hashlib import sha256
 from typing import Any
@@ -23,10 +22,8 @@ import msgspec
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.mapping import has_edges
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
-from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, may_hold_rows
 from graphtide.connectors.postgres.held_table import HeldTable
-from graphtide.connectors.postgres.memo import memo_of, remember
-from graphtide.connectors.postgres.orphans import may_have_orphans
+from graphtide.connectors.postgres.memo import ALL_HELD, memo_of, remember
 from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.soft_deletes import (
@@ -38,7 +35,6 @@ from graphtide.connectors.postgres.soft_deletes import (
 from graphtide.connectors.postgres.sums import NO_ROWS, added
 from graphtide.connectors.postgres.tables import (
     MappedTable,
-    publish,
     read_rows,
     reading,
 )
@@ -51,6 +47,7 @@ from graphtide.connectors.streams import (
     SourceError,
     Stream,
 )
+from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import decode, most_updates
 
 _Letter = tuple[str, str, bytes]  # a table's name, the reason and the record
@@ -84,7 +81,6 @@ class FirstCopy:
         self._beside = beside
         self._has_edges = any(has_edges(table.mapper.entries) for table in catalogue.tables)
         self._table = OwnTable(self._database, f"{slot.name}_copy", _CLAIMED, may_lack_comment=True)
-        self._held = HeldTable(self._database, slot.name)
 
     def complete(self) -> None:
         """Do whatever is left of it. Until a row has been sent, each try starts afresh."""
@@ -139,7 +135,8 @@ class FirstCopy:
         most = min(SMALL_BATCH_ROWS, max(_LEAST_STAGED_ROWS, room // _STAGED_IN_THE_ROOM))
         self._slot.drop()
         self._table.drop()
-        publish(self._database, self._slot.name, self._catalogue.tables)
+        HeldTable(self._database, self._slot.name).drop()
+        self._catalogue.publication.create(self._catalogue.tables)
         check_published(self._database, self._slot.name, self._catalogue.tables)
         require_readable_markers(self._catalogue.tables)
         with self._database.transaction():
@@ -164,16 +161,14 @@ class FirstCopy:
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
-            tables = self._catalogue.tables
-            self._held.begin(any(map(may_hold_rows, tables)) or may_have_orphans(tables))
-            for table in tables:
+            for table in self._catalogue.tables:
                 for batch, checksums, letters in self._batches(table, most):
                     self._insert(digests, lsn, batch)
                     if letters:
                         self._insert(digests, None, msgspec.msgpack.encode(letters))
                     rows = added(rows, table.lane, checksums)
         remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
-        remember(self._stream, held=self._held.total, lists_all_held=True)
+        remember(self._stream, held_state=ALL_HELD)
 
     def _insert(self, index: list[tuple[Any, ...]], lsn: int | None, content: bytes) -> None:
         self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), lsn, content)
@@ -181,25 +176,22 @@ class FirstCopy:
 
     def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int, list[_Letter]]]:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
-        out = BatchBuilder(self._destination.schema, self._destination.accepts_time)
+        out = BatchBuilder(self._destination.schema)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
         count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
-        held_rows = HeldRows([table], self._held.listings)
-        for number, rows in enumerate(read_rows(self._database, table, max(1, count), markers)):
-            letters, held = list[_Letter](), Counter[HeldEdge]()
+        for rows in read_rows(self._database, table, max(1, count), markers):
+            letters = list[_Letter]()
             for row in rows:
                 if markers:
                     refuse_soft_delete(row, table)
-                steps, error = held_rows.change(table.mapper, None, row, out)
-                if error:
-                    held.update(steps)
+                try:
+                    table.mapper.change(None, row, out)
+                except InvalidInput as error:
                     record = table.as_record(None, row)
                     reason = f"{error}, in {record.decode():.200}"
                     if self._destination.dead_letters is None:
                         self._destination.reject(table.name, _WHERE, reason, record)
                     letters.append((table.name, reason, record))
-            self._held.add((0, number), held)
-            self._held.insert()
             yield out.take(out.length()), sum(map(table.checksum, rows)), letters
 
     def _apply(self, index: list[tuple[Any, ...]]) -> None:

@@ -10,7 +10,6 @@ from itertools import chain
 from msgspec import convert
 from msgspec.structs import replace
 
-from graphtide.connectors.dead_letters import Place
 from graphtide.connectors.postgres.bounds import is_within
 from graphtide.connectors.postgres.catalogue import (
     ShapeChanged,
@@ -23,7 +22,6 @@ from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.lookahead import Lookahead
 from graphtide.connectors.postgres.memo import Compared, SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
-from graphtide.connectors.postgres.orphans import Orphans
 from graphtide.connectors.postgres.pgoutput import (
     Change,
     Decoder,
@@ -40,11 +38,11 @@ from graphtide.connectors.postgres.snapshots import (
 )
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
-from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyNeeded
+from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
-from graphtide.connectors.streams import BEGINNING, Offset, SourceError, Stream
+from graphtide.connectors.streams import Offset, SourceError, Stream
 from graphtide.protocol.errors import Error, InvalidInput
 
 _REDONE = 2**31  # added to the numbers of a redone transaction's net rows, so that none is skipped
@@ -76,7 +74,6 @@ class SlotFollower:
         self._compared, compared_lsn = compared, compared.lsn if compared else 0
         self.vertex_tables = vertex_tables(catalogue.tables, stream.out.schema)
         self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
-        self.orphans = Orphans(catalogue, stream.out.schema)
         self.asked_lsn = 0  # of the last `PartitionUnknown`. Up to there, none is raised again.
         self.summed_lsn = compared_lsn  # until which the changes are known to add up to the tables
         self.unequal_lanes: Collection[int] = ()  # but for these, whose sums were found to differ
@@ -92,8 +89,12 @@ class SlotFollower:
         self._decoder = Decoder(catalogue.tables)
         self._mappers: dict[tuple[int, ...], RowMapper] = {}  # by table, and the entries kept
         self._keyed_since = {(key.table, key.column): key.since_xid for key in shape.keys}
-        self._keyed_lsn = current_snapshot(catalogue.database).lsn  # by which they all were made
+        now = current_snapshot(catalogue.database)
+        self._keyed_lsn = now.lsn  # by which they all were made
         self._oldest_xid = slot.oldest_xid()
+        self._has_new_foreign_key = any(
+            now.began_since(xid, self._oldest_xid) for xid in shape.foreign_keys
+        )
         self._lookahead = Lookahead(catalogue.database, slot, self._decoder)
         self._by_type = defaultdict[int, list[VertexTable]](list)
         for source in self.vertex_tables.values():
@@ -101,9 +102,6 @@ class SlotFollower:
         self._net_rows: dict[VertexTable, NetRows] = {}
         self._warning = ""
         self._held, self._held_rows = held, HeldRows(catalogue.tables, held.listings)
-        self._mapped = catalogue.tables[0], BEGINNING  # the change that was last given to `_map`
-        names = {table.name for table in catalogue.tables}
-        stream.uphold_dead_letters(names, lambda: _place_of(*self._mapped))
         stream.check_source = self._prepare_bookmark
         stream.finish_memo = self._name_waiting_commit
 
@@ -209,11 +207,34 @@ class SlotFollower:
         first = commit.changes + (_REDONE if transaction.commit_lsn in self._redone else 0)
         for number, (source, old, new) in enumerate(changes, first):
             if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
-                steps = self._map(offset, source.table, source.mapper, old, new)
-                if old and source.entry.on_delete == "remove_vertex":
-                    vertex = SurveyedVertex(source.type, old[source.entry.id])
-                    steps |= self._held_rows.removal(self.orphans.of(transaction, vertex))
-                self._hold(offset, steps)
+                if old and self._has_other_rule(offset, source, old):
+                    self._take_loss_by_other_rule(offset, source, old)
+                else:
+                    self._hold(offset, self._map(offset, source.table, source.mapper, old, new))
+
+    def _has_other_rule(self, offset: Offset, source: VertexTable, row: Row) -> bool:
+        """Whether a vertex that is deleted must do the opposite of its entry's `on_delete`."""
+        removes = source.entry.on_delete == "remove_vertex"
+        if self._held.is_bookmarked(offset):  # an earlier release has listed its rows as edgeless
+            return not removes
+        if not (removes and self._compared_lsn and self._has_new_foreign_key):
+            return False
+        logger.warning(
+            "the vertex %s of %s may have been deleted before its foreign keys were made, so it "
+            "loses only its features, and its edges go with their rows",
+            row[source.entry.id].decode(errors="replace"),
+            source.table.name,
+        )
+        return True
+
+    def _take_loss_by_other_rule(self, offset: Offset, source: VertexTable, row: Row) -> None:
+        entry, out = source.entry, self._stream.out
+        with suppress(InvalidInput):  # a row with a bad id was never a vertex
+            if entry.on_delete == "remove_vertex":
+                out.set_features(row[entry.id], None, entry.type)
+            else:
+                out.remove_vertex(row[entry.id], entry.type)
+        self._hold(offset, {})
 
     def _losses(
         self, net: NetRows, nets: list[NetRows], transaction: Transaction
@@ -228,9 +249,8 @@ class SlotFollower:
             others = other_rows(
                 database, transaction, self.survey, sources, loser, ids, self._lookahead
             )
-        if loser.entry.on_delete == "remove_vertex":
-            removed = {SurveyedVertex(loser.type, each) for each in ids if each not in others}
-            self.orphans.look_up(transaction, removed, self._lookahead)
+        if ids and self._shape.foreign_keys:  # or the next look would miss that it dropped one
+            await_visibility(self._catalogue.database, transaction.xid)
         for vertex, row in lost.items():
             if vertex in others:
                 yield others[vertex][0], None, others[vertex][1]
@@ -375,7 +395,6 @@ class SlotFollower:
         old: Row | None,
         new: Row | None,
     ) -> Steps:
-        self._mapped = table, offset
         steps, problem = self._held_rows.change(mapper, old, new, self._stream.out)
         if problem:
             self._reject(offset, table, problem, table.as_record(old, new))
@@ -387,9 +406,5 @@ class SlotFollower:
             self._stream.memo = self._memo = replace(self._memo, held=self._held.total)
 
     def _reject(self, offset: Offset, table: MappedTable, reason: str, record: bytes) -> None:
-        source, where = _place_of(table, offset)
-        self._stream.reject(where, reason, record, source)
-
-
-def _place_of(table: MappedTable, offset: Offset) -> Place:
-    return table.name, f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"
+        where = f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"
+        self._stream.reject(where, reason, record, table.name)

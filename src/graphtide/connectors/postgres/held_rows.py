@@ -1,7 +1,7 @@
-"""Valid rows whose edges were held back, so that their next changes take no other row's. No I/O.
+"""Valid rows whose edges earlier releases held back. Their changes take no other row's. No I/O.
 
-Any other bad row is as bad when it is deleted, and needs no record. But a time that is too far
-ahead becomes allowed, and an *orphan*, whose edge went with a vertex, was always valid.
+Those set a row aside if its time was over a day ahead, and let an *orphan* outlive the vertex that
+its edge went with. No new row is held now, but under a limit on times that an old bookmark has.
 
 Rows with equal edges need not be told apart: whichever changes first stands for the held one.
 But an orphan's edge must stay removed, and no migration may hide an orphan. So orphans are counted
@@ -99,15 +99,6 @@ class HeldRows:
                     steps[edge_of(part, new)] += 1
         return dict(steps), reason_for(problems[::-1])
 
-    def removal(self, rows: Counter[HeldEdge]) -> Steps:
-        """Of a vertex, given the edges of all the rows that it leaves. Now they are all orphans."""
-        steps: Steps = {}
-        for edge, count in rows.items():
-            others = edge, *self._listings.twins.get(edge, ())
-            steps |= {each: -self._counts[each] for each in others if each in self._counts}
-            steps[edge.orphans()] = max(0, count) - self._counts[edge.orphans()]
-        return steps
-
     def truncation(self, tables: tuple[MappedTable, ...]) -> Steps:
         oids = {table.oid for table in tables}
         return {edge: -count for edge, count in self._counts.items() if edge.table in oids}
@@ -123,7 +114,7 @@ class HeldRows:
     def _release(
         self, part: MappedTable, old: Row, taken: list[HeldEdge], steps: Counter[HeldEdge]
     ) -> bool:
-        """Whether it stands for a row that was too far ahead. A `removal` unlists such orphans."""
+        """Whether it stands for a row that was too far ahead."""
         if not self._listings.plain or (edge := edge_of(part, old)).orphans() in taken:
             return False
         steps.subtract(held := self._listed([edge]))
@@ -167,7 +158,9 @@ def _twin_listings(part: MappedTable, row: Row) -> list[HeldEdge]:
 
     Nulls are left out, so that a new column without a default changes nothing.
     """
-    cells = {name: row[name] for name in sorted(row) if row[name] is not None}
+    cells = {
+        name: row[name] for name in sorted(row.keys() - part.generated) if row[name] is not None
+    }
     identities: list[object] = [cells]
     if part.primary_key and all(name in cells for name in part.primary_key):
         identities.append([(name, cells[name]) for name in part.primary_key])

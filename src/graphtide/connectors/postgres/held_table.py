@@ -5,19 +5,15 @@ So the table fits a bookmark whether or not its batch was applied. The memo has 
 shows if the table has been lost.
 """
 
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
-
 from psycopg.errors import DuplicateTable, InsufficientPrivilege, InvalidSchemaName
 
-from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.connection import Database, committing_locally
 from graphtide.connectors.postgres.held_rows import HeldEdge, Listings, Steps
 from graphtide.connectors.postgres.memo import MOST_HELD, memo_of
 from graphtide.connectors.postgres.own_table import OwnTable
 from graphtide.connectors.streams import BEGINNING, Offset, SourceError, Stream
 
-_UNLISTED: Offset = (0, -1)  # of the steps for rows that an earlier release did not list
+_UNLISTED: Offset = (0, -1)  # of the steps for rows that were listed only at an upgrade
 _PURPOSE = "The rows that a Graphtide connector has set aside"
 _COLUMNS = """lsn bigint, number bigint, relation bigint, digest bytea, is_doubtful boolean,
     step bigint, PRIMARY KEY (lsn, number, relation, digest, is_doubtful)"""
@@ -63,24 +59,22 @@ class HeldTable:
         )
         return min(self._total + sum(repeated), MOST_HELD)
 
-    def begin(self, is_likely_needed: bool) -> None:
-        """For a new slot. The role may lose its right to make tables after the first copy."""
+    def drop(self) -> None:
+        """For a new slot, which lists nothing."""
         self._table.drop()
-        if is_likely_needed:
-            self._create()
 
     def load(self, stream: Stream) -> None:
         """As of where the stream goes on."""
         table, self._bookmarked = self._table, stream.bookmarked
         if table.find():
-            if not memo_of(stream).lists_all_held:  # so no bookmark has counted an earlier try
-                with self._committing():
+            if not memo_of(stream).held_state:  # so no bookmark has counted an earlier try
+                with committing_locally(self._database):
                     table.execute(_DELETE, *_UNLISTED)
             found = table.execute(_COUNTS, *stream.applied)
             self._count({HeldEdge(*edge): count for *edge, count in found})
             for lsn, number, *edge, step in table.execute(_LATER, *stream.applied):
                 self._later.setdefault((lsn, number), {})[HeldEdge(*edge)] = step
-            with self._committing():
+            with committing_locally(self._database):
                 table.execute(_FORGET_SETTLED, *stream.applied, *stream.applied)
         if self.total_at_bookmark != memo_of(stream).held:
             raise SourceError(
@@ -97,45 +91,26 @@ class HeldTable:
             steps = saved
         elif steps != saved:
             if saved:  # an earlier connection took a row of nulls for a key
-                with self._committing():
+                with committing_locally(self._database):
                     self._table.execute(_DELETE, *offset)
             self._unsaved += ((*offset, *edge, step) for edge, step in steps.items())
         self._count(steps)
 
-    def complete(self, held: Counter[HeldEdge]) -> None:
-        """After `load`, list those that it lacks of the edges that were held at the bookmark."""
-        listed = self.listings.counts.copy()
-        for offset, steps in self._later.items():
-            if offset < self._bookmarked:
-                listed.update(steps)
-        lacking = held - listed
-        self._unsaved += ((*_UNLISTED, *edge, step) for edge, step in lacking.items())
-        self._count(lacking)
-        self.save()
+    def is_bookmarked(self, offset: Offset) -> bool:
+        """Whether a change that is read again has steps which a bookmark has counted."""
+        return offset < self._bookmarked and offset in self._later
 
     def save(self) -> None:
         if self._unsaved:
-            with self._committing():
-                self.insert()
-
-    def insert(self) -> None:
-        """As `save`, within the caller's transaction."""
-        if self._unsaved:
-            if not self._table.find():
-                self._create()
-            self._table.execute(_INSERT, *map(list, zip(*self._unsaved, strict=True)))
+            with committing_locally(self._database):
+                if not self._table.find():
+                    self._create()
+                self._table.execute(_INSERT, *map(list, zip(*self._unsaved, strict=True)))
             self._unsaved.clear()
 
     def _count(self, steps: Steps) -> None:
         self._total += sum(steps.values())
         self.listings.add(steps)
-
-    @contextmanager
-    def _committing(self) -> Iterator[None]:
-        """It must not wait for a synchronous standby, which may be this connector."""
-        with self._database.transaction():
-            self._database.execute("SET LOCAL synchronous_commit = local")
-            yield
 
     def _create(self) -> None:
         try:

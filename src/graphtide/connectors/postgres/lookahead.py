@@ -25,14 +25,10 @@ class Lookahead:
     def __init__(self, database: Database, slot: Slot, decoder: Decoder) -> None:
         self._database, self._slot, self._decoder = database, slot, decoder
 
-    def arrived(self) -> Iterator[Change]:
-        """The next changes, as far as they need no waiting for."""
-        return (change for _, change in self._read(0) if change)
-
-    def changes_before(self, end_lsn: int) -> list[Change] | None:
+    def _changes_before(self, end_lsn: int) -> list[Change] | None:
         """All that were committed before it, or else None."""
         changes = list[Change]()
-        for lsn, change in self._read(_MOST_WAIT_S):
+        for lsn, change in self._read():
             if lsn >= end_lsn:
                 return changes
             if change:
@@ -41,13 +37,13 @@ class Lookahead:
 
     def are_unchanged(self, columns: Columns, ids: set[bytes]) -> bool:
         """Whether it is certain of the rows with such an id in such a column, until now."""
-        changes = self.changes_before(current_snapshot(self._database).lsn)
+        changes = self._changes_before(current_snapshot(self._database).lsn)
         return changes is not None and not any(_touches(each, columns, ids) for each in changes)
 
-    def _read(self, timeout_s: float) -> Iterator[tuple[int, Change | None]]:
+    def _read(self) -> Iterator[tuple[int, Change | None]]:
         """Each after an LSN before which all commits have been given."""
         ahead = self._decoder.fork()
-        for message in islice(self._slot.preview(timeout_s), _MOST_MESSAGES):
+        for message in islice(self._slot.preview(_MOST_WAIT_S), _MOST_MESSAGES):
             if message[0] == KEEPALIVE:
                 yield int.from_bytes(message[1:9]), None
             elif message[0] == DATA:

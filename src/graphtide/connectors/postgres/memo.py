@@ -9,6 +9,7 @@ from graphtide.connectors.postgres.sums import NO_ROWS, Sums
 from graphtide.connectors.streams import Stream
 
 MOST_HELD = 127  # that a memo counts, in one byte
+ALL_HELD = 2  # every row that was set aside as too far ahead is listed, or the user has said so
 
 
 class Compared(IntEnum):
@@ -34,7 +35,7 @@ class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     xid: int = 0  # of the last that queries could not see yet, or else of that one
     compared: Compared = Compared.PASSED
     held: int = 0  # the total of `HeldTable`
-    lists_all_held: bool = False  # whether that has the rows which earlier releases set aside
+    held_state: bool | int = False  # `ALL_HELD`, or whether 0.8.0 or 0.9.0 has looked for more
 
 
 def memo_of(stream: Stream) -> SlotMemo:

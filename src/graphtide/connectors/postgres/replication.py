@@ -23,16 +23,19 @@ from graphtide.connectors.postgres.comparison import (
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
 from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollower
+from graphtide.connectors.postgres.held_rows import may_hold_rows
 from graphtide.connectors.postgres.held_table import HeldTable
-from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
+from graphtide.connectors.postgres.memo import ALL_HELD, memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
+from graphtide.connectors.postgres.publication import Publication
 from graphtide.connectors.postgres.slot import DATA, DATA_HEADER_BYTES, KEEPALIVE, Slot
 from graphtide.connectors.postgres.soft_deletes import check_published, require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
 from graphtide.connectors.postgres.tables import MappedTable, find_tables
-from graphtide.connectors.postgres.unlisted_rows import edges_ahead
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
+from graphtide.log.registry import Registry
+from graphtide.metadata.description import read_description
 from graphtide.protocol.errors import InvalidInput
 
 POLL_S = 0.05
@@ -47,14 +50,16 @@ class PostgresSource:
     lag_unit = "bytes"
 
     def __init__(self, mapping: Mapping, destination: Destination) -> None:
-        if mapping.settings.keys() - {"accept_difference"} != {"url", "slot"}:
+        if mapping.settings.keys() - {"accept_difference", "accept_old_slot"} != {"url", "slot"}:
             raise InvalidInput(
-                "[postgres] needs a url and a slot. It may have beside and accept_difference too"
+                "[postgres] needs a url and a slot. It may have beside, accept_difference and "
+                "accept_old_slot too"
             )
         self._settings, self._slot = read_url(mapping.settings["url"]), mapping.settings["slot"]
         if not re.fullmatch(r"[a-z_][a-z0-9_]{0,57}", self._slot):
             raise InvalidInput("a slot's name is up to 58 small letters, digits and underscores")
         self._accepted = mapping.settings.get("accept_difference")
+        self._is_old_slot_accepted = mapping.settings.get("accept_old_slot") == self._slot
         self._sources, self._beside = mapping.sources, mapping.beside
         self._destination = destination
         self._has_connected = False
@@ -102,17 +107,24 @@ class PostgresSource:
         slot = Slot(self._slot, database, replication)
         if not self._take_turn(slot):
             return
+        publication = Publication(database, self._slot)  # first, since anything else may stop it
+        publication.cure()
+        if not self._has_streamed:
+            publication.protect()
         tables = find_tables(database, self._sources)
         for table in tables:
             require_sent_markers(table)
-        catalogue = TableCatalogue(database, self._slot, tables)
+        catalogue = TableCatalogue(database, self._slot, tables, self._destination.schema)
+        shape = catalogue.shape()
+        publication.require_publishable(list(shape.parts))
         # Later it only warns: a new partition is rarely given its identity in the same breath.
-        if (lack := catalogue.shape().lack_of_old_rows()) and not self._has_streamed:
-            raise SourceError(lack)
+        if not self._has_streamed:
+            catalogue.require_old_rows(shape)
         [(system, _, log_end, name)] = replication.execute("IDENTIFY_SYSTEM")
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
             FirstCopy(catalogue, slot, stream, self._destination, self._beside).complete()
             require_same_history(slot, tables, stream, lsn_number(log_end))
+            slot.enable_failover()
             splits = split_transactions(stream)  # before a comparison renews the memo's shape
             follower = self._check_shape(catalogue, slot, stream)
             follower.redo_if_keys_differ(splits)
@@ -120,10 +132,9 @@ class PostgresSource:
             if self._survey_lsn >= stream.applied[0]:
                 sources, first_lsn = follower.vertex_tables.values(), stream.applied[0]
                 follower.survey = take_survey(catalogue, sources, slot, first_lsn, self._survey_lsn)
-                follower.orphans.survey(slot, follower.survey)
             slot.start(stream.applied[0])
             self._has_streamed = True
-            self._receive(slot, follower, stream)
+            self._receive(slot, publication, follower, stream)
 
     def _take_turn(self, slot: Slot) -> bool:
         is_free = slot.take_turn()
@@ -157,9 +168,7 @@ class PostgresSource:
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
         (held := HeldTable(catalogue.database, self._slot)).load(stream)
-        if not memo_of(stream).lists_all_held:
-            held.complete(edges_ahead(catalogue, slot, stream, self._destination))
-            remember(stream, held=held.total_at_bookmark, lists_all_held=True)
+        self._require_all_held(catalogue.tables, stream)
         causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
         if memo_of(stream).compared and not causes:
             causes = ["there was a migration"]
@@ -171,6 +180,26 @@ class PostgresSource:
         self._doubt, self._unequal_lanes = "", {}
         return SlotFollower(catalogue, stream, held, found.shape, found.snapshot, slot)
 
+    def _require_all_held(self, tables: list[MappedTable], stream: Stream) -> None:
+        """Nothing that a slot keeps shows whether it began before such rows were listed."""
+        if memo_of(stream).held_state == ALL_HELD:
+            return
+        is_in_doubt = any(map(may_hold_rows, tables)) and not self._is_old_slot_accepted
+        if is_in_doubt and self._had_real_clock():
+            raise SourceError(
+                f"an earlier release began the slot {self._slot}. If 0.6.0 or earlier followed it, "
+                'and wrote dead letters that say "over a day ahead of the clock", deleting one of '
+                "those rows could remove another row's edge: follow a new slot into an empty "
+                f'cluster. Otherwise put accept_old_slot = "{self._slot}" in [postgres]'
+            )
+        remember(stream, held_state=ALL_HELD)
+
+    def _had_real_clock(self) -> bool:
+        """A manual one refuses no time, but a cluster that is restored may get another clock."""
+        reading = read_description(Registry(self._destination.sender.log))
+        description = self._destination.submit(reading).result()
+        return description.clock == "real" or description.is_loaded
+
     def _answer(
         self, follower: SlotFollower, catalogue: TableCatalogue, slot: Slot, stream: Stream
     ) -> None:
@@ -181,12 +210,15 @@ class PostgresSource:
             follower.summed_lsn = found.snapshot.lsn
         follower.asked_lsn, follower.unequal_lanes = self._asked_lsn, self._unequal_lanes
 
-    def _receive(self, slot: Slot, follower: SlotFollower, stream: Stream) -> None:
+    def _receive(
+        self, slot: Slot, publication: Publication, follower: SlotFollower, stream: Stream
+    ) -> None:
         confirm_due_s = 0.0
         most_messages = 4 * self._destination.sender.batch_rows  # a row may take three
         while True:
             if time.monotonic() >= confirm_due_s:  # first, as a connection may be short-lived
                 confirm_due_s = time.monotonic() + CONFIRM_S
+                publication.cure()
                 follower.check_shape()  # a commit can be sent a moment before it can be seen
                 slot.confirm(stream.applied[0])
             for message in slot.receive(most_messages, POLL_S):

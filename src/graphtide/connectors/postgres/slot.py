@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Iterator
 
 import psycopg
-from psycopg import pq, sql
+from psycopg import pq
 from psycopg.errors import error_from_result
 
 from graphtide.connectors.postgres.connection import Database
@@ -22,6 +22,7 @@ DATA_HEADER_BYTES = 25
 
 _STATUS = struct.Struct(">cQQQQ?")  # received, saved and applied LSNs, time, whether to answer
 _POSTGRES_EPOCH_S = 946_684_800
+_HAS_FAILOVER = 170_000  # the first version whose standbys can keep a copy of a slot
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class Slot:
         self._replication = replication
         self._lock = checksum(name.encode())
         self._previewed = deque[bytes]()
+        self._can_fail_over = database.info.server_version >= _HAS_FAILOVER
 
     def take_turn(self) -> bool:
         """False while another process prepares to receive, under this lock, or receives."""
@@ -69,11 +71,16 @@ class Slot:
 
     def create(self) -> tuple[int, str]:
         """Returns its first LSN, and the name of a snapshot of all that was committed before."""
-        create = sql.SQL("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput EXPORT_SNAPSHOT")
-        [(_, start, snapshot, _)] = self._replication.execute(
-            create.format(sql.Identifier(self.name))
-        )
+        options = "(SNAPSHOT 'export', FAILOVER)" if self._can_fail_over else "EXPORT_SNAPSHOT"
+        create = f'CREATE_REPLICATION_SLOT "{self.name}" LOGICAL pgoutput {options}'
+        [(_, start, snapshot, _)] = self._replication.execute(create)
         return lsn_number(start), snapshot
+
+    def enable_failover(self) -> None:
+        """For one that an earlier release made, or an earlier version of PostgreSQL."""
+        query = "SELECT FROM pg_replication_slots WHERE slot_name = %s AND NOT failover"
+        if self._can_fail_over and self._database.execute(query, [self.name]).rowcount:
+            self._replication.execute(f'ALTER_REPLICATION_SLOT "{self.name}" (FAILOVER)')
 
     def drop(self) -> None:
         """One of that name in another database is not ours."""

@@ -29,6 +29,10 @@ class TransactionSnapshot(NamedTuple):
         """Of a transaction that commits."""
         return is_older(xid, self.next_xid) and xid not in self.running
 
+    def began_since(self, xid: int, oldest: int | None) -> bool:
+        """Unlike `is_older`, this is right for an id from long ago too."""
+        return oldest is None or (xid - oldest) % _XIDS <= (self.next_xid - oldest) % _XIDS
+
 
 def is_older(xid: int, other: int) -> bool:
     """Ids of transactions go round in a circle."""

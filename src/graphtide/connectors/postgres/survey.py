@@ -23,7 +23,6 @@ from graphtide.connectors.rows import Row
 from graphtide.protocol.errors import Error
 
 MOST_VERTICES = 100_000  # beyond those that are needed at once
-_LAST_ROW = "only the slot can tell whether a vertex has lost its last row"
 
 FoundRow = tuple[VertexTable, Row]
 
@@ -41,12 +40,11 @@ class Survey(NamedTuple):
     rows_left: dict[
         tuple[int, SurveyedVertex], FoundRow
     ]  # by transaction, for vertices that it changed
-    vertices: Collection[SurveyedVertex] = ()  # that lose a row in those transactions
 
 
 class SurveyNeeded(Error):
-    def __init__(self, commit_lsn: int, reason: str = _LAST_ROW) -> None:
-        super().__init__(reason)
+    def __init__(self, commit_lsn: int) -> None:
+        super().__init__("only the slot can tell whether a vertex has lost its last row")
         self.commit_lsn = commit_lsn
 
 
@@ -71,10 +69,10 @@ def take_survey(
         for vertex, history in histories.items()
         for xid, row in _rows_left(rows[vertex], history, snapshot).items()
     }
-    return Survey(end_lsn, rows_left, vertices)
+    return Survey(end_lsn, rows_left)
 
 
-def losers_in(change: Change, sources: Collection[VertexTable]) -> set[SurveyedVertex]:
+def _losers_in(change: Change, sources: Collection[VertexTable]) -> set[SurveyedVertex]:
     """The vertices that lose a row."""
     steps = {(vertex, found[0], step) for vertex, found, step in _steps(change, sources)}
     return {vertex for vertex, at, _ in steps if (vertex, at, 1) not in steps}
@@ -93,7 +91,7 @@ def _losers(
         lsn = change.transaction.commit_lsn
         if lsn >= first_lsn and (lsn < end_lsn or len(vertices) < MOST_VERTICES):
             end_lsn = max(end_lsn, lsn + 1)
-            vertices |= losers_in(change, sources)
+            vertices |= _losers_in(change, sources)
     return end_lsn, vertices
 
 

@@ -1,4 +1,4 @@
-"""The mapped tables: finding them, publishing them and reading their rows."""
+"""The mapped tables: finding them and reading their rows."""
 
 import re
 from array import array
@@ -55,7 +55,7 @@ class MappedTable:
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
-    generated: frozenset[str]  # but for these, which are not sent
+    generated: frozenset[str]  # but for these, which only some publications send
     bits: dict[str, int]  # for each column of integers, the most that one has
     lane: int = 0  # of the sums, for its rows
     is_partitioned: bool = False
@@ -84,7 +84,7 @@ class MappedTable:
 
     def as_record(self, old: Row | None, new: Row | None, key: Collection[str] = ()) -> bytes:
         """For the dead-letter file. A column that has since been renamed may be a mapped one."""
-        hidden = self.unmapped.difference(key)
+        hidden = (self.unmapped | self.generated).difference(key)
 
         def shown(row: Row) -> Row:
             cells = ((name, cell) for name, cell in row.items() if name not in hidden)
@@ -115,7 +115,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
         if missing := [column for column in mapper.columns if column not in columns]:
             raise SourceError(
-                f"{name} has no column {missing[0]}, or it is generated, and so not sent"
+                f"{name} has no column {missing[0]}, or it is generated, and so cannot be mapped"
             )
         rows = sql.SQL("{}" if is_partitioned else "ONLY {}")
         unmapped = frozenset(columns) - set(mapper.columns)
@@ -133,16 +133,6 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
     return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
-
-
-def publish(database: Database, publication: str, tables: list[MappedTable]) -> None:
-    """Unless the tables' owner has done so."""
-    if not database.execute(
-        "SELECT FROM pg_publication WHERE pubname = %s", [publication]
-    ).rowcount:
-        command = sql.SQL("CREATE PUBLICATION {} FOR TABLE {} WITH (publish_via_partition_root)")
-        listed = sql.SQL(", ").join(table.rows for table in tables)
-        database.execute(command.format(sql.Identifier(publication), listed))
 
 
 def unpublished_columns(
