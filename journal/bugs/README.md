@@ -11,10 +11,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Two names in a comment passed for prose, and edges were reversed](two_names_in_a_comment_pass_for_prose.md).
 - [A table that is sorted outside pandas gives features to other vertices](sorted_table_gives_features_to_other_vertices.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
-- [An orphan that moved to another partition got its edge back (open)](postgres_orphan_that_changes_partition_gets_its_edge_back.md).
 - [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
-- [A row that an earlier release set aside was taken for added (partly open)](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
-- [A row that outlived its vertex was mistaken for another (partly open)](postgres_orphan_is_mistaken_for_an_equal_row.md).
 - [A plain topic misses an unused date in another language (open)](kafka_plain_topic_misses_a_date_in_another_language.md).
 - [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
 - [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
@@ -30,9 +27,9 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
 - [Additions are refused early while the only replica's worker is away (fixed in part)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [Debezium's edges stopped though nothing was lost (partly open)](debezium_stops_though_nothing_is_lost.md).
+- [The connector's publication made the application's UPDATEs fail (fixed, but for later migrations without the event trigger)](postgres_publication_blocks_the_applications_updates.md).
 - [A harmless update without its old row stops the connector (open)](postgres_stops_at_a_harmless_update_without_its_old_row.md).
 - [The lone tombstone of a real key with a 0 stops Debezium's connector (open)](debezium_lone_tombstone_of_a_real_key_0_stops_it.md).
-- [Roles with few rights stopped the PostgreSQL connector](postgres_roles_of_040_stop_it.md).
 - [After a failover, reads waited for a copy that was resting (fixed in part)](known_k36_losing_one_copy_fails_reads.md).
 - [One overloaded worker gets reads of its relay's whole stretch refused (open)](busy_worker_gets_its_relays_stretch_refused.md).
 - [One caller's `assuming` starved the other callers of its gateway](assuming_starves_other_callers_of_a_gateway.md).
@@ -58,6 +55,11 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `61a93650`
 
+- [An orphan that moved to another partition got its edge back](postgres_orphan_that_changes_partition_gets_its_edge_back.md).
+- [A row that an earlier release set aside was taken for added](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
+- [A row that outlived its vertex was mistaken for another](postgres_orphan_is_mistaken_for_an_equal_row.md).
+- [Roles with few rights stopped the PostgreSQL connector](postgres_roles_of_040_stop_it.md).
+- [A clean failover of PostgreSQL lost the slot](postgres_slot_is_lost_in_a_failover.md).
 - [New weights were served on a row of the old embedding table](known_k06_new_weights_meet_old_rows.md).
 - [A rollout of old files undoes a category beside x](rollout_of_old_files_undoes_a_category_beside_x.md).
 - [A rollout undoes a category if no two vertices share one](rollout_undoes_a_category_if_one_training_has_no_shared_row.md).
