@@ -5,6 +5,7 @@ import socket
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
+from tempfile import NamedTemporaryFile
 
 import pytest
 import uvloop
@@ -16,7 +17,6 @@ from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.process import Process
 from graphtide.gateway.read_room import Budgets
 from graphtide.gateway.requests import Deadline
-from graphtide.protocol import tls
 from graphtide.protocol.certificates import host_identity, new_admin_token
 from tests.client.fakes import until
 from tests.gateway.test_connection import TOKEN, request
@@ -49,8 +49,9 @@ def dates_s(monkeypatch: pytest.MonkeyPatch) -> list[float]:
 @asynccontextmanager
 async def gateway(has_tls: bool = False) -> AsyncIterator[tuple[Process, socket.socket]]:
     """One that has no cluster, and a listener for it."""
-    with tls.in_memory(host_identity(new_admin_token(True), "127.0.0.1")) as identity:
-        files = Certificate(*[f"/dev/fd/{identity}"] * 2) if has_tls else None
+    with NamedTemporaryFile(buffering=0) as identity:
+        identity.write(host_identity(new_admin_token(True), "127.0.0.1"))
+        files = Certificate(identity.name, identity.name) if has_tls else None
         config = GatewayConfig(
             node="a", log_urls=[], token=TOKEN, host="", port=0, certificate=files
         )

@@ -6,7 +6,7 @@ DEFAULT_PORT = 7480
 
 
 class Certificate(msgspec.Struct, frozen=True):
-    """The absolute paths of PEM files, which may be one. A gateway reads them as it starts."""
+    """The absolute paths of PEM files, which may be one. They are read again when changed."""
 
     chain_file: str
     key_file: str

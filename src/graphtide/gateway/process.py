@@ -17,6 +17,7 @@ from graphtide.gateway.backend import Backend
 from graphtide.gateway.channel import Hold, Offers, answering, ask
 from graphtide.gateway.config import GatewayConfig
 from graphtide.gateway.connection import Connection
+from graphtide.gateway.https import RenewableContext
 from graphtide.gateway.metrics import Activity
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.requests import Admission
@@ -47,6 +48,10 @@ class Process:
         self._front, self._handover = front, handover
         self._backend = Backend(Access(config.log_urls, config.token), front, positions)
         self._server = _Server(self._settings(config))
+        oldest = (
+            ssl.TLSVersion.TLSv1_3 if tls.is_encrypted(config.token) else ssl.TLSVersion.TLSv1_2
+        )
+        self._https = RenewableContext(config.certificate, oldest) if config.certificate else None
         self._arrivals = Arrivals()
         self._serving: dict[int, asyncio.Future[list[None]]] = {}
         self._has_stopped = asyncio.Event()
@@ -73,7 +78,7 @@ class Process:
 
     async def serve(self, number: int, accepted: socket.socket) -> None:
         """Until the connection is lost, and closed. The front knows it by its number."""
-        loop, context = asyncio.get_running_loop(), self._server.config.ssl
+        loop, context = asyncio.get_running_loop(), self._https.current() if self._https else None
         state = {"admission": Admission(partial(ask, self._front, "admit", number))}
         connection = Connection(self._server, self._arrivals, state)
         try:
@@ -102,7 +107,6 @@ class Process:
         return msgspec.to_builtins(Activity(self._backend.backlog, self._backend.durations))
 
     def _settings(self, config: GatewayConfig) -> uvicorn.Config:
-        certificate = config.certificate
         settings = uvicorn.Config(
             make_app(self._backend, self._front, config.token),
             ws="none",
@@ -112,10 +116,6 @@ class Process:
             proxy_headers=False,
             server_header=False,
             timeout_graceful_shutdown=STOP_GRACE_S,
-            ssl_certfile=certificate.chain_file if certificate else None,
-            ssl_keyfile=certificate.key_file if certificate else None,
         )
         settings.load()
-        if settings.ssl and tls.is_encrypted(config.token):
-            settings.ssl.minimum_version = ssl.TLSVersion.TLSv1_3
         return settings
