@@ -41,7 +41,7 @@ gateway:
   count: 2
   cores: 1  # that each uses, with a process for each. Request as many below
   port: 7480
-  certificateSecret: ""  # a kubernetes.io/tls Secret, for callers that check the host's name
+  certificateSecret: ""  # a kubernetes.io/tls Secret, for callers that check names; it may be renewed
   resources:
     requests: {cpu: 1, memory: 1Gi}
   nodeSelector: {}
@@ -60,3 +60,5 @@ init:
   timeoutSeconds: 1800
   resources:
     requests: {cpu: 1, memory: 1Gi}  # for a large graph, ask for as much as a worker has
+  nodeSelector: {}  # with neither of these, it goes where the first replica's workers may
+  tolerations: []

@@ -244,6 +244,42 @@ def test_the_job_runs_init_only_for_a_cluster_without_a_graph(
     assert (tmp_path / "calls").read_text().splitlines() == commands
 
 
+def pod_specs(objects: list[dict]) -> list[dict]:
+    return [each["spec"]["template"]["spec"] for each in objects if "template" in each["spec"]]
+
+
+@pytest.mark.parametrize("roles", ["log worker gateway init", "log worker gateway"])
+def test_every_pod_can_be_placed_on_tainted_machines(render: Render, roles: str) -> None:
+    place = {"nodeSelector": {"pool": "a"}, "tolerations": [{"key": "a", "operator": "Exists"}]}
+    specs = pod_specs(render(dict.fromkeys(roles.split(), place)))
+    assert [{key: spec.get(key) for key in place} for spec in specs] == [place] * 5
+
+
+def test_the_job_may_go_elsewhere_than_the_workers(render: Render) -> None:
+    values = {"worker": {"nodeSelector": {"pool": "a"}}, "init": {"nodeSelector": {"disk": "b"}}}
+    [job] = of_kind(render(values), "Job").values()
+    assert job["template"]["spec"]["nodeSelector"] == {"disk": "b"}
+
+
+def test_a_failed_job_keeps_its_pods_and_so_their_logs(render: Render) -> None:
+    [job] = of_kind(render({}), "Job").values()
+    assert job["template"]["spec"]["restartPolicy"] == "Never"
+    assert not {"ttlSecondsAfterFinished", "activeDeadlineSeconds"} & job.keys()
+
+
+def test_nothing_shares_a_log_nodes_loopback(render: Render) -> None:
+    spec = of_kind(render(EVERY_OPTION), "StatefulSet")["shop-log"]["template"]["spec"]
+    assert len(spec["containers"]) == 1
+    assert not {"hostNetwork", "initContainers"} & spec.keys()
+
+
+def test_a_renewed_secret_reaches_the_gateways_files(render: Render) -> None:
+    """The kubelet never updates a file that is mounted with `subPath`."""
+    gateway = of_kind(render(EVERY_OPTION), "Deployment")["shop-gateway"]
+    mount = {"name": "certificate", "mountPath": "/certificate", "readOnly": True}
+    assert mount in container_of(gateway)["volumeMounts"]
+
+
 def test_the_job_has_requests_and_a_volume_for_its_scratch(render: Render) -> None:
     claim = {"persistentVolumeClaim": {"claimName": "large"}}
     [job] = of_kind(render({"init": {"scratch": claim}}), "Job").values()

@@ -32,6 +32,7 @@ image: {{ required "set `image` to the one that you built from deploy/Dockerfile
 securityContext:
   allowPrivilegeEscalation: false
   capabilities: {drop: [ALL]}
+terminationMessagePolicy: FallbackToLogsOnError
 envFrom: {{ toJson .Values.envFrom }}
 env:
   - name: POD_NAME

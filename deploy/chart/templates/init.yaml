@@ -7,7 +7,12 @@ spec:
       labels: {{- $labels | nindent 8 }}
     spec:
       {{- include "graphtide.pod" . | nindent 6 }}
-      restartPolicy: OnFailure
+      {{- /* With OnFailure, Kubernetes deletes the pod and its logs once the job has failed. */}}
+      restartPolicy: Never
+      {{- $worker := mergeOverwrite (deepCopy .Values.worker) (first .Values.worker.replicas) }}
+      {{- $place := ternary $worker $init (and (empty $init.nodeSelector) (empty $init.tolerations)) }}
+      nodeSelector: {{ toJson $place.nodeSelector }}
+      tolerations: {{ toJson $place.tolerations }}
       containers:
         - name: init
           command: [tini, "--", python, -c]

@@ -36,6 +36,7 @@ spec:
             - topologyKey: {{ .Values.topologyKey }}
               labelSelector:
                 matchLabels: {{- $labels | nindent 18 }}
+      {{- /* No other container, and no hostNetwork: whatever shares its loopback can stop it. */}}
       containers:
         - name: log
           args: [node]
