@@ -119,6 +119,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [choosing-a-replica.md](choosing-a-replica.md): failing over without going backwards
 - [forking-a-client.md](forking-a-client.md): working in a forked child, and copying a caller's arrays in time
 - [a-file-for-each-kernel.md](a-file-for-each-kernel.md): a file for each compiled kernel
+- [alerts-and-renewals.md](alerts-and-renewals.md): testing alerts in a real Prometheus, and renewing a certificate
 - [a-gateway-on-many-cores.md](a-gateway-on-many-cores.md): a gateway on many cores
 - [compiling-in-parallel.md](compiling-in-parallel.md): compiling in parallel
 - [slow-acknowledgements.md](slow-acknowledgements.md): slow acknowledgements on real machines
