@@ -1,10 +1,12 @@
 """The model's counting against a graph that was really made, and the search for machines."""
 
+import re
+
 import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from graphtide import InvalidInput
+from graphtide import InvalidInput, Keep
 from graphtide.cli.main import app
 from graphtide.cluster.capacity import planning
 from graphtide.cluster.capacity.planning import MachineSize, plan
@@ -164,3 +166,23 @@ def test_a_model_with_a_third_round_is_told_and_planned_to_pass_over_the_whole_g
     machines = plan(demand, SMALL).workers
     assert f" {machines} machines" in CliRunner().invoke(app, words.split()).output
     assert machines > plan(shares(8), SMALL).workers
+
+
+def test_the_command_takes_latest_from_the_model(tmp_path):
+    def busy_cores(keep):
+        (path := tmp_path / "model").write_bytes(stand_in(128, keep=keep))
+        words = f"plan --vertices 1M --edges 200M --updates 100k --reads 100k --model {path}"
+        output = CliRunner().invoke(app, [*words.split(), "--cores", "192"]).output
+        return float(re.search(r"([\d.]+) cores busy", output)[1])
+
+    assert busy_cores(Keep(latest=20)) < busy_cores(Keep(latest=1000)) < busy_cores(None)
+
+
+def test_latest_caps_the_arcs_that_are_scanned_and_times_take_memory():
+    demand = Demand(1e6, 200e6, 100e3, 100e3, 128)
+    capped = demand._replace(has_times=True, latest=20)
+    assert work(capped, 1, 0.5).scanned_per_second <= 1e6 * 20 / 0.5
+    assert work(demand, 1, 0.5).scanned_per_second > 10 * 1e6 * 20 / 0.5
+    plain, kept = (planning.estimate(each, 1, SMALL) for each in (demand, capped))
+    assert kept.busy_cores < plain.busy_cores
+    assert kept.memory_gib - plain.memory_gib == pytest.approx(2 * 200e6 * 8 / 2**30)

@@ -53,8 +53,16 @@ def plan(
     from graphtide.model.cost import cost_of
     from graphtide.model.files import load_model
 
-    cost = cost_of(load_model(model.read_bytes())) if model else None
-    demand = Demand(vertices, edges, updates, reads, width, cost)
+    demand = Demand(vertices, edges, updates, reads, width)
+    if model:
+        loaded = load_model(model.read_bytes())
+        cost, schema = cost_of(loaded), loaded.schema
+        demand = demand._replace(model=cost, has_times=schema.has_times)
+        if cost.is_capped:
+            demand = demand._replace(latest=sum(rule.latest for rule in schema.keep))
+            typer.echo("The gain from `latest` is counted from the arcs that it leaves out.")
+        elif any(rule.latest for rule in schema.keep):
+            typer.echo("No gain from `latest` is counted, since some type of edge has no limit.")
     if copies := planning.choose_machine(demand, speed, cores, memory):
         typer.echo(
             f"Projected: {_describe(copies)}. Any one can be lost.\n"

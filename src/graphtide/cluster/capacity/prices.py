@@ -34,6 +34,7 @@ class Price(NamedTuple):
 
 # By the field of `WorkerLoad` that counts the items. Hubs' state is in the price of a vertex.
 MEMORY_BYTES = {"vertices": Price(0, 13), "arcs": Price(4.4), "mirrors": Price(45, 8.5)}
+TIME_BYTES = 8  # more for each arc, with `keep`
 # What `graphtide.dataflow.reserve` counts for them: old rows and lists, and a window's work.
 RESERVED_BYTES = {"vertices": Price(80, 8), "arcs": Price(4.4)}
 RESERVED_FOR_MIRRORS_BYTES = {"mirrors": Price(24, 4)}

@@ -4,6 +4,7 @@ Vertices of one degree are taken together. Nothing here is fitted: these are exp
 the workers' own counters can be held against.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +32,8 @@ class Demand(NamedTuple):
     reads_per_second: float  # ids
     width: int  # of a two-layer GraphSAGE, unless there is a model
     model: Cost | None = None
+    has_times: bool = False  # the model has `keep`
+    latest: float = math.inf  # the most arcs that any vertex aggregates
 
 
 class WorkerLoad(NamedTuple):
@@ -58,7 +61,8 @@ def work_by_layer(demand: Demand, workers: int, window_s: float) -> list[WorkerL
     """The first layer's has what belongs to none."""
     counts, degrees = _degree_classes(demand)
     needed, received = _mirrors_by_class(demand, workers)
-    is_hub, arcs = degrees > 1 << HUB_ORDER, counts * degrees
+    aggregated = np.minimum(degrees, demand.latest)
+    is_hub, arcs = aggregated > 1 << HUB_ORDER, counts * degrees
     # How often in a window each thing changes: an edge, and each class's row.
     of_edge = (1 - FEATURE_FRACTION) * demand.updates_per_second / demand.edges * window_s
     of_rows = 0 * counts + FEATURE_FRACTION * demand.updates_per_second / demand.vertices * window_s
@@ -71,13 +75,14 @@ def work_by_layer(demand: Demand, workers: int, window_s: float) -> list[WorkerL
         carried = np.r_[np.average(sent[1:], weights=arcs[1:]), np.full(len(arcs) - 1, sent[0])]
         hub_scans = np.minimum(1, (carried + of_edge) / _DELTAS_IN_A_SCAN)
         hub_scans = np.maximum(hub_scans, changed * bool(layer and layer.attends))
-        of_rows = of_rows + degrees * (of_edge - np.log1p(-np.minimum(carried, _NEARLY_ALL)))
+        of_senders = -np.log1p(-np.minimum(carried, _NEARLY_ALL))
+        of_rows = of_rows + degrees * of_edge + aggregated * of_senders  # a new arc always counts
         computed = -np.expm1(-of_rows) * (not is_last)
+        scanned = aggregated * np.where(is_hub, hub_scans, computed)
         works.append(
             _IDLE._replace(
                 outputs_per_second=float(counts @ computed) * each_second,
-                scanned_per_second=float(arcs @ np.where(is_hub, hub_scans, computed))
-                * each_second,
+                scanned_per_second=float(counts @ scanned) * each_second,
                 rows_per_second=float(received @ sent) / window_s,
                 ids_per_second=demand.reads_per_second / workers * is_last,
             )
