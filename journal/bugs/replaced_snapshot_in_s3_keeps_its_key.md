@@ -28,8 +28,11 @@ We did not let every listed vertex without edges leave. Worker 0 sees only a sam
 
 **Cost.** While any vertex is split, worker 0 makes one more pass over its records. An idle cluster saves one more round of snapshots.
 
-**Still open.** Only memory holds the removal until the vertex is marked as leaving, which takes a second unless others are leaving. If every replica's worker 0 restarts meanwhile from a later snapshot, the id waits its 1,024 windows.
-`test_a_removed_vertex_may_leave_after_a_restart` is expected to fail. And the replaced list's bytes stay in the log's files, as a key's do.
+**A restart forgot the removal.** Only memory held it until the vertex was marked as leaving, which waited for any others to leave. After a restart from a later snapshot, the id waited its 1,024 windows.
+Now worker 0 marks it before any snapshot of its own counts, so either the registry has the removal or a replay shows it. It joins those that are leaving, whose wait begins again.
+Holding the snapshot back would deadlock, since they wait for snapshots. Noting the removal in the snapshot would put the id there. The test is `test_a_split_vertexs_removal_is_stored_before_a_snapshot_counts`.
+
+**Still open.** The replaced list's bytes stay in the log's files, as a key's do.
 
 ## Still open: the key's bytes in the log's files
 

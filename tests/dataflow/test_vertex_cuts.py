@@ -135,15 +135,15 @@ def test_a_removed_vertex_may_leave_at_once(workers, tuning):
     assert judge.unwanted.tolist() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no snapshot names what was removed")
-def test_a_removed_vertex_may_leave_after_a_restart():
+def test_a_removal_is_remembered_while_the_vertex_is_listed_and_has_no_edges():
     replica = Replica(MODEL, 2, 0)
-    split(replica, [0])
-    write(replica, Op.REMOVE_VERTEX, 0, 0)
-    replica.replace(0, replica.workers[0].image())
-    replica.run_until_quiet()
+    judge = replica.workers[0].vertex_cuts
+    split(replica, [0, 1, 2])
+    write(replica, Op.REMOVE_VERTEX, [0, 1, 7], 0)
     write(replica, Op.REMOVE_EDGE, 2**62, 2**62)
-    assert replica.workers[0].vertex_cuts.unwanted.tolist() == [0]
+    assert judge.removed.tolist() == [0, 1]
+    write(replica, Op.ADD_EDGE, IDS[3:], 1)
+    assert judge.removed.tolist() == [0]
 
 
 @pytest.mark.parametrize("is_leaving", [False, True])

@@ -40,7 +40,7 @@ _MOST_LEAVING = 1024
 
 
 class VertexCuts:
-    """`wanted`, `unwanted`, `known` and `learn` are for any thread; the rest is the dataflow's."""
+    """`learn`, `known` and the public arrays are for any thread; the rest is the dataflow's."""
 
     def __init__(self, grid: Grid, graph: Partition, giant_length: int, quiet_windows: int) -> None:
         self.wanted: Int64s = np.zeros(0, np.int64)  # the ids that ought to be listed, and to stay
@@ -49,7 +49,7 @@ class VertexCuts:
         self._giant_length, self._quiet_windows = giant_length, quiet_windows
         self._heard = self._applied = self._announced = SplitList()
         self._judged, self._quiet_for = graph.split_ranks, self.wanted  # windows, by rank there
-        self._removed = self.wanted  # listed ids, since the list was last judged
+        self.removed: Int64s = self.wanted  # listed ids that were, and have no edges again
 
     def learn(self, packed: Int64s) -> None:
         """The whole list is now this, or was once."""
@@ -95,7 +95,7 @@ class VertexCuts:
         if self._is_judge:
             ids = records[ops_of(records) == Op.REMOVE_VERTEX, VERTEX]
             listed = ids[self._graph.split_ranks.ranks(ids) != UNLISTED]
-            self._removed = distinct(np.append(self._removed, listed))
+            self.removed = distinct(np.append(self.removed, listed))
 
     @property
     def _is_judge(self) -> bool:
@@ -104,7 +104,9 @@ class VertexCuts:
     def survey(self, changes: Changes) -> None:
         """After a window: look at the hubs that it changed, at how much, and at their sizes."""
         graph, arcs, busy = self._graph, changes.into_hubs, self._giant_length // _BUSY_DIVISOR
-        judges = self._is_judge and (arcs is not None or len(self._removed) > 0)
+        if not self._is_judge:
+            self.removed = self.removed[:0].copy()
+        judges = self._is_judge and (arcs is not None or len(self.removed) > 0)
         if graph.workers == 1 and not judges:
             return
         changed = np.sort(arcs.vertices) if arcs else graph.leaving[:0]  # a slot for each arc
@@ -126,8 +128,9 @@ class VertexCuts:
         quiet_for = np.append(self._quiet_for, 0).take(self._judged.ranks(ids), mode="clip")
         self._judged = graph.split_ranks
         self._quiet_for = (quiet_for + 1) * (changed * graph.workers <= busy // _QUIET_DIVISOR)
-        is_gone = are_among(ids, self._removed) & (lengths == 0)
-        self._quiet_for[is_gone], changed[is_gone], self._removed = self._quiet_windows, 0, ids[:0]
+        is_gone = are_among(ids, self.removed) & (lengths == 0)
+        self._quiet_for[is_gone], changed[is_gone] = self._quiet_windows, 0
+        self.removed = ids[is_gone]
         small = min(self._giant_length // _SMALL_DIVISOR, _MOST_EDGES_GATHERED)
         may_leave = (self._quiet_for >= self._quiet_windows) & (lengths * graph.workers <= small)
         fits = lengths[may_leave].cumsum() <= _MOST_EDGES_GATHERED

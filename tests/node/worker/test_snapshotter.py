@@ -4,9 +4,13 @@ import asyncio
 from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 
 from graphtide.graph.partition import Partition
+from graphtide.graph.vertex_cut import SplitList
+from graphtide.log.registry import Entry
+from graphtide.metadata.split_list import as_split_list
 from graphtide.metadata.topology import Layout
 from graphtide.node.worker import snapshots as module
 from graphtide.node.worker.config import Assignment
@@ -26,6 +30,17 @@ def snapshotter(snapshots):
     schedule = Schedule(Pace(180, least_bytes_per_s=3e6), Assignment(0, 0), 1, now_s=0)
     copies, audits = CopyWatch(Mock(), snapshots, 0), Mock(objection=lambda: None)
     return Snapshotter(driver, Mock(), snapshots, schedule, copies, float, audits)
+
+
+@pytest.mark.parametrize("leaving", [[], [7]], ids=["alone", "while another is leaving"])
+def test_a_split_vertexs_removal_is_stored_before_a_snapshot_counts(snapshotter, leaving):
+    listed = SplitList(np.array([5, 6, 7])).with_leaving(np.array(leaving, np.int64))
+    registry = snapshotter._registry = AsyncMock()
+    registry.get.return_value = Entry(listed.pack().tobytes(), 1)
+    snapshotter._driver.worker.vertex_cuts.removed = np.array([5])
+    assert asyncio.run(snapshotter._may_commit(Mock(summary=Mock(partial=np.zeros(0, np.int64)))))
+    _, stored, _ = registry.compare_and_set.call_args.args
+    assert as_split_list(Entry(stored, 2)).leaving.tolist() == [5, *leaving]
 
 
 def test_a_new_sizes_first_snapshot_is_left_to_whoever_has_begun_it(

@@ -25,12 +25,12 @@ from typing import NamedTuple, Self
 from graphtide.graph.image import has_all_for
 from graphtide.graph.snapshots import most_queued_bytes, queue_bytes, snapshot_bytes
 from graphtide.log.registry import Registry
-from graphtide.metadata.split_list import read_split_list
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.outflow import Outflow
+from graphtide.node.worker.vertex_cuts import store_removals
 from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Blob, StorageError
@@ -273,7 +273,8 @@ class Snapshotter:
             logger.warning("no snapshot this time, since %s", objection)
             return False
         # Read only now: `take_off_leaving` counts on that.
-        if not has_all_for(outflow.summary, await read_split_list(self._registry)):
+        listed = await store_removals(self._registry, self._driver.worker.vertex_cuts)
+        if not has_all_for(outflow.summary, listed):
             logger.info("no snapshot this time: it lacks the edges of a vertex that is leaving")
             return False
         return True

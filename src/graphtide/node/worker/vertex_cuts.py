@@ -5,6 +5,8 @@ import logging
 from functools import partial
 from typing import NoReturn
 
+import numpy as np
+
 from graphtide.dataflow.vertex_cuts import VertexCuts
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log.messages import Mark
@@ -72,6 +74,17 @@ async def take_off_leaving(registry: Registry, seen: SplitList) -> None:
             return
     await change_split_list(
         registry, lambda listed: listed.without_leaving() if listed.edits == seen.edits else listed
+    )
+
+
+async def store_removals(registry: Registry, vertex_cuts: VertexCuts) -> SplitList:
+    """Mark the listed vertices that were removed as leaving, and return the current list.
+
+    It must come before a snapshot counts, since no replay from that would show their removal.
+    """
+    removed = vertex_cuts.removed
+    return await change_split_list(
+        registry, lambda listed: listed.with_leaving(np.append(listed.leaving, removed))
     )
 
 
