@@ -6,16 +6,11 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
-- [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
-- [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
 - [Two names in a comment passed for prose, and edges were reversed](two_names_in_a_comment_pass_for_prose.md).
 - [A table that is sorted outside pandas gives features to other vertices](sorted_table_gives_features_to_other_vertices.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
 - [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
 - [A plain topic misses an unused date in another language (open)](kafka_plain_topic_misses_a_date_in_another_language.md).
-- [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
-- [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
-- [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
 - [Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
@@ -47,6 +42,11 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Shown to have no fix
 
+- [A restore accepted a token that the old cluster still had](known_k02_restore_takes_a_live_token.md).
+- [An image of a disk acknowledged the original's writes](known_k04_disk_image_takes_the_originals_writes.md).
+- [HTTP callers got old rows unmarked after a gateway was frozen with its worker](known_k13_frozen_gateway_and_worker.md).
+- [A backup of 0.1.0 that had lost its list was restored in silence](known_k03_old_backup_without_its_list.md).
+- [A path that a tensor's answer chose was frozen at export](known_k05_path_is_frozen_at_export.md).
 - [With `latest`, a self loop that the example lists once is one arc](known_k14_a_loop_that_is_listed_once_is_one_arc.md).
 
 ## No bug

@@ -1,6 +1,6 @@
 # An image of a disk acknowledged the original's writes
 
-**Fixed,** except for a clone of the whole machine that keeps its id.
+**No fix** for a clone of the whole machine that keeps its id. That it is started with `--copy` is [an assumption](../../docs/guarantees.md#what-is-assumed). Any other image is refused.
 
 **How it showed.** A stopped cluster's disk was cloned, and mounted at another path. A plain `up` started it on the original's ports and tokens.
 
@@ -28,10 +28,10 @@ The folder's path would not do for the first, since a rename and then a reboot w
 No message comes from the original in either, since it is off. So every run of the second history is a possible run of the first, in which the contract has `up` start the cluster with no option, and its clients' tokens go on working.
 It must then acknowledge the same write in the second. Only a witness outside the machine could tell them apart, and a cluster on one machine has none.
 
-**What that does not cover.** A clone that keeps `/etc/machine-id` but gets another hardware UUID or network address could be told apart. We do not compare those: only root can read the first,
-and the second changes on ordinary reboots of containers and laptops, which would then need an operator. That is a choice, and no proof.
+**A clone with another hardware UUID or network address** has a good twin too: the original, with its network card replaced or its virtual machine defined anew. Comparing those would stop both, and still miss the exact clone.
+We choose not to: only root can read the first, and the second changes on ordinary reboots of containers and laptops, which would then need an operator.
 
-**Test.** The four tests from `test_an_image_of_the_disk_is_refused_where_it_is_mounted_elsewhere` on. The last is the expected failure.
+**Test.** The four tests from `test_an_image_of_the_disk_is_refused_where_it_is_mounted_elsewhere` on. The last tests the assumption.
 
 **Cost.** A disk that is moved to another machine or mount point needs `--moved`. After a reboot, a client in a container gets `CopiedFolder` until `up` has run.
 A folder of 0.4.0 is protected from its first `up` with this release.

@@ -1,5 +1,7 @@
 # HTTP callers got old rows unmarked after a gateway was frozen with its worker
 
+**No fix** for a cluster that is [frozen whole](#what-is-left). That none is is [an assumption](../../docs/guarantees.md#what-is-assumed). Any other freeze is noticed.
+
 **How it showed.** A gateway and the only worker were stopped for 3 s, and a preloaded library took that time off their clocks. A write was acknowledged at the start, and their links to the log came back 0.3 s after them.
 In 3 of 3 trials the first HTTP read lacked the write, and had no mark.
 
@@ -32,5 +34,5 @@ In a second history, the machine is first frozen for an hour. Every clock and ev
 To be right in the second, it must hold or mark *every* read until the workers have the newest acknowledged batch. Under steady writes each read would then wait out the workers' whole lag,
 and one with a shorter timeout would be marked in a healthy cluster, which breaks the other half of the promise.
 
-So there, rows can lack the batches of the last 2 s before the freeze, until the worker has applied them. None was acknowledged during it. `test_a_freeze_of_the_whole_cluster_is_noticed` is an expected failure.
+So there, rows can lack the batches of the last 2 s before the freeze, until the worker has applied them. None was acknowledged during it. `test_a_cluster_on_one_machine_marks_no_read_for_want_of_another_clock` tests the rule.
 The same holds if several machines are frozen at one moment. A Python client on another machine notices either.

@@ -67,3 +67,6 @@ A server whose parent hangs takes no callers from other machines.
 
 **Still open.** A process on a log node's own machine can flood the inner ports, and that test's `inner` case is expected to fail. The server cannot listen on a Unix socket,
 and a network namespace of its own needs rights that containers lack.
+
+So a machine or pod of its own is now a stated requirement for each log node. The chart meets it, and a test keeps other containers and `hostNetwork` out of that pod. No program can enforce it on a machine.
+Ray may still put a worker beside a log node, once other machines are full: our own nodes have the admin token anyway, and so has whoever can run tasks on Ray.

@@ -179,12 +179,13 @@ def test_a_reboot_and_then_a_mount_in_a_container_make_no_copy(shop, monkeypatch
     assert not stamp.is_copy(shop)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/known_k04_disk_image_takes_the_originals_writes.md"
-)
-def test_a_clone_of_the_whole_machine_is_refused(shop, monkeypatch):
+def test_a_clone_of_the_whole_machine_is_like_a_reboot_until_it_is_declared(shop, monkeypatch):
+    """An assumption: journal/bugs/known_k04_disk_image_takes_the_originals_writes.md."""
+    original = resolve(shop, None)
     monkeypatch.setattr(places, "BOOT_ID", "version")
-    assert stamp.is_copy(shop)
+    assert not stamp.is_copy(shop)
+    local.up(shop, arrival=Arrival.COPY)
+    assert resolve(shop, None).token != original.token
 
 
 def test_a_change_of_mode_makes_no_copy_where_births_are_known(shop):

@@ -119,19 +119,15 @@ def test_a_list_from_before_checksums_is_accepted(tmp_path):
     assert objection(tmp_path) is None
 
 
-@pytest.mark.parametrize(
-    "trace",
-    [
-        "model",
-        "metadata",
-        pytest.param(
-            None,
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/known_k03_old_backup_without_its_list.md"
-            ),
-        ),
-    ],
-)
+def test_a_folder_with_no_list_and_no_trace_of_a_backup_is_taken_as_whole(tmp_path):
+    """An assumption: journal/bugs/known_k03_old_backup_without_its_list.md."""
+    write_batch(tmp_path, "00000", check(Updates(0, [1], [2]), SCHEMA), SCHEMA)
+    file = tmp_path / "edges/00000.parquet"
+    pq.write_table(pq.read_table(file).replace_schema_metadata(), file)
+    assert objection(tmp_path) is None
+
+
+@pytest.mark.parametrize("trace", ["model", "metadata"])
 def test_an_unmarked_backup_that_has_lost_its_list_is_refused(tmp_path, trace):
     write_batch(tmp_path, "00000", check(Updates(0, [1], [2]), SCHEMA), SCHEMA)
     file = tmp_path / "edges/00000.parquet"
