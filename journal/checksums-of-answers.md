@@ -22,3 +22,12 @@ These are ns for each id, for all three checksums of a read, on one core of a sh
 | 128 | 1,000 | 49 | 52 | 169 | 12 |
 
 The kernel takes 10 GB/s, as the C library does. XXH3 is four times as quick on large answers, but has several code paths and needs vectors: XXH64 took 55 lines. Try it if wide reads become the bottleneck.
+
+**In a whole read.** One client read 1,000 ids at a time from a copy of 20,000 vertices and 100,000 edges on one core. These are ns of CPU time for each id, in two alternating runs on a crowded machine, whose noise is as large as the cost.
+
+| width | worker, 0.9.0 | worker, now | client, 0.9.0 | client, now |
+|---|---|---|---|---|
+| 16 | 105, 130 | 110, 120 | 421, 518 | 396, 446 |
+| 128 | 965, 1,025 | 1,070, 1,025 | 863, 892 | 968, 892 |
+
+By the first table, the checksums are about 6% of a worker's time for a read at width 16, and 5% at width 128.
