@@ -4,6 +4,7 @@ Feast has a venv of its own, which `make test` makes. Of Graphtide that has only
 """
 
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -90,6 +91,18 @@ def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
             send(signal.SIGSTOP, *logs)
             eventually(lambda: feast("read([7])")["stale"] == [True])
             send(signal.SIGCONT, *logs)
+
+
+@pytest.mark.parametrize("has_token", [True, False], ids=["url", "folder"])
+def test_paths_are_found_from_the_repository(tmp_path: Path, has_token: bool) -> None:
+    with local.running(folder := tmp_path / "shop", local.Options(cores=1, compact=True)):
+        url = load_config(folder / "cluster.json").gateway_url
+        settings = SHOWN["yaml"].replace("http://127.0.0.1:7480", url if has_token else "shop")
+        settings = settings if has_token else settings.replace("token_file:", "#")
+        (tmp_path / "feature_store.yaml").write_text(settings)
+        store = re.sub(r"FeatureStore\(.*\)", "FeatureStore(repo_path='..')", SHOWN["py"])
+        command = [PYTHON, "-c", store + "\nprint(rows['id'])"]
+        assert subprocess.check_output(command, cwd=folder).endswith(b"[7, 8]\n")
 
 
 # Two threads read at once. It prints how long each took to be told that there is no answer.

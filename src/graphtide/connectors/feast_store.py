@@ -47,7 +47,7 @@ class GraphtideOnlineStoreConfig(FeastConfigBaseModel):  # type: ignore[misc]
     """The `online_store` section of feature_store.yaml."""
 
     type: Literal["graphtide.connectors.feast_store.GraphtideOnlineStore"]
-    target: str  # as for `connect`
+    target: str  # as for `connect`. Like all paths here, a folder is found from the repository.
     token_file: str | None = None  # a file, since Feast prints its configuration
     timeout_s: float = 1.0  # of each read
 
@@ -70,7 +70,7 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         _check_features(table, names)
         ids, settings = list(map(_vertex, entity_keys)), config.online_store
         asked_at, deadline_s = datetime.now(UTC), time.monotonic() + settings.timeout_s
-        client = self._connection.client(settings)
+        client = self._connection.client(config)
         left_s = max(deadline_s - time.monotonic(), _LEAST_S)
         with _sharing_positions(client, settings.target):
             rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
@@ -104,11 +104,12 @@ class _Connection:
         self._attempts: dict[Process, Future[Client]] = {}
         self._locks: dict[Process, threading.Lock] = {}
 
-    def client(self, settings: GraphtideOnlineStoreConfig) -> Client:
+    def client(self, config: RepoConfig) -> Client:
+        timeout_s = config.online_store.timeout_s
         try:
-            self._client = self._client or self._attempt(settings).result(settings.timeout_s)
+            self._client = self._client or self._attempt(config).result(timeout_s)
         except TimeoutError:
-            raise Unavailable(f"not yet connected after {settings.timeout_s:g} s") from None
+            raise Unavailable(f"not yet connected after {timeout_s:g} s") from None
         return self._client
 
     def close(self) -> None:
@@ -117,14 +118,14 @@ class _Connection:
         elif attempt := self._attempts.get(this_process()):
             attempt.add_done_callback(_close)
 
-    def _attempt(self, settings: GraphtideOnlineStoreConfig) -> Future[Client]:
+    def _attempt(self, config: RepoConfig) -> Future[Client]:
         """Connecting may take longer than a read is allowed, so it goes on in its own thread."""
         process = this_process()
         with self._locks.setdefault(process, threading.Lock()):
             attempt = self._attempts.get(process)
             if attempt is None or (attempt.done() and attempt.exception()):
                 attempt = self._attempts[process] = Future()
-                threading.Thread(target=_connect, args=[settings, attempt], daemon=True).start()
+                threading.Thread(target=_connect, args=[config, attempt], daemon=True).start()
             return attempt
 
 
@@ -140,14 +141,23 @@ def _sharing_positions(client: Client, target: str) -> Iterator[None]:
     tokens -= adopted - {newest}
 
 
-def _connect(settings: GraphtideOnlineStoreConfig, connection: Future[Client]) -> None:
+def _connect(config: RepoConfig, connection: Future[Client]) -> None:
     try:
-        token = Path(settings.token_file).read_text() if settings.token_file else None
-        connection.set_result(connect(settings.target, token=token))
+        settings, repository = config.online_store, Path(getattr(config, "repo_path", None) or "")
+        target = settings.target if "://" in settings.target else repository / settings.target
+        token = _read_token(repository / settings.token_file) if settings.token_file else None
+        connection.set_result(connect(target, token=token))
     except Exception as error:  # noqa: BLE001 (it is raised in the reads that wait)
         connection.set_exception(error)
     except asyncio.CancelledError:
         connection.set_exception(Unavailable("the process is exiting"))
+
+
+def _read_token(path: Path) -> str:
+    try:
+        return path.read_text()
+    except (OSError, UnicodeError) as error:
+        raise InvalidInput(f"cannot read the token_file {path.absolute()}: {error}") from error
 
 
 def _close(connection: Future[Client]) -> None:

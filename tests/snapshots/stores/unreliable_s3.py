@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 
+import xxhash
+
 from graphtide.metadata.storage import Bucket
 
 PAGE = 1000
@@ -23,6 +25,7 @@ class UnreliableS3(ThreadingHTTPServer):
         # Gives a status and an error's code, or None to serve the request. It may block.
         self.refusal: Callable[[str], tuple[int, str] | None] = lambda _: None
         self.unreadable: dict[str, tuple[int, str]] = {}  # likewise, for reads of these objects
+        self.heeds_conditions = self.lists_tags = True
         endpoint = f"http://127.0.0.1:{self.server_port}"
         keys = {"aws_access_key_id": "tester", "aws_secret_access_key": "a-secret"}
         self.bucket = Bucket("s3://b", {"endpoint": endpoint, **keys})
@@ -34,6 +37,10 @@ def unreliable_s3() -> Iterator[UnreliableS3]:
         threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
         yield server
         server.shutdown()
+
+
+def _tag(content: bytes) -> str:
+    return f'"{xxhash.xxh3_64_hexdigest(content)}"'
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -60,16 +67,20 @@ class _Handler(BaseHTTPRequestHandler):
             return self._answer(200, self._delete(re.findall("<Key>(.*?)</Key>", body.decode())))
         if kind == "LIST":
             after = query.get("continuation-token", "")
-            return self._answer(200, self._page(query.get("prefix", ""), after))
+            return self._answer(200, self._page(query.get("prefix", ""), after, "delimiter" in query))
         return self._send(objects[key]) if key in objects else self._answer(404, b"")
 
     do_PUT = do_POST = do_GET
 
     def _send(self, content: bytes) -> None:
-        if wanted := re.match(r"bytes=0-(\d+)", self.headers.get("Range", "")):
-            sample = content[: int(wanted[1]) + 1]
-            return self._answer(206, sample, f"bytes 0-{len(sample) - 1}/{len(content)}")
-        return self._answer(200, content)
+        tag = _tag(content)
+        if self.server.heeds_conditions and self.headers.get("If-Match", tag) != tag:
+            return self._answer(412, b"<Error><Code>PreconditionFailed</Code></Error>")
+        if wanted := re.match(r"bytes=(\d+)-(\d+)", self.headers.get("Range", "")):
+            part = content[(first := int(wanted[1])) : int(wanted[2]) + 1]
+            span = f"bytes {first}-{first + len(part) - 1}/{len(content)}"
+            return self._answer(206, part, span, tag)
+        return self._answer(200, content, tag=tag)
 
     def _delete(self, keys: list[str]) -> bytes:
         for key in keys:
@@ -77,22 +88,27 @@ class _Handler(BaseHTTPRequestHandler):
         done = "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys)
         return f"<DeleteResult>{done}</DeleteResult>".encode()
 
-    def _page(self, prefix: str, after: str) -> bytes:
+    def _page(self, prefix: str, after: str, is_one_level: bool) -> bytes:
         objects = dict(self.server.objects)
         keys = sorted(key for key in objects if key.startswith(prefix) and key > after)
-        rows = "".join(
+        deeper = {key for key in keys if is_one_level and "/" in key.removeprefix(prefix)}
+        folders = sorted({key[: key.index("/", len(prefix)) + 1] for key in deeper})
+        keys = [key for key in keys if key not in deeper]
+        rows = "".join(f"<CommonPrefixes><Prefix>{x}</Prefix></CommonPrefixes>" for x in folders)
+        rows += "".join(
             f"<Contents><Key>{key}</Key><Size>{len(objects[key])}</Size>"
-            "<LastModified>2000-01-01T00:00:00.000Z</LastModified></Contents>"
+            + (f"<ETag>{_tag(objects[key])}</ETag>" if self.server.lists_tags else "")
+            + "<LastModified>2000-01-01T00:00:00.000Z</LastModified></Contents>"
             for key in keys[:PAGE]
         )
         if len(keys) > PAGE:
             rows += f"<NextContinuationToken>{keys[PAGE - 1]}</NextContinuationToken>"
         return f"<ListBucketResult>{rows}</ListBucketResult>".encode()
 
-    def _answer(self, status: int, body: bytes, content_range: str = "") -> None:
+    def _answer(self, status: int, body: bytes, content_range: str = "", tag: str = '"0"') -> None:
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
-        self.send_header("ETag", '"0"')
+        self.send_header("ETag", tag)
         self.send_header("Last-Modified", self.date_time_string())
         if content_range:
             self.send_header("Content-Range", content_range)

@@ -1,8 +1,15 @@
-"""One loader's share of a graph that is in S3, copied to a folder of its own."""
+"""One loader's share of a graph that is in S3, copied to a folder of its own.
 
-from collections.abc import Callable
-from functools import cache
+Every range is of the version that was listed, and all the loaders must have listed the same ones.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+from obstore.exceptions import PreconditionError
 
 from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import WRITERS
@@ -12,10 +19,71 @@ from graphtide.cluster.inventory import SAVED_LIST
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
-from graphtide.snapshots.stores.bucket import open_objects, talking_to_bucket
+from graphtide.snapshots.stores.bucket import insist_on, open_objects, talking_to_bucket
+from graphtide.snapshots.stores.patience import Lasting, Patience
+
+if TYPE_CHECKING:
+    from obstore import GetOptions, ObjectMeta
 
 _BESIDE = (SAVED_LIST, backup.MANIFEST, backup.MODEL, WRITERS)
 _RANGE_BYTES = 16 << 20  # so that no request outlasts its timeout
+# Loaders that start together are throttled, and one that gives up ends the work of all.
+_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S = 30.0, 600.0
+
+_Result = TypeVar("_Result")
+
+
+class _ListedBucket:
+    """Its methods raise `StorageError`, and whatever `stop_if_over` does."""
+
+    def __init__(self, bucket: Bucket, stop_if_over: Callable[[], None]) -> None:
+        with talking_to_bucket():
+            self._objects = open_objects(bucket)
+        self._url, self._stop_if_over = bucket.url, stop_if_over
+        self._patience = Patience(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
+        self.listed: dict[str, ObjectMeta] = {}
+
+    def children(self, within: str) -> list[str]:
+        found = self._ask(partial(self._objects.list_with_delimiter, within or None))
+        self.listed |= {each["path"]: each for each in found["objects"]}
+        folders = [f"{each}/" for each in found["common_prefixes"]]
+        # An object may stand for a folder, under its name.
+        sizes = {each["path"]: each["size"] for each in found["objects"]}
+        paths = [each for each in sizes if sizes[each] or f"{each}/" not in (within, *folders)]
+        return [each.removeprefix(within) for each in paths + folders]
+
+    def ranges(self, path: str) -> Iterator[memoryview]:
+        listed = self.listed[path]
+        for start in range(0, listed["size"], _RANGE_BYTES):
+            yield self._ask(partial(self._get_range, listed, start))
+
+    def _get_range(self, listed: "ObjectMeta", start: int) -> memoryview:
+        """The answer is checked too, since some stores ignore a condition."""
+        options: GetOptions = {"range": (start, min(start + _RANGE_BYTES, listed["size"]))}
+        if listed["e_tag"]:
+            options["if_match"] = listed["e_tag"]
+        with suppress(PreconditionError):
+            answer = self._objects.get(listed["path"], options=options)
+            # Where a listing has no tags, the first range settles the version.
+            listed["e_tag"] = listed["e_tag"] or answer.meta["e_tag"]
+            if _version(answer.meta) == _version(listed):
+                return memoryview(answer.bytes())
+        raise Lasting(
+            f"the graph changed while it was being loaded: {self._url.rstrip('/')}/"
+            f"{listed['path']} was replaced. Load it again once it is complete"
+        )
+
+    def _ask(self, request: Callable[[], _Result]) -> _Result:
+        def attempt() -> _Result:
+            self._stop_if_over()
+            return request()
+
+        return insist_on(self._patience, attempt)
+
+
+def _version(found: "ObjectMeta") -> tuple[str, int]:
+    """Some stores quote a tag in only one of their answers."""
+    return (found["e_tag"] or "").strip('"'), found["size"]
 
 
 def download_share(
@@ -30,35 +98,18 @@ def download_share(
 
     Returns the `listing_of` the whole graph, and the `other_data` beside it.
     """
-    objects = open_objects(graph)
-    sizes: dict[str, int] = {}
-
-    @cache
-    def children(within: str) -> list[str]:
-        found = objects.list_with_delimiter(within or None)
-        sizes.update((each["path"], each["size"]) for each in found["objects"])
-        folders = [f"{each}/" for each in found["common_prefixes"]]
-        # An object may stand for a folder, under its name.
-        paths = [each["path"] for each in found["objects"]]
-        paths = [each for each in paths if sizes[each] or f"{each}/" not in (within, *folders)]
-        return [each.removeprefix(within) for each in paths + folders]
-
-    with talking_to_bucket():
-        for table in TABLES:
-            (folder / table).mkdir()
-        files = [(path, sizes[path]) for path in table_files(graph.url, children, schema)]
-        if not files:
-            raise InvalidInput(f"{graph.url}: a graph needs vertices/*.parquet or edges/*.parquet")
-        wanted = share_of(files, [size for _, size in files], part, parts)
-        if part == 0:
-            wanted += [(each, sizes[each]) for each in _BESIDE if each in sizes]
-        if COLUMNS_FILE in sizes:
-            wanted.append((COLUMNS_FILE, sizes[COLUMNS_FILE]))
-        for path, size in wanted:
-            (folder / path).parent.mkdir(exist_ok=True)
-            with (folder / path).open("wb") as file:
-                for start in range(0, size, _RANGE_BYTES):
-                    stop_if_over()
-                    end = min(start + _RANGE_BYTES, size)
-                    file.write(objects.get_range(path, start=start, end=end))
-        return listing_of(files), other_data(children)
+    bucket = _ListedBucket(graph, stop_if_over)
+    children, listed = cache(bucket.children), bucket.listed
+    for table in TABLES:
+        (folder / table).mkdir()
+    if not (files := table_files(graph.url, children, schema)):
+        raise InvalidInput(f"{graph.url}: a graph needs vertices/*.parquet or edges/*.parquet")
+    beside, for_all = ([x for x in some if x in listed] for some in (_BESIDE, [COLUMNS_FILE]))
+    versions = [(path, _version(listed[path])) for path in (*files, *beside, *for_all)]
+    listing = listing_of([(f"{path} {tag}", size) for path, (tag, size) in versions])
+    own = share_of(files, [listed[path]["size"] for path in files], part, parts)
+    for path in own + beside * (part == 0) + for_all:
+        (folder / path).parent.mkdir(exist_ok=True)
+        with (folder / path).open("wb") as file:
+            file.writelines(bucket.ranges(path))
+    return listing, other_data(children)

@@ -12,6 +12,7 @@ from typing import Any
 
 from confluent_kafka import Consumer, Message, TopicPartition
 
+from graphtide.connectors.kafka.broker_errors import poll_past_errors
 from graphtide.connectors.kafka.earlier_records import KeepAlive
 from graphtide.connectors.kafka.topics import Key
 
@@ -64,7 +65,7 @@ class GapReader:
             found = None
             while found is None:
                 self._keep_alive()
-                found = consumer.poll(_POLL_S)
+                found = poll_past_errors(consumer, _POLL_S)
             consumer.unassign()
         except BaseException:
             consumer.close()

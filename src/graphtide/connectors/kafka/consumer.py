@@ -30,6 +30,7 @@ from confluent_kafka import (
 )
 
 from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka.broker_errors import is_passing
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.group import ConsumerGroup
@@ -37,7 +38,7 @@ from graphtide.connectors.kafka.losses import ACCEPT_LOSS, Loss, places_in
 from graphtide.connectors.kafka.names import name_topic
 from graphtide.connectors.kafka.partition import KafkaPartition
 from graphtide.connectors.kafka.state_copy import StateCopy
-from graphtide.connectors.kafka.topics import Key, Topics, is_passing
+from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
 from graphtide.connectors.sources import admit
 from graphtide.connectors.streams import Destination, SourceError
@@ -246,8 +247,8 @@ class KafkaSource:
         if error.code() == KafkaError._PARTITION_EOF:
             if partition:
                 partition.reach(message.offset() or 0)
-        elif error.code() == KafkaError._MAX_POLL_EXCEEDED:  # after a long wait for the cluster
-            logger.warning("joining the group again: %s", error.str())
+        elif is_passing(error):  # the library fetches the same offset again, or joins again
+            logger.warning("waiting for Kafka: %s", error.str())
         elif error.code() == KafkaError._AUTO_OFFSET_RESET and partition:
             raise partition.out_of_range()
         else:
@@ -284,6 +285,8 @@ class KafkaSource:
         partitions = [each for each in partitions if (each.topic, each.partition) not in aside]
         # In this order, an offset that was committed without a bookmark cannot be one of ours.
         committed = consumer.committed(partitions) if partitions else []
+        for error in filter(None, (each.error for each in committed)):
+            raise KafkaException(error)  # or the group would seem to have no offset
         # Opening waits for the cluster, and an outage is when lag matters most.
         self._opening = {(each.topic, each.partition): max(each.offset, 0) for each in committed}
         opened = self._open(committed)

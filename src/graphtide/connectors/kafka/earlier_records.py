@@ -6,6 +6,7 @@ from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
 
+from graphtide.connectors.kafka.broker_errors import poll_past_errors
 from graphtide.connectors.kafka.topics import Key
 
 NO_END = 2**63
@@ -25,7 +26,7 @@ def reread(
         consumer.assign([TopicPartition(*key, first)])
         while True:
             keep_alive()
-            if (record := consumer.poll(_POLL_S)) is None:
+            if (record := poll_past_errors(consumer, _POLL_S)) is None:
                 continue
             if (error := record.error()) and error.code() != KafkaError._PARTITION_EOF:
                 raise KafkaException(error)

@@ -15,9 +15,10 @@ import xxhash
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
 
 from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka.broker_errors import is_passing
 from graphtide.connectors.kafka.earlier_records import NO_END, KeepAlive, reread
 from graphtide.connectors.kafka.keyed_state import KeyChange, Keyed
-from graphtide.connectors.kafka.topics import Topics, is_passing
+from graphtide.connectors.kafka.topics import Topics
 
 PREFIX = "graphtide-state."
 

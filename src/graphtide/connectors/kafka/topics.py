@@ -23,6 +23,7 @@ from confluent_kafka.admin import (  # type: ignore[attr-defined]
     OffsetSpec,
 )
 
+from graphtide.connectors.kafka.broker_errors import is_passing
 from graphtide.connectors.kafka.tombstones import TombstoneWatch
 from graphtide.connectors.streams import SourceError, another_source
 
@@ -34,29 +35,9 @@ ELECTION_S = 5.0  # a partition that has no leader for less than this is simply 
 
 _POLL_S = 0.05
 _RETRY_PAUSE_S = 0.5
-_PASSING = {
-    KafkaError._TRANSPORT,
-    KafkaError._TIMED_OUT,
-    KafkaError._TIMED_OUT_QUEUE,
-    KafkaError._MSG_TIMED_OUT,
-    KafkaError._ALL_BROKERS_DOWN,
-    KafkaError._WAIT_COORD,
-    KafkaError.REQUEST_TIMED_OUT,
-    KafkaError.NOT_CONTROLLER,
-    KafkaError.NOT_COORDINATOR,
-    KafkaError.COORDINATOR_NOT_AVAILABLE,
-    KafkaError.COORDINATOR_LOAD_IN_PROGRESS,
-    KafkaError.LEADER_NOT_AVAILABLE,
-    KafkaError.NOT_ENOUGH_REPLICAS,
-}
 _NO_ID = str(Uuid(0, 0))  # from a broker before Kafka 2.8
 
 logger = logging.getLogger(__name__)
-
-
-def is_passing(error: KafkaError) -> bool:
-    """Whether it says that there was no answer, and not that the answer is no."""
-    return error.code() in _PASSING or error.retriable()
 
 
 class Topics:

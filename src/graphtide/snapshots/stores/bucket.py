@@ -179,7 +179,7 @@ class BucketClient:
 
     def _list(self, prefix: str) -> dict[str, int]:
         """The sizes of objects, by their paths."""
-        found = _insist_on(_new_patience(), lambda: self._objects.list(prefix).collect())
+        found = insist_on(_new_patience(), lambda: self._objects.list(prefix).collect())
         return {each["path"]: each["size"] for each in found}
 
     def _sizes_by_offset(self, blob: Blob) -> dict[int, int]:
@@ -206,7 +206,7 @@ class _Reader:
     def read(self, index: int) -> memoryview:
         span = span_of(self._blob, index)
         try:
-            part = _insist_on(self._patience, partial(self._get_at, span.start))
+            part = insist_on(self._patience, partial(self._get_at, span.start))
         except _Missing as error:
             raise Lasting(f"{_unsound(self._blob)}: {error}") from error
         if len(part) != len(span) or not is_sound(self._blob, index, part):
@@ -291,7 +291,8 @@ def _new_patience() -> Patience:
     return Patience(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
 
 
-def _insist_on(patience: Patience, request: Callable[[], _Result]) -> _Result:
+def insist_on(patience: Patience, request: Callable[[], _Result]) -> _Result:
+    """Repeat a request to a bucket through passing failures. Raises `StorageError`."""
     result = patience.insist_on(talking_to_bucket()(request))
     patience.parts_moved += 1
     return result
@@ -304,7 +305,7 @@ async def _in_parallel(requests: Iterable[Callable[[], None]]) -> None:
         running = set[Future[None]]()
         for request in itertools.chain(requests, [None]):
             if request:
-                running.add(in_thread(partial(_insist_on, patience, request)))
+                running.add(in_thread(partial(insist_on, patience, request)))
             while len(running) >= (_PARTS_IN_FLIGHT if request else 1):
                 ended, running = wait(running, return_when=FIRST_COMPLETED)
                 for each in ended:
