@@ -120,10 +120,19 @@ def test_a_topic_applies_any_time_before_2200(rig, tmp_path):
         eventually(lambda: connector.updates() == 2)
     assert times_at(rig, 40) == times[::2]
     assert len(dead_letters(bad)) == 1
+    with pytest.raises(graphtide.InvalidInput, match="over a day ahead"):
+        rig.client.add_edges([40], [41], time=times[2], timeout=PATIENCE_S)
+    backup, restored = tmp_path / "backup", tmp_path / "restored"
+    assert CliRunner().invoke(app, ["backup", "--dir", str(rig.folder), str(backup)]).exit_code == 0
+    model = backup / "model.safetensors"
+    options = local.Options(graph=backup, model=model, cores=1, watchdog=False, compact=True)
+    with local.running(restored, options), graphtide.connect(restored) as client:
+        assert times_at(Rig(restored, client, []), 40) == times[::2]
 
 
 def test_deleting_a_tables_row_removes_its_own_copy(rig, tmp_path):
-    times = [now() + hours * HOUR + np.timedelta64(120, "ms") for hours in (-1, -2, -30, 50)]
+    times = [now() + hours * HOUR + np.timedelta64(120, "ms") for hours in (50, -2, -30)]
+    times.append(np.datetime64("2200", "ms"))
     rows = ", ".join(f"(30, 31, '{time}456Z')" for time in times)
     entries = 'edges = [{table = "paid", src = "a", dst = "b", time = "at"}]'
     with open_server() as server, open_connectors(rig, tmp_path) as connectors:
@@ -136,4 +145,4 @@ def test_deleting_a_tables_row_removes_its_own_copy(rig, tmp_path):
         server.run(f"DELETE FROM paid WHERE at <> '{times[1]}456Z'")
         await_end(server, "paid", connector)
     assert times_at(rig, 30) == [times[1]]
-    assert ["over a day ahead" in str(each) for each in dead_letters(bad)] == [True]
+    assert ["year 2200" in str(each) for each in dead_letters(bad)] == [True]

@@ -251,6 +251,31 @@ def test_a_whole_copy_is_read_again_from_files_that_must_not_change(cluster, tmp
     assert contents(snapshots(log, load)) == expected
 
 
+@pytest.mark.parametrize("change", ["written", "replaced", "relinked"])
+def test_a_file_that_changes_between_two_reads_fails_the_load(cluster, tmp_path, change):
+    def read_then_change(piece, schema):
+        yield from read_piece(piece, schema)
+        if change == "written":
+            link.write_text("src,dst\n3,4\n5,6\n")
+        elif change == "replaced":
+            new.replace(old)
+        else:
+            link.unlink()
+            link.symlink_to(new)
+
+    log, _, load = cluster
+    old, new, link = tmp_path / "old", tmp_path / "new", tmp_path / "graph/edges/a.csv"
+    old.write_text("src,dst\n1,2\n")
+    new.write_text("src,dst\n3,4\n")
+    shutil.copystat(old, new)
+    link.parent.mkdir(parents=True)
+    link.symlink_to(old)
+    read_piece, refused = loader.read_piece, pytest.raises(InvalidInput, match="changed .*a.csv")
+    with patch.object(loader, "read_piece", read_then_change), refused:
+        load_with_threads(load, tmp_path / "graph")
+    assert snapshots(log, load) is None
+
+
 @contextmanager
 def loaders(load: Load, folders: list[Path | str], *options: str):
     """The `load` command, for each of the folders."""

@@ -67,7 +67,9 @@ class _Handler(BaseHTTPRequestHandler):
             return self._answer(200, self._delete(re.findall("<Key>(.*?)</Key>", body.decode())))
         if kind == "LIST":
             after = query.get("continuation-token", "")
-            return self._answer(200, self._page(query.get("prefix", ""), after, "delimiter" in query))
+            return self._answer(
+                200, self._page(query.get("prefix", ""), after, "delimiter" in query)
+            )
         return self._send(objects[key]) if key in objects else self._answer(404, b"")
 
     do_PUT = do_POST = do_GET

@@ -68,6 +68,7 @@ class LoaderStates:
                 self._samples[bulletin.part] = np.frombuffer(bulletin.sample, np.int64)
                 self._note_files(bulletin)
                 if self.has_routed():
+                    self._refuse_far_times()
                     self._refuse_mixed_lists()
                     self._refuse_foreign_rows()
                     self._refuse_unknown_removals()
@@ -183,6 +184,13 @@ class LoaderStates:
         bulletins = self._bulletins.values()
         if not any(each.is_backup and of_tables(each.conventions) for each in bulletins):
             for reason in filter(None, (each.foreign_rows for each in bulletins)):
+                self.failure = self.failure or Failure(reason, is_invalid_input=True)
+
+    def _refuse_far_times(self) -> None:
+        """A backup may have any, from a connector. Only one loader may know that it is a backup."""
+        bulletins = self._bulletins.values()
+        if not any(each.is_backup for each in bulletins):
+            for reason in filter(None, (each.far_time for each in bulletins)):
                 self.failure = self.failure or Failure(reason, is_invalid_input=True)
 
     def _note_files(self, bulletin: Bulletin) -> None:

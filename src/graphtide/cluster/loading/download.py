@@ -16,6 +16,7 @@ from graphtide.cluster.backup_writers import WRITERS
 from graphtide.cluster.graph_files import listing_of, share_of
 from graphtide.cluster.graph_folder import COLUMNS_FILE, TABLES, other_data, table_files
 from graphtide.cluster.inventory import SAVED_LIST
+from graphtide.cluster.listed_files import CHANGED
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -68,10 +69,7 @@ class _ListedBucket:
             listed["e_tag"] = listed["e_tag"] or answer.meta["e_tag"]
             if _version(answer.meta) == _version(listed):
                 return memoryview(answer.bytes())
-        raise Lasting(
-            f"the graph changed while it was being loaded: {self._url.rstrip('/')}/"
-            f"{listed['path']} was replaced. Load it again once it is complete"
-        )
+        raise Lasting(f"{CHANGED}: {self._url.rstrip('/')}/{listed['path']} was replaced")
 
     def _ask(self, request: Callable[[], _Result]) -> _Result:
         def attempt() -> _Result:

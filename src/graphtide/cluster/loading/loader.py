@@ -38,6 +38,7 @@ from graphtide.cluster.graph_files import (
 )
 from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.cluster.inventory import take_inventory
+from graphtide.cluster.listed_files import CHANGED, ListedFiles
 from graphtide.cluster.loading import mirrors, shuffle
 from graphtide.cluster.loading.builder import Builder
 from graphtide.cluster.loading.checked_rows import CheckedRows, Table
@@ -194,6 +195,7 @@ class _Loader:
         self._writers: list[bytes] = []  # of a backup, if it is for this part to restore them
         self._beginnings: dict[Path, Beginning] = {}  # of its files of edges
         self._loaded_before: tuple[Beginning, ...] = ()
+        self._listed: ListedFiles | None = None  # unless they are its own copies
         self._is_over = threading.Event()
         self._serving = ExitStack()
 
@@ -275,6 +277,8 @@ class _Loader:
             await record_loaded(Registry(self._log), orders.layout.number, bulletin.part, own)
             bulletin.awaits_sources = True
             sources = await self._sources
+            if self._listed:
+                await asyncio.to_thread(self._listed.require_same)
             if self._writers:
                 await restore_writers(Registry(self._log), orders.layout.number, self._writers)
             split_ranks = Ranks(np.frombuffer(sources.split_ids, np.int64).copy())
@@ -304,7 +308,8 @@ class _Loader:
             pieces = find_pieces(folder, schema)
             self._require_own_rows(pieces, orders)
             return self._keep_files(folder, pieces, orders, rows)
-        pieces = find_pieces(part.graph, schema)
+        self._listed = ListedFiles(part.graph, schema)
+        pieces = self._listed.pieces
         self._bulletin.other_data = other_data(children_on_disk(part.graph))[:_MOST_NAMES]
         self._heed_backup(part.graph, orders)
         self._require_own_rows(pieces, orders)
@@ -418,7 +423,8 @@ class _Loader:
     def _note_times(self, name: str, batch: Batch, orders: Orders) -> None:
         latest, described = int(batch.time.max(initial=0)), orders.description
         if described.clock == "real" and latest > described.start_clock + MOST_AHEAD_MS:
-            raise InvalidInput(f"{name}: {too_far_ahead(batch.time).reason}")
+            reason = f"{name}: {too_far_ahead(batch.time).reason}"
+            self._bulletin.far_time = self._bulletin.far_time or reason
         self._bulletin.latest_time = max(self._bulletin.latest_time, latest)
 
     def _read_again(self, rows: _Input, checked: bytes) -> Iterator[Batch]:
@@ -431,7 +437,7 @@ class _Loader:
             reason = f"{rows.name} has other rows than before"
         except InvalidInput as error:
             reason = str(error)
-        self._bulletin.failure = Failure(f"the graph changed while it was being loaded: {reason}")
+        self._bulletin.failure = Failure(f"{CHANGED}: {reason}")
         raise OSError(reason)
 
     def _weigh_edges(self, piece: FilePiece, batch: Batch, schema: Schema) -> None:

@@ -51,6 +51,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     rows: int = 0  # of its files, once it has seen them
     edge_rows: int = 0  # of those
     latest_time: int = 0  # of those, unless it is before 1970; right with the sample
+    far_time: str | None = None  # why a real clock refuses one of those, unless they are a backup's
     too_old: int = 0  # edges that it has dropped from the partitions that it built
     size_bytes: list[int] = []  # as in `CheckedRows`; whole with the sample
     balances: Balances = {}  # of the edges in files that are not literal; whole with the sample

@@ -7,8 +7,9 @@ from pathlib import Path
 import numpy as np
 
 from graphtide.cluster import backup
-from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
+from graphtide.cluster.graph_files import FilePiece, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
+from graphtide.cluster.listed_files import ListedFiles
 from graphtide.cluster.loading import mirrors
 from graphtide.cluster.loading.builder import without_expired
 from graphtide.dataflow.worker import Start
@@ -24,7 +25,8 @@ def starting_graph(
     folder: Path, schema: Schema, progress: Callable[[float], None]
 ) -> tuple[Start, int]:
     """With the time at which a manual clock would start. Raises `InvalidInput`."""
-    pieces, is_backup = find_pieces(folder, schema), backup.is_backup(folder)
+    files = ListedFiles(folder, schema)
+    pieces, is_backup = files.pieces, backup.is_backup(folder)
     paths, listed = (
         [each.path for each in pieces if not each.first_row],
         backup.files_listed_in(folder),
@@ -69,6 +71,7 @@ def starting_graph(
             partial(read_piece, each, schema) for each in pieces if each.table == "vertices"
         ]
         load(graph, Source(vertices, [partial(lasting, each) for each in chunks]), progress)
+        files.require_same()
 
     return Start(0, fill), clock
 

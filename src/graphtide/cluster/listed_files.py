@@ -1,0 +1,39 @@
+"""A graph's files as they were when they were listed.
+
+A file is opened several times, for its footer, each piece and its digest, and by several loaders.
+If it is replaced in between, the rows that were read are those of no version of it.
+"""
+
+from pathlib import Path
+
+from graphtide.cluster.graph_files import find_pieces
+from graphtide.cluster.graph_folder import children_on_disk, table_files
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+
+CHANGED = "the graph changed while it was being loaded"
+
+
+class ListedFiles:
+    """Raises `InvalidInput`, as `find_pieces` does."""
+
+    def __init__(self, folder: Path, schema: Schema) -> None:
+        is_there = folder.is_dir()  # or else `find_pieces` says so
+        names = table_files(str(folder), children_on_disk(folder), schema) if is_there else []
+        self._versions = {folder / name: _version(folder / name) for name in names}
+        self.pieces = find_pieces(folder, schema)
+
+    def require_same(self) -> None:
+        """Call it after the last read, and once all who share the files have listed them."""
+        for path in {**self._versions, **dict.fromkeys(each.path for each in self.pieces)}:
+            if (found := _version(path)) is None or found != self._versions.get(path):
+                raise InvalidInput(f"{CHANGED}: {path} was written, replaced or removed")
+
+
+def _version(path: Path) -> tuple[Path, int, int, int] | None:
+    """It has no inode, since mounts of buckets and shares may number theirs afresh."""
+    try:
+        found = path.stat()
+    except FileNotFoundError:
+        return None
+    return path.resolve(), found.st_size, found.st_mtime_ns, found.st_ctime_ns
