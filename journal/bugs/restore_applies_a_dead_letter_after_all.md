@@ -6,13 +6,11 @@
 
 **Cause.** [The verdict](known_k42_dead_letter_is_applied_after_all.md) was only in the bookmark, which a restore puts back. Every record since the backup was judged by the present clock.
 
-**Fix.** When it opens a partition or a slot, the connector reads its dead-letter file. It refuses a time again if the file lists it as too far ahead for that source and offset. The line is then repeated.
-0.8.0 did so only for Kafka, and also refused to remove the old edge of a Debezium update that had the same time. That left a wrong edge if the file had lost the letter of the row's insert.
+**First fix.** 0.8.0 and 0.9.0 read the dead-letter file at each start, and refused the times that it listed again. Without those lines the record was still applied:
+a cluster that read it early and one that read it late leave the same backup and source.
 
-**Test.** `test_a_dead_letter_stays_one_in_a_cluster_from_before_it` and the next in `tests/connectors/test_time_limits.py`, and `test_a_dead_letter_stays_one_under_a_bookmark_from_before_it` in `tests/connectors/postgres/test_held_rows.py`.
+**Fix.** [A verdict depends on the record alone](../times-far-ahead.md): a connector applies any time before 2200. The file is no longer read.
 
-**Cost.** One pass over the file for each partition that is opened or connection to a slot, if the model has times, and memory for those letters about times. Speed was not measured.
+**Test.** `test_a_restored_cluster_gives_each_record_the_same_verdict` in `tests/connectors/test_time_limits.py`, and `test_a_topic_applies_any_time_before_2200` in `tests/e2e/test_times.py`.
 
-**Still open.** Without those lines, the record is applied: neither the backup nor the topic has the verdict. That is the test's expected failure. A cluster that read the record early and one that read it late leave the same backup and source, so no fix exists.
-
-**Options.** Judging by Kafka's timestamp would need no file, but producers often set it from the same wrong time.
+**Cost.** A record that an earlier release set aside is applied if a backup from before it is restored. The changelog says so.

@@ -270,7 +270,7 @@ def test_a_file_that_changes_between_two_reads_fails_the_load(cluster, tmp_path,
     shutil.copystat(old, new)
     link.parent.mkdir(parents=True)
     link.symlink_to(old)
-    read_piece, refused = loader.read_piece, pytest.raises(InvalidInput, match="changed .*a.csv")
+    read_piece, refused = loader.read_piece, pytest.raises(InvalidInput, match=r"changed .*a.csv")
     with patch.object(loader, "read_piece", read_then_change), refused:
         load_with_threads(load, tmp_path / "graph")
     assert snapshots(log, load) is None
