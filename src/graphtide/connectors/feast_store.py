@@ -70,7 +70,7 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         _check_features(table, names)
         ids, settings = list(map(_vertex, entity_keys)), config.online_store
         asked_at, deadline_s = datetime.now(UTC), time.monotonic() + settings.timeout_s
-        client = self._connection.client(config)
+        client = self._connection.client(settings, getattr(config, "repo_path", None))
         left_s = max(deadline_s - time.monotonic(), _LEAST_S)
         with _sharing_positions(client, settings.target):
             rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
@@ -104,10 +104,12 @@ class _Connection:
         self._attempts: dict[Process, Future[Client]] = {}
         self._locks: dict[Process, threading.Lock] = {}
 
-    def client(self, config: RepoConfig) -> Client:
-        timeout_s = config.online_store.timeout_s
+    def client(
+        self, settings: GraphtideOnlineStoreConfig, repository: Path | None = None
+    ) -> Client:
+        timeout_s, folder = settings.timeout_s, Path(repository or "")
         try:
-            self._client = self._client or self._attempt(config).result(timeout_s)
+            self._client = self._client or self._attempt(settings, folder).result(timeout_s)
         except TimeoutError:
             raise Unavailable(f"not yet connected after {timeout_s:g} s") from None
         return self._client
@@ -118,14 +120,15 @@ class _Connection:
         elif attempt := self._attempts.get(this_process()):
             attempt.add_done_callback(_close)
 
-    def _attempt(self, config: RepoConfig) -> Future[Client]:
+    def _attempt(self, settings: GraphtideOnlineStoreConfig, repository: Path) -> Future[Client]:
         """Connecting may take longer than a read is allowed, so it goes on in its own thread."""
         process = this_process()
         with self._locks.setdefault(process, threading.Lock()):
             attempt = self._attempts.get(process)
             if attempt is None or (attempt.done() and attempt.exception()):
                 attempt = self._attempts[process] = Future()
-                threading.Thread(target=_connect, args=[config, attempt], daemon=True).start()
+                arguments = settings, repository, attempt
+                threading.Thread(target=_connect, args=arguments, daemon=True).start()
             return attempt
 
 
@@ -141,9 +144,10 @@ def _sharing_positions(client: Client, target: str) -> Iterator[None]:
     tokens -= adopted - {newest}
 
 
-def _connect(config: RepoConfig, connection: Future[Client]) -> None:
+def _connect(
+    settings: GraphtideOnlineStoreConfig, repository: Path, connection: Future[Client]
+) -> None:
     try:
-        settings, repository = config.online_store, Path(getattr(config, "repo_path", None) or "")
         target = settings.target if "://" in settings.target else repository / settings.target
         token = _read_token(repository / settings.token_file) if settings.token_file else None
         connection.set_result(connect(target, token=token))
