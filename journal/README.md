@@ -179,6 +179,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [following-a-source.md](following-a-source.md): exactly once from Kafka and PostgreSQL, with no help from either
 - [watching-the-tables.md](watching-the-tables.md): following PostgreSQL through migrations
 - [postgres-declared-rules.md](postgres-declared-rules.md): foreign keys for `remove_vertex`, and a publication that blocks no statement
+- [times-far-ahead.md](times-far-ahead.md): a connector's verdict on a time depends on the record alone
 - [debezium-by-key.md](debezium-by-key.md): each key's last row on the connector's disk, tied to the bookmark by a sum
 - [kafka-streams-by-topic.md](kafka-streams-by-topic.md): streams named by topic, old bookmarks, and `accept_loss`
 - [naming-the-other-sources.md](naming-the-other-sources.md): one rule in place of claims

@@ -9,8 +9,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [Two names in a comment passed for prose, and edges were reversed](two_names_in_a_comment_pass_for_prose.md).
 - [A table that is sorted outside pandas gives features to other vertices](sorted_table_gives_features_to_other_vertices.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
-- [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
-- [A plain topic misses an unused date in another language (open)](kafka_plain_topic_misses_a_date_in_another_language.md).
 - [Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
@@ -21,7 +19,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
 - [Additions are refused early while the only replica's worker is away (fixed in part)](known_k27_additions_refused_while_a_worker_is_away.md).
-- [Debezium's edges stopped though nothing was lost (partly open)](debezium_stops_though_nothing_is_lost.md).
+- [Debezium's edges stopped though nothing was lost (a limit remains)](debezium_stops_though_nothing_is_lost.md).
 - [The connector's publication made the application's UPDATEs fail (fixed, but for later migrations without the event trigger)](postgres_publication_blocks_the_applications_updates.md).
 - [A harmless update without its old row stops the connector (open)](postgres_stops_at_a_harmless_update_without_its_old_row.md).
 - [The lone tombstone of a real key with a 0 stops Debezium's connector (open)](debezium_lone_tombstone_of_a_real_key_0_stops_it.md).
@@ -55,6 +53,12 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `61a93650`
 
+- [A restored cluster applied a dead letter after all](restore_applies_a_dead_letter_after_all.md).
+- [A plain topic missed an unused date in another language](kafka_plain_topic_misses_a_date_in_another_language.md).
+- [A load cut off a file that was replaced](load_reads_a_replaced_file.md).
+- [Three seconds of throttling ended a load from S3](load_gives_up_at_brief_throttling.md).
+- [One failed fetch ended the Kafka connector](kafka_connector_exits_at_one_failed_fetch.md).
+- [Feast found a relative `token_file` only from its repository](feast_token_file_is_not_found_from_another_folder.md).
 - [An orphan that moved to another partition got its edge back](postgres_orphan_that_changes_partition_gets_its_edge_back.md).
 - [A row that an earlier release set aside was taken for added](postgres_row_set_aside_before_the_upgrade_takes_anothers_edge.md).
 - [A row that outlived its vertex was mistaken for another](postgres_orphan_is_mistaken_for_an_equal_row.md).
