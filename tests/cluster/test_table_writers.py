@@ -214,6 +214,19 @@ class TestOneRollout:
             send(scene.old)
         send(scene.new, tables_name(scene.veteran.schema))
 
+    def test_so_does_ingest_of_a_file_that_records_no_tables(self, scene):
+        def ingesting(training):
+            row = {"op": "set_features", "src": int(IDS[0])}
+            file = scene.root / f"{training.seed}.jsonl"
+            features = row_of(training).features[0].tolist()
+            file.write_text(json.dumps(row | {"features": features}) + "\n")
+            return "ingest", "--dir", scene.folder, file
+
+        name = tables_of(scene.new)
+        assert f"--tables {name}" in refusal(*ingesting(scene.old))
+        assert f"--tables {name}" in refusal(*ingesting(scene.new))
+        succeed(start(*ingesting(scene.new), "--tables", name))
+
     def test_ingest_asks_a_backups_model_if_its_files_record_no_tables(self, scene):
         rewrite(scene.root / "backup")
         file = scene.root / "backup/vertices/00000.parquet"

@@ -59,7 +59,7 @@ State = Annotated[
 ]
 Tables = Annotated[
     str | None,
-    typer.Option(help="With --follow: the embedding tables that rows are of, after a rollout."),
+    typer.Option(help="The embedding tables that rows are of (default: the cluster's first)."),
 ]
 Columns = Annotated[
     list[str] | None,
@@ -135,8 +135,8 @@ def ingest(
         raise typer.BadParameter(
             "--set, --finished, --listed-once and --accept-grown-line go with files"
         )
-    if files and (dead_letter or metrics or state or tables):
-        raise typer.BadParameter("--tables, --dead-letter, --metrics and --state go with --follow")
+    if files and (dead_letter or metrics or state):
+        raise typer.BadParameter("--dead-letter, --metrics and --state go with --follow")
     if tables and not re.fullmatch(NAME_PATTERN, tables):
         raise typer.BadParameter(f"--tables takes {NAME_LENGTH} hexadecimal digits")
     if follow and (columns or ignored or header is not None):
@@ -151,7 +151,7 @@ def ingest(
         from graphtide.connectors.ingest_files import Declarations
 
         declared = Declarations(choices, writer, finished, listed_once)
-        _ingest_files(cluster, files, declared, batch_rows, rate, sets, accept_grown_line)
+        _ingest_files(cluster, files, declared, batch_rows, rate, sets, accept_grown_line, tables)
 
 
 def column_choices(
@@ -205,6 +205,7 @@ def _ingest_files(
     rate: float | None,
     sets: bool,
     accepts_grown_line: bool,
+    tables: str | None,
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.connectors.files import InputBuffer, bounded_memory
@@ -220,9 +221,12 @@ def _ingest_files(
             report(f"{source.name}: {rows:,} rows in all, {speed:,.0f}/s", source.fraction())
 
         async with shared.connected(cluster, Role.WRITE) as connection:
-            schema = (await read_description(Registry(connection))).schema
-            schema = await with_served_tables(connection, schema)
-            ingester = Ingester(connection, schema, batch_rows, rate, sets, accepts_grown_line)
+            description = await read_description(Registry(connection))
+            schema = await with_served_tables(connection, description.schema)
+            named = tables or description.first_tables
+            ingester = Ingester(
+                connection, schema, batch_rows, rate, sets, accepts_grown_line, named
+            )
             tally, printer, began_s = ingester.tally, UsePrinter(), time.monotonic()
             await FileIngest(ingester, declared, on_progress).apply(files)
             return tally

@@ -63,7 +63,7 @@ class Sender:
         paced_rows = int(rows_per_s * PACED_BATCH_S) + 1 if rows_per_s else batch_rows
         self.batch_rows = min(batch_rows, paced_rows)
         self._writer = LogWriter(log, keeps_bookmarks=True)
-        self._tables = tables
+        self.tables = tables
         self._rows_per_s = rows_per_s
         self._due_s = 0.0
 
@@ -114,7 +114,7 @@ class Sender:
         while True:
             try:
                 position = await self._writer.write(
-                    record, writer, sequence, ATTEMPT_S, None, self._tables
+                    record, writer, sequence, ATTEMPT_S, None, self.tables
                 )
             except (Overloaded, OutcomeUnknown) as error:
                 logger.warning("repeating a batch: %s", error)

@@ -42,7 +42,7 @@ from graphtide.protocol.parquet import (
     capped_growth,
 )
 from graphtide.protocol.polling import readable
-from graphtide.protocol.recorded_conventions import require_served_tables
+from graphtide.protocol.recorded_conventions import recorded_tables, require_served_tables
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.times import as_times
@@ -80,6 +80,9 @@ class InputBuffer(Protocol):
 
     def use(self) -> ColumnUse | None:
         """What is made of its columns. None for JSON lines, whose fields are never passed over."""
+
+    def tables(self, schema: Schema) -> str | None:
+        """The name of the embedding tables that serve, if it records that its rows are theirs."""
 
     def fill(self, rows: int) -> int:
         """Read, for a moment at most, towards holding `rows`. Returns how many are held."""
@@ -288,6 +291,10 @@ class _Table:
         self.folder.require_same_times(name, times, needed)
         return times
 
+    def tables(self, schema: Schema) -> str | None:
+        has_any = of_tables(schema.conventions)
+        return recorded_tables(self.file.columns, schema, self._of_backup) if has_any else None
+
     @cached_property
     def _of_backup(self) -> Conventions:
         """Those of the model beside it. The files of the oldest backups record no tables."""
@@ -340,6 +347,9 @@ class _JsonLines:
         self._times: dict[str, list[Any]] = {}
 
     def use(self) -> ColumnUse | None:
+        return None
+
+    def tables(self, schema: Schema) -> str | None:
         return None
 
     def cut_at(self, size_bytes: int) -> InputBuffer:

@@ -35,7 +35,7 @@ from graphtide.log.sequencer.sources import FILE_PREFIX
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import MAX_TYPED_ID, Schema
-from graphtide.protocol.table_names import KnownTables
+from graphtide.protocol.table_names import NO_TABLES, KnownTables
 from graphtide.protocol.times import NO_TIME, too_far_ahead
 from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges, encode, most_updates
 
@@ -136,7 +136,8 @@ class Ingester:
     """Waits for a busy or unreachable cluster for as long as it takes.
 
     If it `sets`, each edge takes the place of all its copies. If it `accepts_grown_line`, it goes
-    on with the whole of a line whose first part has been applied.
+    on with the whole of a line whose first part has been applied. Rows of embedding tables are
+    of the `tables` with this name, unless their file records its own.
     """
 
     def __init__(
@@ -147,14 +148,18 @@ class Ingester:
         rows_per_s: float | None,
         sets: bool = False,
         accepts_grown_line: bool = False,
+        tables: str = NO_TABLES,
     ) -> None:
+        self._tables = tables
         self.log = log
         self.sets = sets
         self._accepts_grown_line = accepts_grown_line
         self.schema = schema
         self.tally = Tally()
         most_rows = max(1, most_updates(schema) // 2) if sets else most_updates(schema)
-        self._sender = Sender(log, KnownTables(schema), min(batch_rows, most_rows), rows_per_s)
+        self._sender = Sender(
+            log, KnownTables(schema, tables), min(batch_rows, most_rows), rows_per_s
+        )
         self._batch_rows = self._sender.batch_rows
         self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
 
@@ -170,6 +175,7 @@ class Ingester:
         An input with no name cannot be resumed, so it takes no writer's name and no bookmark.
         With an `objection`, it stops before any undirected edge that has no op.
         """
+        self._sender.tables = KnownTables(self.schema, source.tables(self.schema) or self._tables)
         reading = _Reading(source, self.schema)
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT

@@ -47,8 +47,8 @@ def other_tables(serving: str) -> InvalidInput:
 class KnownTables:
     """The name that a writer gives its rows of tables. The schema says which columns those are."""
 
-    def __init__(self, schema: Schema, name: str | None = None) -> None:
-        self._schema, self._name = schema, name or tables_name(schema)
+    def __init__(self, schema: Schema, name: str) -> None:
+        self._schema, self._name = schema, name
 
     def named_by(self, record: bytes) -> str:
         """Empty if the encoded batch is right for any training, as zeros are."""
