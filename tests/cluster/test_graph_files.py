@@ -40,6 +40,7 @@ def test_harmless_variations_read_alike(tmp_path, integer, features):
     edges = {name: pa.array(values, integer) for name, values in EDGES.items()}
     write(tmp_path, "edges", {**edges, "note": ["a", "b", "c"]}, row_group_size=2)
     (tmp_path / "edges" / "_SUCCESS").touch()
+    (tmp_path / "columns.toml").write_text('[edges]\nignore = "note"')
 
     batch = read(tmp_path)
 
@@ -173,12 +174,12 @@ PAIRS = {"src": [1, 2], "dst": [3, 4]}
 @pytest.mark.parametrize(
     ("schema", "folder", "columns", "reason"),
     [
-        (SCHEMA, "edges", PAIRS | {"edge_weight": [1, 1]}, "edge_weight looks meant .*: drop it"),
-        (SCHEMA, "edges", PAIRS | {"edge_type": [1, 1]}, "edge_type looks meant .*: name it kind"),
+        (SCHEMA, "edges", PAIRS | {"edge_weight": [1, 1]}, "edge_weight looks meant .*ignore = "),
+        (SCHEMA, "edges", PAIRS | {"edge_type": [1, 1]}, "edge_type looks meant .* name it kind"),
         (SCHEMA, "edges", PAIRS | {"attributes": [1, 1]}, "row 0: the model uses no attributes"),
         (SCHEMA, "vertices/user", VERTICES, "user: only .parquet files directly"),
         (WEIGHTED, "edges", PAIRS, "one column named attributes"),
-        (WEIGHTED, "edges", PAIRS | {"weight": [1, 1]}, "weight looks .*: name it attributes"),
+        (WEIGHTED, "edges", PAIRS | {"weight": [1, 1]}, "named attributes, .*'weight'"),
         (WEIGHTED, "edges", PAIRS | {"attributes": [1, None]}, "row 1: the model takes 1 attr"),
         (TYPED, "vertices", VERTICES, "part.parquet: .* folders in vertices/ are user, movie, tag"),
         (TYPED, "vertices/users", VERTICES, "users: .* folders in vertices/ are"),
@@ -186,7 +187,7 @@ PAIRS = {"src": [1, 2], "dst": [3, 4]}
         (TYPED, "vertices/user", VERTICES, "row 0: .* takes 1 for type 'user'"),
         (TYPED, "vertices/tag", {"id": [0, 2**56]}, r"row 1: .*2\^56"),
         (TYPED, "edges/movie__rev_rates__user", PAIRS, "reversed.*: leave them out"),
-        (TYPED, "edges/user__follows__user", EDGES, "the column kind would not be used"),
+        (TYPED, "edges/user__follows__user", EDGES, "the column 'kind' would not be used"),
     ],
 )
 def test_files_that_do_not_fit_the_model_are_refused(tmp_path, schema, folder, columns, reason):
@@ -207,7 +208,7 @@ def test_odd_names_of_types_get_visible_folders_of_their_own():
     [
         ("edges", EDGES | {"op": ["add_edge", "remove_edge", "add_edge"]}, "row 1: op can only"),
         ("vertices", VERTICES | {"op": [2, 2, 3]}, "row 2: op can only be set_features"),
-        ("vertices", VERTICES | {"type": ["user"] * 3}, "row 0: this graph has no types"),
+        ("vertices", VERTICES | {"type": ["user"] * 3}, "'type' would not be used"),
     ],
 )
 def test_a_column_that_changes_what_a_row_means_is_not_ignored(tmp_path, table, columns, complaint):

@@ -75,7 +75,7 @@ def test_markers_are_passed_over_and_other_data_is_reported(tmp_path: Path) -> N
 def test_tables_may_be_text_with_columns_of_their_own(tmp_path: Path) -> None:
     for table in "vertices", "edges":
         (tmp_path / table).mkdir()
-    (tmp_path / "edges/snap.txt.gz").write_bytes(gzip.compress(b"# Edges: 2\n1\t2\n3\t4\n"))
+    (tmp_path / "edges/snap.txt.gz").write_bytes(gzip.compress(b"# FromNodeId ToNodeId\n1\t2\n3\t4\n"))
     (tmp_path / "vertices/users.csv").write_text("User;x1;x2;active\n7;0.5;2;no\n")
     with pytest.raises(InvalidInput, match=r"one column named id, .*'User'.* columns\.toml"):
         loaded(tmp_path)
@@ -171,6 +171,7 @@ def test_nor_does_a_copy_that_is_compressed(tmp_path: Path, is_text: bool, last:
     else:
         pq.write_table(a, edges / "a.parquet")
         pq.write_table(b, edges / "b.parquet", 7, compression="zstd")
+    (tmp_path / "columns.toml").write_text('[edges]\nignore = "x"')
     with nullcontext() if last else pytest.raises(InvalidInput, match="a file twice"):
         loaded(tmp_path)
 
@@ -184,6 +185,7 @@ def test_nor_does_a_copy_that_has_a_nan(tmp_path: Path, is_nested: bool, last: f
         unused = [{"prices": [each]} for each in cells] if is_nested else cells
         table = pa.table({"src": [1] * 99, "dst": range(99), "x": unused})
         pq.write_table(table, edges / f"{codec}.parquet", group_rows, compression=codec)
+    (tmp_path / "columns.toml").write_text('[edges]\nignore = "x"')
     with nullcontext() if last else pytest.raises(InvalidInput, match="a file twice"):
         loaded(tmp_path)
 

@@ -54,7 +54,7 @@ def read(path: Path, schema: Schema = PLAIN, choices: ColumnChoices = NO_CHOICES
     ("folder", "schema", "complaint"),
     [
         ("movie__rev_rates__user", ONE_TYPE, "other edges reversed"),
-        ("movie__rev_rates__user/day=1", ONE_TYPE, "other edges reversed"),
+        ("movie__rev_rates__user/time=1", ONE_TYPE, "other edges reversed"),
         ("user__hates__movie", ONE_TYPE, "are user__rates__movie"),
         ("hates", ONE_TYPE, "are user__rates__movie"),
         ("user__rates__movie", PLAIN, "has none"),
@@ -88,10 +88,9 @@ def test_a_folder_that_the_path_leaves_again_gives_no_type(tmp_path: Path, form:
 @pytest.mark.parametrize(
     ("folder", "own", "op", "kind"),
     [
-        ("op=remove_edge/day=1/kind=3", {}, Op.REMOVE_EDGE, 3),
+        ("op=remove_edge/time=1/kind=3", {}, Op.REMOVE_EDGE, 3),
         ("op=1/kind=3", {"op": "remove_edge", "kind": 3}, Op.REMOVE_EDGE, 3),
         ("op=remove_edge/kind=__HIVE_DEFAULT_PARTITION__", {"kind": 4}, Op.REMOVE_EDGE, 4),
-        ("kind=3/backlog/type=clicks/id=7", {}, Op.ADD_EDGE, 0),
     ],
 )
 def test_the_folders_of_a_partitioned_dataset_are_its_columns(
@@ -162,7 +161,9 @@ def test_a_pattern_means_the_same_columns_in_every_file(tmp_path: Path, form: st
 
 def test_an_edges_id_is_not_taken_for_the_src_that_its_folder_names(tmp_path: Path) -> None:
     path, edge = tmp_path / "src=1/0.parquet", {"id": 7, "dst": 2}
-    assert read(write(path, edge | {"src": 1})).src.tolist() == [1]
+    assert read(
+        write(path, edge | {"src": 1}), PLAIN, ColumnChoices(ignored=["*"])
+    ).src.tolist() == [1]
     assert read(write(path, {"id": 7, "features": [1.0, 2.0]})).src.tolist() == [7]
     with pytest.raises(InvalidInput, match="partitioned by src"):
         read(write(path, edge))
@@ -268,9 +269,8 @@ def test_what_the_loaders_read_at_once_is_bounded_without_that_cap(tmp_path: Pat
 def test_a_large_dictionary_of_short_strings_is_not_taken_for_a_huge_row(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Beside `src`, an `id` is the edge's own, and is ignored."""
     monkeypatch.setattr("graphtide.protocol.parquet.MAX_READ_BYTES", 10_000)
-    rows = [{"id": f"order-{number:030}", "src": number, "dst": 0} for number in range(1000)]
+    rows = [{"src": f"{number:018}", "dst": 0} for number in range(1000)]
     assert read(write(tmp_path / "0.parquet", *rows)).src.tolist() == list(range(1000))
 
 

@@ -339,3 +339,13 @@ def test_the_same_vertices_and_first_edge_may_come_with_others(rig: Rig, tmp_pat
     assert "Ingested" in as_admin(
         rig, append(tmp_path / "tuesday.csv", start + f"0,{src},3,\n" * 3)
     )
+
+
+def test_a_file_that_was_begun_needs_no_word_on_its_columns(rig: Rig, tmp_path: Path) -> None:
+    src = next(VERTICES)
+    path = append(tmp_path / "0.csv", f"src,dst,status\n{src},1,new\n")
+    assert "--ignore status " in as_admin(rig, path)
+    assert "Ingested 1 rows" in as_admin(rig, path, "--ignore", "status")
+    assert "Ingested 1 rows" in as_admin(rig, append(path, f"{src},2,new\n"))
+    assert "may mark a row as deleted" in as_admin(rig, append(path, f"{src},1,deleted\n"))
+    assert targets(rig, src) == [1, 2]

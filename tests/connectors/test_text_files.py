@@ -5,7 +5,7 @@ import gzip
 import json
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -24,6 +24,8 @@ from graphtide.protocol.updates import Batch
 
 SCHEMA = Schema(2)
 NUMBERED = ColumnChoices.of({"id": ["#"], "features": ["*"]}, [])
+HEADLESS = ColumnChoices(has_header=False)
+EXTRA = ColumnChoices(ignored=["note", "grade", "firm", "long*"])
 LINES = b'{"src": 1, "dst": 2}\n{"src": 3, "dst": 4}\n'
 
 
@@ -61,25 +63,15 @@ def piped(text: str) -> Iterator[Path]:
         b"Follows by user id\n\nsrc,dst\n1,2\n3,4\n",
         b'Report id,17\n"Top 10 of 2026\nsrc,dst\n1,2\n3,4\n',
         b"Edges by src and dst and time\nsrc,dst\n1,2\n3,4\n",
-        b"Follows\n1,2\n3,4\n",
-        b"# source,target\n1,2\n3,4\n",
-        b"# node1\tnode2\n1\t2\n3\t4\n",
         b'src,dst,note\n1,2,"Ann\n12, High St, Leeds"\n3,4,x\n',
-        b"# my graph\n1 2\n3 4\n",
-        b"# Karate club\n# Author: Jane Doe\n# Place: Stanford, CA\n1 2\n3 4\n",
-        b"# Collected by: Jane Doe\n# Pipeline: nightly export\n# Protocol: see below\n1 2\n3 4\n",
-        b"# Drug-target interactions. Source: DrugBank\n1 2\n3 4\n",
         b"# sorted by target, then source\n# FromNodeId\tToNodeId\n1\t2\n3\t4\n",
-        b"# node_a node_b\n1 2\n3 4\n",
-        b"# a comment\n# edge list\n# a b\n1 2\n3 4\n",
-        b"# From source to target, as in the source\n# created by: ann\n# by = j doe\n1 2\n3 4\n",
-        b"% sym unweighted\n% 2 4 4\n1 2\n3 4\n",
         b"# Live Journal\n# FromNodeId\tToNodeId\n1\t2\n3\t4\n",
-        b"# Downloaded from:\n# License: open source\n1 2\n3 4\n",
-        b"# directed, unweighted\n# u,v\n1,2\n3,4\n",
-        b"# edges, from our shop\n1,2\n3,4\n",
+        b"# Undirected graph: a.txt\r\n# NodeId\tNodeId\r\n#\r\n1\t2\r\n3\t4\r\n",
+        b"src,dst,,\n1,2,,\n3,4, ,\n",
+        b",,src,dst\na,0,1,2\na,1,3,4\n",
+        b",Unnamed: 0,src,dst,Time\n0,0,1,2,x\n1,1,3,4,y\n",
+        b'{"SRC": 1, "Dst": 2, "note": "x"}\n{"src": 3, "dst": 4, "features": null}\n',
         b"firm,src,dst\nShell,1,2\nTotal,3,4\n",
-        b"Follows;\n;\n1;2\n3;4\n",
         b'"src" "dst"\n1 2\n3 4\n',
         b'"dst" "src" "note"\n"1" 2 1 "a b"\n"2" 4 3 "c"\n',
         b'src,dst,"long\nnote"\n1,2,"a,\nb, c, d"\n3,4,total\n',
@@ -90,7 +82,7 @@ def piped(text: str) -> Iterator[Path]:
     ],
 )
 def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) -> None:
-    batch = read(tmp_path / "edges.txt", content)
+    batch = read(tmp_path / "edges.txt", content, EXTRA)
     assert (batch.op.tolist(), batch.src.tolist(), batch.dst.tolist()) == ([0, 0], [1, 3], [2, 4])
 
 
@@ -101,7 +93,10 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         ("src,dst\n1,2\n".encode("utf-16"), "UTF-16: save it as UTF-8"),
         (LINES.decode().encode("utf-16"), "UTF-16"),
         (b"source,target\n1,2\n", r"among \['source', 'target'\]. .*--column src=NAME"),
-        (b"id,source,dst\n7,1,2\n", "id is not taken for it"),
+        (b"id,source,dst\n7,1,2\n", "--ignore source "),
+        (b"id,dst\n7,2\n", "id is not taken for it"),
+        (b"src,dst,\n1,2,\n3,4,D\n", "--ignore 'Unnamed: 2' "),
+        (b"# src dst\n# dst src\n1 2\n", "name them in one line"),
         (b"1 2\n#DIV/0! 4\n", "row 1: src must hold integers from 0, not '#DIV/0!'"),
         (b'src,dst,note\n1,2,"big\n3,4,x\n', "opens a quote that no cell closes"),
         (b'src\tdst\tnote\n1\t2\t"big\n3\t4\t"a\n5\t6\tb\n', "opens a quote"),
@@ -113,40 +108,20 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (b"op,src\nremove_vertex,1\nop,src\nremove_vertex,2\n", "row 1: op must be one of"),
         (b'x,id,features\n"a\nb",1,1 2\nx,id,features\nc,2,3 4\n', "row 1: id .* not 'id'"),
         (b"1 2 # the first\n3 4\n5 6\n", "line 1 could be a title or a row"),
-        (b"name,src,dst\na,1,2\nTotal,1,2\n", "totals"),
-        (b"name,src,dst\na,1,2\nb,3,4\nSumme,4,6\n", "totals"),
-        (b"name,src,dst\na,1,2\nb,3,4\nGesamt,4,6\n", "totals"),
-        (b"name,src,dst\nq1,1,2\nq2,3,4\nAll of 2026,4,6\n", "totals"),
-        (b"name,src,dst\na,1,2\nb,3,4\n,4,6\n", "totals"),
-        (b"name,src,dst\na,1,7\nb,3,4\nTotal,2,2\n", "totals"),
-        (b"name,src,dst\na,5,7\nb,5,8\nc,6,8\nGrand Total,2,2\n", "totals"),
-        (b"# target, source\n2,1\n", "comments leave in doubt"),
-        (b"# target,source\n2,1\n", "comments leave in doubt"),
-        (b"# Ziel;Quelle\n2;1\n", "comments leave in doubt"),
-        (b"# Ziel Quelle\n2 1\n", "comments leave in doubt"),
-        (b"# destination,origin\n2,1\n", "comments leave in doubt"),
-        (b"# target_id,user\n2,1\n", "comments leave in doubt"),
-        (b"# targetid,userid\n2,1\n", "comments leave in doubt"),
-        (b"# dstid,id\n2,1\n", "comments leave in doubt"),
-        (b"# receiver,sender\n2,1\n", "comments leave in doubt"),
-        (b"# ToNodeId\tFromNodeId\n2\t1\n", "comments leave in doubt"),
-        (b"# tonode,fromnode\n2,1\n", "comments leave in doubt"),
-        (b"# node_to node_from\n2 1\n", "comments leave in doubt"),
         (b"0 1\n30 31\n", "could be a header or data"),
         (b"receiver sender\n2,1\n4,3\n", "comments leave in doubt"),
         (b"receiver,sender\n2 1\n4 3\n", "comments leave in doubt"),
         (b"# to from\n2 1\n", "comments leave in doubt"),
         (b"# follows, exported today\n0,1\n30,31\n", "could be a header or data"),
-        (b"src;dst\n40;41\n42;43\n82;84\n", "totals"),
         (b"# each line is dst and then src\n2 1\n", "comments leave in doubt"),
         (b"1.0e+00 2.0e+00\n", "fmt='%d'"),
-        (b"src,target\n1,2\n", "edges need a column named dst"),
+        (b"src,target\n1,2\n", "--ignore target "),
         (b"ARROW1\0\0", "Arrow's own format"),
         (b"1 2 0.5\n", "3 columns and no header"),
         (b"1 2\n3 4 5\n", "'3 4 5' does not have 2 cells"),
         (b"src,dst\n1,2\n3\n", "Expected 2 columns, got 1"),
         (b"src,dst\n1,2\n3,\n", "row 1: dst is null"),
-        (b"src,dst,Op\n1,2,I\n1,2,D\n", "row 1: Op is 'D'"),
+        (b"src,dst,Op\n1,2,I\n1,2,D\n", "row 0: op must be one of.* --ignore op$"),
         (b"src,dst,weight\n1,2,3\n", "weight looks meant for the model"),
         (b"%%MatrixMarket matrix\n2 2 1\n1 2\n", "Matrix Market"),
         (gzip.compress(b"1 2\n" * 99, mtime=0)[:-9], "Truncated"),
@@ -157,7 +132,7 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
 )
 def test_a_refusal_names_its_cause(tmp_path: Path, content: bytes, reason: str) -> None:
     with pytest.raises(InvalidInput, match=f"0.csv.*{reason}"):
-        read(tmp_path / "0.csv", content)
+        read(tmp_path / "0.csv", content, ColumnChoices(ignored=["note", "[abx]"]))
 
 
 @pytest.mark.parametrize(
@@ -177,7 +152,7 @@ def test_a_refusal_names_its_cause(tmp_path: Path, content: bytes, reason: str) 
 def test_users_say_which_columns_mean_what(
     tmp_path: Path, content: bytes, ids: str, features: str
 ) -> None:
-    choices = ColumnChoices.of({"id": [ids], "features": [features]}, ["is_active", "src", "fold"])
+    choices = ColumnChoices.of({"id": [ids], "features": [features]}, ["*", "fold"])
     batch = read(tmp_path / "vertices.csv", content, choices)
     assert (batch.src.tolist(), batch.features.tolist()) == ([0, 1], [[1, 2], [3, 4]])
 
@@ -191,7 +166,8 @@ def test_users_say_which_columns_mean_what(
     ],
 )
 def test_a_commented_list_may_begin_with_the_edge_0_1(tmp_path: Path, content: bytes) -> None:
-    assert read(tmp_path / "0.txt", content).dst.tolist() == [1, 2]
+    for told, top in (NO_CHOICES, b"# FromNodeId\tToNodeId\n0\t1\n0\t2\n"), (HEADLESS, content):
+        assert read(tmp_path / "0.txt", top, told).dst.tolist() == [1, 2]
 
 
 @pytest.mark.parametrize("separator", [" ", "\t", ","])
@@ -200,31 +176,18 @@ def test_a_commented_list_may_begin_with_the_edge_0_1(tmp_path: Path, content: b
     [
         "buyer,listing",
         "receiver sender",
-        "receiver, sender",
-        "Receiver, sender",
-        "Receiver Sender",
-        "receiver\tsender",
-        "receiver id,sender",
-        "receiving user, sending user",
-        "Columns: receiver sender",
-        "receiver sender\n# int64 int64\n\n# from Wikipedia",
-        "receiver, sender id",
-        "receiver,sender,",
-        "receiver,sender: one edge a line",
-        "columns = receiver sender",
-        "target id source id",
-        "col_names: receiver sender",
-        "DataFormat: receiver sender",
-        "node_b node_a",
-        "node_d node_s",
-        "node2 node1",
-        "b a",
-        "target, list",
-        "Target source",
-        "target source\n# source target",
+        "Receiver sender",
+        "Karate Club",
+        "Note: receiver sender",
+        "the receiver and then the sender",
+        "source target",
+        "ToNodeId\tFromNodeId",
+        "FromNodeId ToNodeId\n# but reversed",
+        "2 4 4",
+        "接收者 发送者",
     ],
 )
-def test_users_say_what_a_comment_of_two_names_is(
+def test_below_any_other_comment_users_say_which_column_is_which(
     tmp_path: Path, comment: str, separator: str
 ) -> None:
     (path := tmp_path / "0.txt").write_text(f"# {comment}\n2{separator}1\n")
@@ -234,18 +197,14 @@ def test_users_say_what_a_comment_of_two_names_is(
     assert read(path, None, ColumnChoices({"src": ["2"], "dst": ["1"]})).src.tolist() == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is written as a title is")
-def test_two_names_with_one_capital_are_not_passed_over(tmp_path: Path) -> None:
-    with suppress(InvalidInput):
-        assert read(tmp_path / "0.txt", b"# Receiver sender\n2 1\n").src.tolist() == [1]
+@pytest.mark.parametrize("title", [b"Follows\n", b"Follows;\n;\n", b"Who follows whom\n\n"])
+def test_a_title_above_a_list_is_as_a_comment(tmp_path: Path, title: bytes) -> None:
+    with pytest.raises(InvalidInput, match="--no-header"):
+        read(tmp_path / "0.csv", title + b"1;2\n3;4\n")
+    for told in HEADLESS, ColumnChoices(is_begun=True):
+        assert read(tmp_path / "0.csv", None, told).dst.tolist() == [2, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="the names may be in either order")
-def test_a_comment_of_two_names_in_order_stops_no_list(tmp_path: Path) -> None:
-    assert read(tmp_path / "0.csv", b"# buyer,listing\n1,2\n3,4\n").dst.tolist() == [2, 4]
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="only its meaning tells what it is")
 @pytest.mark.parametrize(
     "content",
     [
@@ -255,21 +214,12 @@ def test_a_comment_of_two_names_in_order_stops_no_list(tmp_path: Path) -> None:
     ],
 )
 def test_a_title_is_no_header_and_an_action_no_total(tmp_path: Path, content: bytes) -> None:
-    assert read(tmp_path / "0.txt", content).dst.tolist() == [2, 3, 5]
-
-
-@pytest.mark.parametrize(
-    "labels",
-    ["a,b,c", ",,", "order 8,order 9,order 10", "ann,bob,ann", "2026-01-30,2026-01-31,2026-02-01"],
-)
-def test_small_ids_may_be_the_sums_of_those_above(tmp_path: Path, labels: str) -> None:
-    content = "name,src,dst\n{},1,2\n{},2,3\n{},3,5\n".format(*labels.split(","))
-    assert read(tmp_path / "0.csv", content.encode()).dst.tolist() == [2, 3, 5]
-    assert read(tmp_path / "0.txt", b"1 2\n2 3\n3 5\n").dst.tolist() == [2, 3, 5]
+    told = HEADLESS if content.startswith(b"#") else ColumnChoices(ignored=["action", "name"])
+    assert read(tmp_path / "0.txt", content, told).dst.tolist() == [2, 3, 5]
 
 
 def test_a_first_row_of_values_is_no_header(tmp_path: Path) -> None:
-    path, by_number = tmp_path / "0.csv", ColumnChoices.of({"src": ["2"], "dst": ["3"]}, [])
+    path, by_number = tmp_path / "0.csv", ColumnChoices.of({"src": ["2"], "dst": ["3"]}, ["1"])
     assert read(path, b"2026-01-30,3,2\n2026-01-31,3,7\n", by_number).dst.tolist() == [2, 7]
     path.write_bytes(b"1.0e+01\n2.0e+01\n")
     with open_input(path, NUMBERED) as source:
@@ -282,7 +232,6 @@ def test_users_say_what_a_doubtful_first_row_is(
 ) -> None:
     batch = read(tmp_path / "0.csv", b"0,1\n30,31", ColumnChoices(has_header=has_header))
     assert batch.src.tolist() == src
-    assert read(tmp_path / "0.txt", b"# From\tTo\n0\t1\n").src.tolist() == [0]
 
 
 @pytest.mark.parametrize(
@@ -336,7 +285,7 @@ def test_a_columns_number_is_not_taken_for_pandas_name_of_the_next(tmp_path: Pat
     with pytest.raises(InvalidInput, match="1 may be a column's name or its number"):
         read(path, b"0,1,2\n5,6,7\n", choices)
     assert read(path, None, choices._replace(ignored=["0"])).src.tolist() == [6]
-    by_name = choices._replace(sources={"src": ["0"], "dst": ["1"]})
+    by_name = choices._replace(sources={"src": ["0"], "dst": ["1"]}, ignored=["2"])
     assert read(path, None, by_name).src.tolist() == [5]
 
 
@@ -346,41 +295,26 @@ def test_a_decimal_comma_does_not_make_two_features(tmp_path: Path) -> None:
     assert read(tmp_path / "0.csv", b"id;features\n1;[0,5]\n").features.tolist() == [[0, 5]]
 
 
-def test_a_parquet_files_index_is_read_and_its_unused_columns_are_not(tmp_path: Path) -> None:
+def test_a_parquet_files_index_is_read_and_its_ignored_columns_are_not(tmp_path: Path) -> None:
     index = pd.RangeIndex(5, 70_005, name="src")  # more rows than are read at once
-    table = pa.table(pd.DataFrame({"id": 7, "dst": 1}, index))
+    table = pa.Table.from_pandas(pd.DataFrame({"id": 7, "dst": 1}, index), preserve_index=True)
     tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(np.ones((len(index), 2)))
-    pq.write_table(table.append_column("extra", tensors), tmp_path / "0.parquet")
-    assert read(tmp_path / "0.parquet").src.tolist() == list(index)
-
-
-@pytest.mark.xfail(strict=True, reason="pandas writes the same file for a frame in that order")
-def test_an_index_is_sorted_with_its_rows(tmp_path: Path) -> None:
-    frame = pd.DataFrame({"x": [2, 1], "features": [[0, 0], [1, 1]]}).rename_axis("id")
-    pq.write_table(pa.table(frame).sort_by("x"), path := tmp_path / "0.parquet")
-    batch = read(path)
-    assert batch.src.tolist() == batch.features[:, 0].tolist()
+    pq.write_table(table.append_column("extra", tensors), path := tmp_path / "0.parquet")
+    assert read(path, None, ColumnChoices(ignored=["*"])).src.tolist() == list(index)
 
 
 @pytest.mark.parametrize("content", [b"src,dst\n1,2\n3,4\n", LINES])
 @pytest.mark.parametrize(
-    "far", ["op=remove_edge", "op=1", "_change_type=delete", "deleted=true", "Op=D", "is_active=0"]
+    "far", ["op=remove_edge", "op=1", "_change_type=delete", "flag=1", "Op=D", "kind=3"]
 )
 def test_a_plain_folder_does_not_hide_a_mark_of_deletion(
     tmp_path: Path, far: str, content: bytes
 ) -> None:
-    (folder := tmp_path / "run=7/Op=add_edge" / far / "2026/01").mkdir(parents=True)
-    with pytest.raises(InvalidInput, match=f"{(name := far.partition('=')[0])} is"):
+    (folder := tmp_path / far / "2026/01").mkdir(parents=True)
+    with pytest.raises(InvalidInput, match=f"--ignore {(name := far.partition('=')[0])}"):
         read(folder / "0.txt", content)
-    assert read(folder / "0.txt", None, ColumnChoices.of({}, [name])).op.tolist() == [0, 0]
-
-
-@pytest.mark.parametrize(
-    "far", ["remove_self_loops=True", "exclude_deleted=true", "op=export", "action=upsert"]
-)
-def test_a_distant_folder_of_settings_marks_no_deletion(tmp_path: Path, far: str) -> None:
-    (folder := tmp_path / far / "output").mkdir(parents=True)
-    assert read(folder / "0.csv", b"src,dst\n1,2\n3,4\n").op.tolist() == [0, 0]
+    batch = read(folder / "0.txt", None, ColumnChoices.of({}, [name]))
+    assert batch.op.tolist() == batch.kind.tolist() == [0, 0]
 
 
 def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:
@@ -421,23 +355,3 @@ def test_standard_input_is_read_from_where_the_shell_left_it(
         os.read(file.fileno(), 4)
         monkeypatch.setattr("sys.stdin", file)
         assert read(Path("-")).src.tolist() == [3, 5]
-
-
-@pytest.mark.parametrize(
-    "remark",
-    [
-        "from 2024-01-01, to 2024-12-31",
-        "source=crm total=2",
-        "from May, to June",
-        "sources topics",
-        "data_source,target_year",
-        "source,time_to_live",
-        "valid_from,valid_to",
-        "from_date,to_date",
-    ],
-)
-@pytest.mark.parametrize("header", ["receiver,sender", "target id, source id, one edge a line"])
-def test_a_remark_does_not_settle_the_order(tmp_path: Path, header: str, remark: str) -> None:
-    content = f"# {header}\n# {remark}\n2,1\n".encode()
-    with suppress(InvalidInput):
-        assert read(tmp_path / "0.txt", content).src.tolist() == [1]

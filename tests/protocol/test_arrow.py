@@ -43,7 +43,7 @@ def test_every_form_gives_the_same_record() -> None:
         table.to_batches()[0],
         pa.concat_tables([table[:1], table[1:]]),
         frame,
-        frame.assign(op=names, note="ignored"),
+        frame.assign(op=names, time="not used"),
         frame.assign(op=pd.Categorical(names)),
         from_json(*as_lines(MIXED)),
     ]
@@ -86,7 +86,7 @@ def test_the_files_of_a_graph_need_no_op() -> None:
         (pa.table({"src": [1, -2], "dst": [1, 1]}), "row 1: src is -2"),
         (pa.table({"src": [1], "dst": [2], "edge_attr": [[1]]}), "edge_attr looks meant for"),
         (pa.table({"src": [1], "dst": [2], "features": [[1, 2]]}), "features looks meant for"),
-        (pa.table({"id": [1], "features": [[1, 2]], "type": ["a"]}), "row 0: .* no types of"),
+        (pa.table({"id": [1], "features": [[1, 2]], "type": ["a"]}), "'type' would not be used"),
         (pa.table({"dst": [1]}), "one column named src"),
         (pa.table({"op": ["add_edge", "add"], "src": [1, 2], "dst": [1, 2]}), "row 1: op must"),
         (pa.table({"id": [1, 2], "features": [[1, 2], [1]]}), "row 1: features have width 1"),

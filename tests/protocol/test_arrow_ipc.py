@@ -25,7 +25,7 @@ from graphtide.protocol.flatbuffers import FlatbufferTable, root
 from graphtide.protocol.schema import Schema
 
 ROWS, LONG = 20_000, "x" * 200_000
-UPDATES = MappingEntry(topic="t", format="arrow")
+UPDATES = MappingEntry(topic="t", format="arrow", ignore=["note"])
 EDGES = Edges(topic="t", format="arrow", src="src", dst="op")
 VERTICES = Vertices(topic="t", format="arrow", id="src", features=["features"])
 

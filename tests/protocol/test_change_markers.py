@@ -1,4 +1,4 @@
-"""A row that some column marks as deleted is never added, whichever way it comes."""
+"""A row that some column marks as deleted is not added from a record, or a file that was begun."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -9,16 +9,15 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.connectors.begun_files import refuse_marked_rows
 from graphtide.connectors.files import open_input
-from graphtide.gateway import arrow_streams
-from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.change_markers import refuse_marked
+from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.json_updates import Update, updates_from_objects
 from graphtide.protocol.schema import Schema
 
 SCHEMA = Schema(2)
+BEGUN = ColumnChoices(is_begun=True)
 NOON = datetime(2024, 5, 1, 12, tzinfo=UTC)
 MARKERS: dict[str, list[Any]] = {  # a row that exists, and one that must not be added
     "Op": ["I", "D"],
@@ -91,25 +90,10 @@ def edges(**others: list[Any]) -> pa.Table:
     return pa.table({"src": [1, 2], "dst": [3, 3], **others})
 
 
-def as_table(table: pa.Table, _: Path) -> Any:
-    return updates_from_table(table, SCHEMA).src
-
-
-def as_request(table: pa.Table, folder: Path) -> Any:
-    return as_table(arrow_streams.decode(arrow_streams.encode(table), 10), folder)
-
-
 def as_file(table: pa.Table, folder: Path) -> Any:
     pq.write_table(table, folder / "0.parquet")
-    with open_input(folder / "0.parquet") as source:
+    with open_input(folder / "0.parquet", BEGUN) as source:
         return source.peek(source.fill(10), SCHEMA).src
-
-
-def as_graph(table: pa.Table, folder: Path) -> Any:
-    (folder / "edges").mkdir(exist_ok=True)
-    pq.write_table(table, folder / "edges/0.parquet")
-    [piece] = find_pieces(folder, SCHEMA)
-    return next(read_piece(piece, SCHEMA)).src
 
 
 def as_records(table: pa.Table, _: Path) -> Any:
@@ -118,7 +102,7 @@ def as_records(table: pa.Table, _: Path) -> Any:
     return table["src"].to_numpy()
 
 
-WAYS = pytest.mark.parametrize("read", [as_table, as_request, as_file, as_graph, as_records])
+WAYS = pytest.mark.parametrize("read", [as_file, as_records])
 
 
 @WAYS
@@ -141,16 +125,12 @@ def test_a_marker_is_seen_among_long_text(read: Any, tmp_path: Path) -> None:
         read(edges(x=["long " * 1000, "delete"]), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="a neutral name and value cannot be told from data")
-@pytest.mark.parametrize("column", [{"flag": [0, 1]}, {"x": ["I", "D"]}])
-def test_a_delete_with_a_neutral_mark_is_not_added(column: dict, tmp_path: Path) -> None:
-    with pytest.raises(InvalidInput):
-        as_file(edges(**column), tmp_path)
-
-
 def test_a_marker_within_a_struct_is_read_across_row_groups(tmp_path: Path) -> None:
     pq.write_table(edges(meta=[{"op": "c"}, {"op": "d"}]), tmp_path / "0.parquet", row_group_size=1)
-    with open_input(tmp_path / "0.parquet") as source, pytest.raises(InvalidInput, match="is 'd'"):
+    with (
+        open_input(tmp_path / "0.parquet", BEGUN) as source,
+        pytest.raises(InvalidInput, match="is 'd'"),
+    ):
         source.peek(source.fill(10), SCHEMA)
 
 
@@ -158,20 +138,19 @@ def test_a_marker_is_seen_however_arrow_stores_it() -> None:
     views, fixed = (pa.array([b"I", b"D"], each) for each in (pa.binary_view(), pa.binary(1)))
     for cells in views, fixed, pc.run_end_encode(pa.array(["I", "D"])):
         with pytest.raises(InvalidInput, match="row 1: action is 'D'"):
-            updates_from_table(edges(action=cells), SCHEMA)
+            refuse_marked_rows([0, 0], pa.table({"action": cells}), {})
 
 
-def test_an_updated_vertex_is_set_and_a_deleted_one_is_refused() -> None:
+def test_an_updated_vertex_is_set_and_a_deleted_one_is_refused(tmp_path: Path) -> None:
     vertices = {"id": [1, 2], "features": [[1.0, 2.0]] * 2}
-    assert len(updates_from_table(pa.table(vertices | {"Op": ["I", "U"]}), SCHEMA).src) == 2
+    assert len(as_file(pa.table(vertices | {"Op": ["I", "U"]}), tmp_path)) == 2
     with pytest.raises(InvalidInput, match="Op is 'D'"):
-        updates_from_table(pa.table(vertices | {"Op": ["I", "D"]}), SCHEMA)
+        as_file(pa.table(vertices | {"Op": ["I", "D"]}), tmp_path)
 
 
-def test_a_marked_row_that_removes_its_edge_is_applied() -> None:
-    table = edges(OP=["ADD_EDGE", "REMOVE_EDGE"], is_deleted=[False, True], Kind=[4, 5])
-    updates = updates_from_table(table, SCHEMA)
-    assert (list(updates.op), list(updates.kind)) == ([0, 1], [4, 5])
+def test_a_marked_row_that_removes_its_edge_is_applied(tmp_path: Path) -> None:
+    table = edges(OP=["ADD_EDGE", "REMOVE_EDGE"], is_deleted=[False, True])
+    assert as_file(table, tmp_path).tolist() == [1, 2]
 
 
 def test_a_marker_in_a_folders_name_counts(tmp_path: Path) -> None:
@@ -179,18 +158,8 @@ def test_a_marker_in_a_folders_name_counts(tmp_path: Path) -> None:
     with pytest.raises(InvalidInput, match="_change_type is 'delete'"):
         as_file(edges(), folder)
     (folder / "0.jsonl").write_text('{"src": 1, "dst": 2}\n')
-    with open_input(folder / "0.jsonl") as source, pytest.raises(InvalidInput, match="_change_t"):
+    with (
+        open_input(folder / "0.jsonl", BEGUN) as source,
+        pytest.raises(InvalidInput, match="_change_t"),
+    ):
         source.peek(source.fill(10), SCHEMA)
-
-
-def test_the_type_of_an_edge_in_json_cannot_say_delete() -> None:
-    with pytest.raises(InvalidInput, match="type is 'delete'"):
-        updates_from_objects([Update(src=1, dst=2, type="delete")], SCHEMA)
-
-
-def test_id_is_not_the_source_of_an_edge() -> None:
-    with pytest.raises(InvalidInput, match="edges need a column src"):
-        updates_from_table(pa.table({"id": [7], "source": [1], "dst": [2]}), SCHEMA)
-    with pytest.raises(InvalidInput, match="either id or src"):
-        updates_from_table(pa.table({"id": [7], "src": [1], "features": [[1, 2]]}), SCHEMA)
-    assert list(updates_from_table(edges(id=[7, 8]), SCHEMA).src) == [1, 2]

@@ -2,8 +2,9 @@
 
 import json
 import random
-from datetime import UTC, date, datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta, timezone
 from fractions import Fraction
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +17,9 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.cluster.graph_files import find_pieces, read_piece
-from graphtide.connectors.files import open_input
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.arrow import updates_from_table
-from graphtide.protocol.column_choices import NO_CHOICES
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.schema import MAX_TIME, MIN_TIME, NO_TIME
 from graphtide.protocol.updates import check
 from tests.connectors.test_files import read
@@ -39,7 +39,9 @@ def as_table(table: Any, _: Path | None = None) -> list[int]:
 
 
 def as_request(table: pa.Table, _: Path) -> list[int]:
-    return as_table(arrow_streams.decode(arrow_streams.encode(table), 10, has_times=True))
+    return as_table(
+        arrow_streams.decode(arrow_streams.encode(table), 10, NO_CHOICES.for_schema(TIMED))
+    )
 
 
 def as_parquet(table: pa.Table, folder: Path, **options: bool) -> list[int]:
@@ -155,61 +157,21 @@ def test_a_date_with_two_readings_or_none_is_refused(text: str, reason: str) -> 
 
 
 @pytest.mark.parametrize("way", [as_table, as_request, as_parquet, as_csv])
-def test_edges_without_a_time_are_refused_if_another_column_may_be_it(
-    way: Any, tmp_path: Path
+@pytest.mark.parametrize("cell", [datetime(2020, 1, 31), "31 de enero de 2020", 36, "yesterday"])
+def test_no_column_that_could_be_the_time_is_passed_over(
+    way: Any, cell: Any, tmp_path: Path
 ) -> None:
-    unused = {
-        "x": [datetime(2020, 1, 31)],
-        "name": [date(2020, 1, 31)],
-        "Erstellt": ["31.01.2020 12:00", None],
-        "y": ["1/2/20"],
-        "createdAt": ["2020-01-31T12:00:00Z"],
-        "EventTime": [1_580_472_000],
-        "created": [1.58e12],
-        "ds": [20200131],
-        "t": [36],
-        "seconds": [1_580_472_000, 0, 874_965_758],
-        "millis": [1.58e12],
-        "nanos": [1_580_472_000 * 10**9],
-        "digits": [20200131120000],
-        "fr": ["31 mai 2026", "1er août 2026"],
-        "es": ["lunes, 31 de mayo de 2026"],
-        "ja": ["2026年1月31日"],
-        "apache": ["[31/Jan/2026:10:00:00 +0000]"],
-    }
-    for name, cells in unused.items():
-        with pytest.raises(InvalidInput, match=f"{name} holds dates or times"):
-            way(table := edges(name, cells), tmp_path)
-        with pytest.raises(InvalidInput, match=f"{name} holds dates or times"):
-            way(table.append_column("time", pa.nulls(len(cells), "timestamp[ms]")), tmp_path)
-        timed = table.append_column("time", pa.array([NOON] * len(cells), "timestamp[ms]"))
-        assert way(timed, tmp_path) == [NOON] * len(cells)
-    others = {
-        "order": [1_580_472_000],
-        "order_id": [1_580_472_000],
-        "orderid": [1_790_000_000_000_000_001],
-        "upc": [885_909_950_805],
-        "price_micros": [1_299_000_000],
-        "view_count": [1_500_000_000],
-        "title": ["iPad 11 Pro 2021"],
-        "hash": [1_580_472_000, 1_280_472_000, 80_472_000],
-        "phone": [4_155_550_123],
-        "price": [2020],
-        "watch_time": [35],
-        "version": ["1.2.3"],
-        "host": ["10.10.10.10"],
-        "note": ["a", "2020-01-31", "b"],
-        "ended": pa.nulls(1, pa.timestamp("ms")),
-    }
-    for name, cells in others.items():
-        assert way(edges(name, cells), tmp_path) == [NO_TIME] * len(cells)
+    with pytest.raises(InvalidInput, match="'x' would not be used"):
+        way(table := edges("x", [cell]), tmp_path)
+    with pytest.raises(InvalidInput, match="'x' would not be used"):
+        way(table.append_column("time", pa.nulls(1, "timestamp[ms]")), tmp_path)
 
 
 @pytest.mark.parametrize("text", ["src,dst\n1,2\n", '{"src": 1, "dst": 2}'])
 def test_a_date_in_several_folders_is_not_dropped(text: str, tmp_path: Path) -> None:
     (folder := tmp_path / "y=2020/m=01/d=31").mkdir(parents=True)
     (folder / "0.txt").write_text(text)
-    with pytest.raises(InvalidInput, match="y holds dates or times"):
+    with pytest.raises(InvalidInput, match="--ignore y --ignore m --ignore d "):
         read(folder / "0.txt", TIMED)
 
 
@@ -234,7 +196,7 @@ def test_an_index_may_be_parsed_from_the_column_of_times(way: Any, tmp_path: Pat
 def test_a_frames_index_is_judged_with_its_columns(way: Any, tmp_path: Path) -> None:
     frame = pd.DataFrame({"src": [1, 2, 7], "dst": 3})
     for index in pd.date_range("2020", periods=3), pd.period_range("2020", periods=3, freq="D"):
-        with pytest.raises(InvalidInput, match=r"index .* holds dates or times"):
+        with pytest.raises(InvalidInput, match="index holds dates or times"):
             way(pa.table(frame.set_axis(index)), tmp_path)
     for index in pd.RangeIndex(3, name="src"), pd.Index([1, 2, 8], name="src"):
         with pytest.raises(InvalidInput, match="column src and its index"):
@@ -242,62 +204,19 @@ def test_a_frames_index_is_judged_with_its_columns(way: Any, tmp_path: Path) -> 
     assert way(pa.table(frame.set_index("src", drop=False)), tmp_path) == [NO_TIME] * 3
 
 
-@pytest.mark.parametrize("write", [pyarrow.csv.write_csv, pq.write_table])
-def test_an_empty_time_among_others_is_the_default_in_any_batch(write: Any, tmp_path: Path) -> None:
-    table = edges("time", [None, "2026-01-31"]).append_column("seen", [["2026-02-01"] * 2])
-    write(table, path := tmp_path / "edges")
-    with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
-        source.fill(1)
-        assert source.peek(1, TIMED).time.tolist() == [NO_TIME]
-
-
-@pytest.mark.parametrize("way", [as_table, as_request, as_parquet, as_csv])
-@pytest.mark.parametrize("blank", ["", " "])
-def test_blank_text_is_no_time(way: Any, blank: str, tmp_path: Path) -> None:
-    with pytest.raises(InvalidInput, match="seen holds dates or times"):
-        way(edges("time", [blank]).append_column("seen", [["2020-01-31"]]), tmp_path)
-
-
-def test_a_price_and_a_quantity_are_no_year_and_month() -> None:
-    assert as_table(edges("price_cents", [1999]).append_column("quantity", [[1]])) == [NO_TIME]
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="they may be Unix times")
-def test_an_unnamed_index_of_large_numbers_has_ids() -> None:
+@pytest.mark.parametrize("way", [as_table, as_request, as_parquet])
+def test_an_unnamed_index_of_large_numbers_has_ids(way: Any, tmp_path: Path) -> None:
     frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_280_472_000, 1_380_472_001])
-    assert as_table(frame) == [NO_TIME] * 3
+    frame.to_csv(path := tmp_path / "1.csv")
+    assert way(pa.table(frame), tmp_path) == read(path, TIMED).time.tolist() == [NO_TIME] * 3
 
 
-def test_users_say_that_an_index_of_large_numbers_has_ids() -> None:
-    frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_280_472_000, 1_380_472_001])
-    with pytest.raises(InvalidInput, match=r"the frame's index .* otherwise drop it"):
-        as_table(frame)
-    for told in frame.reset_index(drop=True), frame.rename_axis("order_id"):
-        assert as_table(told) == [NO_TIME] * 3
-
-
-def test_unix_times_in_an_unnamed_index_are_noticed(tmp_path: Path) -> None:
-    frame = pd.DataFrame({"src": 1, "dst": 2}, [1_580_472_000, 1_580_472_007, 1_580_472_100])
+def test_an_unnamed_index_of_dates_is_chosen_or_ignored(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"src": 1, "dst": 2}, pd.date_range("1970-01-02", periods=1))
     frame.to_csv(path := tmp_path / "0.csv")
-    with pytest.raises(InvalidInput, match="holds dates or times"):
-        read(path, TIMED)
-    for way_in in as_table, as_parquet:
-        with pytest.raises(InvalidInput, match="holds dates or times"):
-            way_in(pa.table(frame), tmp_path)
-
-
-@pytest.mark.parametrize("first", ["1500000000", "2020", "2020-01-31"])
-def test_one_number_among_many_does_not_make_a_column_of_times(first: str, tmp_path: Path) -> None:
-    table = edges("x", [first, *map(str, range(1, 100))]).append_column("y", [[1] * 100])
-    pq.write_table(table, path := tmp_path / "edges")
-    with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
-        source.fill(1)
-        assert source.peek(1, TIMED).time.tolist() == [NO_TIME]
-
-
-def test_times_that_begin_late_in_a_file_are_noticed(tmp_path: Path) -> None:
-    pq.write_table(edges("x", [None] * 2000 + [1_500_000_000]), path := tmp_path / "edges")
-    with open_input(path, NO_CHOICES.for_schema(TIMED)) as source:
-        source.drop(source.fill(2001) - 1)
-        with pytest.raises(InvalidInput, match="x holds dates or times"):
-            source.peek(1, TIMED)
+    for refused in partial(read, path, TIMED), partial(as_request, pa.table(frame), tmp_path):
+        with pytest.raises(InvalidInput, match="index holds dates or times"):
+            refused()
+    assert read(path, TIMED, ColumnChoices({"time": [""]})).time.tolist() == [DAY_MS]
+    assert read(path, TIMED, ColumnChoices(ignored=[""])).time.tolist() == [NO_TIME]
+    assert read(path).src.tolist() == [1]

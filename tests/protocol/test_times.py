@@ -90,13 +90,13 @@ def test_a_tables_times_are_used_only_with_keep():
         return check(updates_from_table(table, schema), schema).time.tolist()
 
     assert checked(TIMED, Time=pa.array([NOON * 1000, None], "timestamp[us]")) == [NOON, NO_TIME]
-    assert checked(TIMED, time=[NOON_TEXT, None], timestamp=[1, 2]) == [NOON, NO_TIME]
+    assert checked(TIMED, time=[NOON_TEXT, None]) == [NOON, NO_TIME]
     assert checked(TIMED, time=[date(1970, 1, 2), None]) == [86_400_000, NO_TIME]
-    assert checked(PLAIN, time=[1, 2], timestamp=[1, 2]) == []
+    assert checked(PLAIN, time=[1, 2]) == []
     with pytest.raises(InvalidInput, match=r"row 1: .*unit is unknown"):
         checked(TIMED, time=[None, NOON])
     for name in "timestamp", "created_at":
-        with pytest.raises(InvalidInput, match=f"{name} looks meant .* name it time"):
+        with pytest.raises(InvalidInput, match=f"'{name}' would not be used"):
             checked(TIMED, **{name: [NOON_TEXT, None]})
 
 

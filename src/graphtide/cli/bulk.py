@@ -71,11 +71,15 @@ Columns = Annotated[
 ]
 Ignored = Annotated[
     list[str] | None,
-    typer.Option("--ignore", metavar="COLUMN", help="A column that says nothing about the graph."),
+    typer.Option(
+        "--ignore",
+        metavar="COLUMN",
+        help="A column that is not to be used, or '*' for all the rest.",
+    ),
 ]
 Header = Annotated[
     bool | None,
-    typer.Option(help="Whether a text file's first row is a header, if it could be data too."),
+    typer.Option(help="Whether a text file has a header. Without one, src comes first."),
 ]
 Writer = Annotated[
     str | None, typer.Option(help="A name to resume by: needed for a pipe, or on another machine.")

@@ -23,5 +23,5 @@ class UsePrinter:
 def print_graph_uses(folder: Path, schema: Schema) -> None:
     from graphtide.cluster.graph_files import column_uses, find_pieces
 
-    for use in column_uses(find_pieces(folder, schema)):
+    for use in column_uses(find_pieces(folder, schema, is_loaded=True)):
         typer.echo(f"Columns of {use}.", err=True)

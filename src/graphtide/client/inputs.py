@@ -3,8 +3,10 @@
 Arrow is imported only once a table has been given.
 """
 
+from collections.abc import Sequence
 from typing import Protocol
 
+from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import checked_name
 from graphtide.protocol.updates import Updates
@@ -16,13 +18,20 @@ class ArrowTable(Protocol):
     def __arrow_c_stream__(self, requested_schema: object = None) -> object: ...
 
 
-def as_updates(given: Updates | ArrowTable, schema: Schema) -> Updates:
-    """Anything that is not a table is passed on, for `check` to judge."""
+def as_updates(
+    given: Updates | ArrowTable, schema: Schema, ignore: str | Sequence[str] | None = ()
+) -> Updates:
+    """Anything that is not a table is passed on, for `check` to judge.
+
+    `ignore` is None for a call that has no such argument.
+    """
     if not hasattr(given, "__arrow_c_stream__"):
         return given
     from graphtide.protocol.arrow import written_updates
 
-    return written_updates(given, schema)
+    names = [ignore] if isinstance(ignore, str) else () if ignore is None else ignore
+    choices = ColumnChoices(ignored=list(map(str, names)), syntax="record" if ignore is None else "python")
+    return written_updates(given, schema, choices)
 
 
 def tables_of(given: object, schema: Schema, named: str | None) -> str | None:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import numbers
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from typing import Generic, NamedTuple, TypedDict, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
@@ -74,12 +75,15 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         self,
         updates: Updates | ArrowTable,
         *,
+        ignore: str | Sequence[str] = (),
         writer: str | None = None,
         sequence: int | None = None,
         timeout: float | None = None,
         tables: str | None = None,
     ) -> Position:
         """Save one batch, and return its position. It may be an Arrow table or a data frame.
+
+        Each of a table's columns must be used, or be named in `ignore`. "*" ignores all the rest.
 
         To retry safely after a crash of your own, name the batch with a `writer` and a `sequence`.
         Repeating that pair returns the first position, and applies nothing. `timeout` is in
@@ -88,7 +92,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
         Raises `InvalidInput` or `Overloaded` if nothing was applied, or else `OutcomeUnknown`.
         """
-        batch = check(as_updates(updates, self.schema), self.schema)
+        batch = check(as_updates(updates, self.schema, ignore), self.schema)
         tables = tables_of(updates, self.schema, tables)
         return self._write(batch, writer, sequence, seconds(timeout), tables)
 
@@ -188,7 +192,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         """
         if assuming is None:
             return self._read(self._query(ids, type, at_least, timeout))
-        require_assumable(batch := check(as_updates(assuming, self.schema), self.schema))
+        require_assumable(batch := check(as_updates(assuming, self.schema, None), self.schema))
         query, tables = (
             self._query(ids, type, at_least, timeout),
             tables_of(assuming, self.schema, tables),

@@ -117,6 +117,7 @@ def checked_model(
     removals: RemovalOrder | None = None,
     *,
     is_replayed: bool = False,
+    may_be_loaded: bool = False,
 ) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
     from graphtide.cluster import backup
@@ -134,7 +135,7 @@ def checked_model(
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         if schema.has_times:
             backup.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
-        agreed_schema(content, schema, graph, removals)
+        agreed_schema(content, schema, graph, removals, is_loaded=may_be_loaded)
     return content
 
 
@@ -146,7 +147,7 @@ def with_feature_limit(options: Options, model: bytes) -> Options:
 
 
 def agreed_schema(
-    model: bytes, schema: Schema, graph: Path | None, removals: RemovalOrder | None = None
+    model: bytes, schema: Schema, graph: Path | None, removals: RemovalOrder | None = None, *, is_loaded: bool = True
 ) -> Schema:
     """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
     from graphtide.cluster import backup, graph_files, table_files
@@ -155,7 +156,9 @@ def agreed_schema(
     needed = schema.conventions if model != stand_in() else ()  # it was trained on no graph
     if graph is None:
         return schema._replace(conventions=needed)
-    pieces = graph_files.find_pieces(graph, schema._replace(conventions=needed))
+    pieces = graph_files.find_pieces(
+        graph, schema._replace(conventions=needed), is_loaded=is_loaded
+    )
     recorded = merged(backup.conventions_of(graph), graph_files.conventions_of(pieces))
     require_agreement(needed, recorded, f"{graph} is a backup: give its --model too")
     if model != stand_in():
@@ -342,7 +345,7 @@ def _founding(options: Options, schema: Schema, recorded: int | None = None) -> 
     size, folder = (options.shape.workers, options.shape.replicas, options.loaders), options.graph
     if folder is None:
         return Founding(*size)
-    graph = fingerprint(find_pieces(folder, schema), recorded)
+    graph = fingerprint(find_pieces(folder, schema, is_loaded=True), recorded)
     return Founding(*size, graph, is_restored=is_backup(folder))
 
 

@@ -4,7 +4,7 @@ A folder holds `vertices/*.parquet` (id, features) and `edges/*.parquet` (src, d
 attributes and time if the model takes them). Either may be absent, and so may `kind`, which is 0
 unless the model tells kinds apart. A graph with types has a folder for each within those two, such
 as `vertices/user/` and `edges/user__rates__movie/`, and no `kind`. A table may be of text files
-instead, and `columns.toml` may say which of its columns mean what.
+instead, and `columns.toml` may say which of its columns mean what, and which are ignored.
 Whatever else is wrong raises `InvalidInput` naming the file, the reason, and the row (from 0).
 """
 
@@ -32,15 +32,10 @@ from graphtide.cluster.graph_folder import (
 )
 from graphtide.cluster.inventory import MARK_KEY, mark_of
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
-from graphtide.protocol.arrow import (
-    embedding_column,
-    ops,
-    refuse_unused,
-    updates_from_table,
-    with_our_names,
-)
+from graphtide.protocol.arrow import embedding_column, ops, updates_from_fields
 from graphtide.protocol.casts import not_integers, not_numbers
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.protocol.column_refusals import refuse_unused
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import (
     Conventions,
@@ -62,8 +57,6 @@ from graphtide.protocol.updates import (
     type_tables,
 )
 
-_NAMING = {"vertices": "type", "edges": "kind"}  # the column that a type's folder stands for
-_UNUSED = {"vertices": ("src", "dst", "kind", "attributes"), "edges": ("id",)}
 _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "
     "model= and options"
@@ -89,20 +82,21 @@ class FilePiece(NamedTuple):
     use: str = ""  # of its columns, in words
 
 
-def find_pieces(folder: Path, schema: Schema) -> list[FilePiece]:
-    """The whole graph, in the order of file names and rows. Reads and checks only the footers."""
+def find_pieces(folder: Path, schema: Schema, *, is_loaded: bool = False) -> list[FilePiece]:
+    """The whole graph, in the order of file names and rows. Reads and checks only the footers.
+
+    If a cluster may have it already, it `is_loaded`, and its columns are not judged again.
+    """
     if not folder.is_dir():
         raise InvalidInput(f"{folder}: there is no such folder")
     names = table_files(str(folder), children_on_disk(folder), schema)
     choices_for, pieces = column_choices(folder, schema), list[FilePiece]()
     for within, some in groupby(names, lambda name: name.rpartition("/")[0] + "/"):
-        table, choices = within.partition("/")[0], choices_for(within)
-        choices = choices._replace(ignored=(*choices.ignored, *_UNUSED[table]))
-        choices = choices.for_schema(schema) if table == "edges" else choices
+        choices = choices_for(within)._replace(is_begun=is_loaded)
         own = list[FilePiece]()
         for path in (folder / name for name in some):
             with _open(path, choices) as file:
-                own += _split(path, table, file, schema)
+                own += _split(path, choices.table, file, schema)
                 choices = file.choices
         pieces += [each._replace(choices=choices) for each in own]
     for path in {each.path.resolve().parent: each.path for each in pieces}.values():
@@ -185,7 +179,7 @@ def read_piece(piece: FilePiece, schema: Schema) -> Iterator[Batch]:
     with _open(piece.path, piece.choices) as file:
         for rows in filter(len, file.read(piece.row_groups, first_row)):
             try:
-                batch = _as_batch(with_our_names(rows), piece, schema, file)
+                batch = _as_batch(rows.rename_columns(file.columns.names), piece, schema)
             except InvalidRow as bad:
                 raise InvalidRow(first_row + bad.row, bad.reason) from None
             yield batch
@@ -283,7 +277,8 @@ def _split(path: Path, table: str, file: TableFile, schema: Schema) -> Iterator[
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
     if not any(file.group_rows):
         return
-    _check_columns(table, _width(table, number, schema), file, schema)
+    if not file.choices.is_begun:
+        _check_columns(table, _width(table, number, schema), file, schema)
     require_conventions(schema.conventions, file.columns)
     first_group = first_row = rows = 0
     for end, group_rows in enumerate(file.group_rows, 1):
@@ -303,17 +298,12 @@ def _width(table: str, number: int, schema: Schema) -> int:
 
 def _columns_to_check(table: str, width: int, found: pa.Schema) -> list[str]:
     *columns, numbers = ("id", "features") if table == "vertices" else ("src", "dst", "attributes")
-    columns += [name for name in ("op", _NAMING[table]) if name in found.names]
+    columns += [name for name in ("op", "kind") if name in found.names]
     return [*columns, numbers] if width or numbers in found.names else columns
 
 
 def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> None:
     found = file.columns
-    if table == "edges":
-        refuse_unused([name for name in found.names if name != "op"], schema)
-    naming = _NAMING[table]
-    if schema.is_typed and naming in found.names:
-        raise InvalidInput(f"its folder names the type, so the column {naming} would not be used")
     timed = ["time"] * (table == "edges" and schema.has_times)
     for name in _columns_to_check(table, width, found) + timed:
         if found.names.count(name) != 1:
@@ -323,10 +313,11 @@ def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> N
             )
         if problem := _column_problem(name, found.field(name).type, width):
             raise InvalidInput(problem)
+    file.choices.refuse(file.unused)
 
 
 def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
-    if name in ("op", "type", "time"):  # their rows are judged as those of any table of updates
+    if name in ("op", "time"):  # their rows are judged as those of any table of updates
         return None
     if name not in ("features", "attributes"):
         return not_integers(name, found)
@@ -335,7 +326,7 @@ def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
     return not_numbers(name, found)
 
 
-def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema, file: TableFile) -> Batch:
+def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema) -> Batch:
     if (
         piece.table == "vertices" and "features" not in rows.column_names
     ):  # of a type that has no features
@@ -343,8 +334,8 @@ def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema, file: TableFile)
     if "op" in rows.column_names:
         op = Op.SET_FEATURES if piece.table == "vertices" else Op.ADD_EDGE
         reason = f"op can only be {op.name.lower()} here: apply a history with `graphtide ingest`"
-        refuse_rows(ops(rows) != op, reason)
-    updates = updates_from_table(rows, schema, file.is_timed, file.head)
+        refuse_rows(ops(rows, "toml") != op, reason)
+    updates = updates_from_fields(rows, schema, piece.choices)
     if schema.is_typed:
         updates = dataclasses.replace(updates, kind=piece.type, type=piece.type)
     return check(updates, schema)

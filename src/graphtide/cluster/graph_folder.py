@@ -110,9 +110,14 @@ def column_choices(folder: Path, schema: Schema) -> Callable[[str], ColumnChoice
                 raise InvalidInput("row numbers begin again in each file: use `graphtide ingest`")
     except (OSError, ValueError, msgspec.ValidationError, InvalidInput) as error:
         raise InvalidInput(f"{path}: {error}") from error
-    return lambda name: found.get(
-        name.rpartition("/")[0], found.get(name.partition("/")[0], NO_CHOICES)
-    )
+
+    def choices_for(name: str) -> ColumnChoices:
+        table = name.partition("/")[0]
+        choices = found.get(name.rpartition("/")[0], found.get(table, NO_CHOICES))
+        choices = choices.for_schema(schema) if table == "edges" else choices
+        return choices._replace(table=table, syntax="toml", has_types=schema.is_typed)
+
+    return choices_for
 
 
 def other_data(children: Children) -> list[str]:

@@ -24,18 +24,23 @@ import pyarrow as pa
 
 from graphtide.cluster.graph_files import is_literal, require_conventions
 from graphtide.cluster.graph_folder import refuse_managed
+from graphtide.connectors.begun_files import has_foreign_op, refuse_marked_rows
 from graphtide.connectors.folder_columns import FolderColumns
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.arrow import (
-    our_names,
-    updates_from_table,
-)
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices, ColumnUse
+from graphtide.protocol.arrow import updates_from_fields
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices, ColumnUse, our_names
 from graphtide.protocol.conventions import Conventions, lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.forks import cached_property
-from graphtide.protocol.json_updates import EDGE_OPS, OPS, JsonTime, Update, updates_from_objects
+from graphtide.protocol.json_updates import (
+    EDGE_OPS,
+    OPS,
+    JsonTime,
+    Update,
+    own_fields,
+    updates_from_objects,
+)
 from graphtide.protocol.parquet import (
     MAGIC,
     MAX_GROWTH_BYTES,
@@ -165,7 +170,7 @@ def is_json(head: bytes, path: Path) -> bool:
 def settled_choices(paths: Iterable[Path], schema: Schema, choices: ColumnChoices) -> ColumnChoices:
     """Those by which all of these files are read alike. A bad file is reported in its turn."""
     for path in filter(Path.is_file, paths):
-        with suppress(InvalidInput), open_input(path, choices) as source:
+        with suppress(InvalidInput), open_input(path, choices._replace(is_begun=True)) as source:
             if source.use() is None:
                 source.peek(min(source.fill(_SETTLING_LINES), _SETTLING_LINES), schema)
             choices = choices_after(source)
@@ -174,7 +179,7 @@ def settled_choices(paths: Iterable[Path], schema: Schema, choices: ColumnChoice
 
 def choices_after(source: InputBuffer) -> ColumnChoices:
     """Those by which the later inputs of its data set are read as it has been."""
-    return source.choices._replace(given_elsewhere=())
+    return source.choices._replace(given_elsewhere=(), is_begun=False)
 
 
 def read_batches(source: InputBuffer, schema: Schema) -> Iterator[Batch]:
@@ -236,7 +241,11 @@ class _Table:
                 f"it has no column src or id, among {file.their_names}. "
                 "Say which is which, as in --column src=NAME --column dst=NAME"
             )
-        self._unread = file.read(range(len(file.group_rows)))
+        folder.narrow_to(columns)
+        if not self.choices.is_begun:
+            self.choices.refuse([*file.unused, *folder.unused()])
+        self._unread = file.read(range(len(file.group_rows)), beside=file.unused)
+        self._has_foreign_op: bool | None = None
         self._held = pa.table({})
         self._removed = 0
 
@@ -267,11 +276,11 @@ class _Table:
     def peek(self, rows: int, schema: Schema) -> Batch:
         with _reading(self.name), _naming(self.name):
             require_conventions(lasting(schema.conventions), self.file.columns)
-            table = self.folder.added_to(self._held[:rows])
-            if self.choices.has_moments:  # or it would be taken for a time that is not used
-                table = table.drop([x for x in table.column_names if x.strip().lower() == "at"])
+            table, unused = self._divided(rows)
             try:
-                updates = updates_from_table(table, schema, self.file.is_timed, self.file.head)
+                updates = updates_from_fields(table, schema, self.choices)
+                if self.choices.is_begun:
+                    refuse_marked_rows(updates.op, unused, self.folder.unused())
                 columns = our_names(table.column_names)
                 batch = check(self._typed_by_folder(updates, columns, schema), schema)
                 self.folder.require_agreement(batch, schema)
@@ -285,7 +294,7 @@ class _Table:
         return InvalidInput(f"{self.name}: {InvalidRow(self._removed + update, reason)}")
 
     def times(self, name: str, needed: Bools) -> Int64s:
-        table = self.folder.added_to(self._held[: len(needed)])
+        table, _ = self._divided(len(needed))
         table = table.rename_columns([each.strip().lower() for each in table.column_names])
         times = arrow.times(table, name, needed & (name in table.column_names)).view(np.int64)
         self.folder.require_same_times(name, times, needed)
@@ -310,6 +319,17 @@ class _Table:
 
     def fraction(self) -> float | None:
         return self._removed / self.file.rows if self.file.rows else None
+
+    def _divided(self, rows: int) -> tuple[pa.Table, pa.Table]:
+        """The fields of the first rows, and the unused columns that a begun file may have."""
+        held = self._held[:rows]
+        own = list(range(min(len(self.file.columns), held.num_columns)))
+        if self._has_foreign_op is None and len(held):
+            self._has_foreign_op = self.choices.is_begun and has_foreign_op(held.select(own))
+        if self._has_foreign_op:
+            own.remove(self.file.columns.names.index("op"))
+        others = [at for at in range(held.num_columns) if at not in own]
+        return self.folder.added_to(held.select(own)), held.select(others)
 
     def _typed_by_folder(self, updates: Updates, columns: list[str], schema: Schema) -> Updates:
         folder = self.folder.type_folder(schema)
@@ -345,6 +365,7 @@ class _JsonLines:
         self._type = _Event if self.choices.has_moments else Update
         self._decoder = msgspec.json.Decoder(self._type)
         self._times: dict[str, list[Any]] = {}
+        self._unused = [] if self.choices.is_begun else list(folder.unused())
 
     def use(self) -> ColumnUse | None:
         return None
@@ -389,7 +410,10 @@ class _JsonLines:
         for each in () if schema.has_times else objects:
             each.time = None
         try:
-            batch = check(updates_from_objects(objects, schema), schema)
+            updates = updates_from_objects(objects, schema, self.choices)
+            if self.choices.is_begun:
+                refuse_marked_rows(updates.op, pa.table({}), self._folder.unused())
+            batch = check(updates, schema)
             self._folder.require_agreement(batch, schema)
         except InvalidRow as bad:
             raise self.complaint(bad.row, bad.reason) from bad
@@ -430,11 +454,16 @@ class _JsonLines:
     def _decode(self, row: int) -> Update:
         line = self._held[row]
         try:
-            if not self.choices.sources and not self.choices.ignored:
-                return self._decoder.decode(line)
+            if not (self.choices.sources or self.choices.ignored or self._unused):
+                with suppress(msgspec.ValidationError):  # the slower way says more
+                    return self._decoder.decode(line)
+            if self.choices.counts_rows:
+                raise InvalidInput("JSON lines have no row numbers to take for ids")
             fields = msgspec.json.decode(line, type=dict[str, Any])
             self.choices = self.choices.settled_by(chosen := self.choices.chosen(list(fields)))
-            return msgspec.convert(_chosen_fields(fields, chosen, self.choices), self._type)
+            return msgspec.convert(
+                own_fields(fields, chosen, self.choices, self._unused), self._type
+            )
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InvalidInput) as error:
             raise self._complaint(row, f"{error}{_advice(line, str(error))}") from error
 
@@ -442,25 +471,9 @@ class _JsonLines:
         return InvalidInput(f"{self.name}: line {self._removed + row + 1}: {reason}")
 
 
-def _chosen_fields(
-    fields: dict[str, Any], chosen: dict[str, list[str]], choices: ColumnChoices
-) -> dict[str, Any]:
-    if choices.counts_rows:
-        raise InvalidInput("JSON lines have no row numbers to take for ids")
-    taken = choices.left_out(list(fields)).union(*chosen.values())
-    kept = {name: value for name, value in fields.items() if name not in taken}
-    for field, names in chosen.items():
-        kept[field] = fields[names[0]] if len(names) == 1 else [fields[name] for name in names]
-    if "id" in chosen and "dst" not in kept and "src" not in kept:
-        kept = {"op": "set_features", "src": kept.pop("id")} | kept
-    return kept
-
-
 def _advice(line: bytes, error: str) -> str:
     if "unknown field `id`" in error and b'"dst"' not in line:
         return ". For a vertex, name it src and give the op set_features, or use --column id=id"
-    if "unknown field" in error:
-        return ". If it does not change what the row means, leave it out with --ignore"
     if _NOT_FINITE.search(line):
         return ". JSON has no NaN or Infinity, and features must be finite"
     if line.strip() in (b"{", b"[") or line.lstrip().startswith(b"["):

@@ -2,9 +2,12 @@
 
 A partitioned data set keeps some columns in its folders' names, such as `kind=3/`, and a graph has
 a folder for each type. Either gives the rows what they lack, and must agree with what they have.
+Each such column is used or ignored by name. One beyond a plain folder may be outside the data set,
+so it gives no value, and can only be ignored.
 """
 
 import re
+from collections.abc import Collection
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -15,9 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.arrow import our_names, refuse_unused
-from graphtide.protocol.change_markers import is_plain_marker, refuse_marked
-from graphtide.protocol.column_choices import ColumnChoices, ColumnUse
+from graphtide.protocol.column_choices import FIELDS, ColumnChoices, ColumnUse, our_names
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import EDGE_OPS, OPS, Update
@@ -30,7 +31,6 @@ from graphtide.protocol.type_names import (
     type_folders,
     vertex_type_number,
 )
-from graphtide.protocol.unused_columns import refuse_unused_times
 from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges
 
 Cell = int | str | None
@@ -67,30 +67,45 @@ class FolderColumns:
         for column, text in reversed([map(unquote, each.split("=", 1)) for each in names]):
             if texts.setdefault(column, text) != text:
                 raise InvalidInput(f"its folders give {column} as both {texts[column]} and {text}")
-        texts |= _marks_of_deletion(every[len(names) :], choices)
+        far = [list(map(unquote, x.split("=", 1))) for x in every[len(names) :] if "=" in x]
+        self._texts = [*texts.items(), *((column, text) for column, text in far)]
         self._sources = choices.chosen_among(list(texts))
-        spoken_for = choices.left_out(list(texts)).union(self._sources.values())
+        spoken_for = {*self._sources.values(), *(x for x in texts if _is_ignored(x, choices))}
         others = [name for name in texts if name not in spoken_for]
         for theirs, ours in zip(others, our_names(others), strict=True):
-            is_marker = ours == "op" and _cell(ours, texts[theirs]) not in OPS
-            is_moment = theirs.strip().lower() == "at"
-            if ours not in _ONLY_IF_CHOSEN:
-                self._sources[theirs if is_marker else "at" if is_moment else ours] = theirs
+            is_free = ours in choices.fields and ours not in choices.sources
+            if is_free and _is_a_field(ours, texts[theirs]):
+                self._sources[ours] = theirs
         self.cells = {ours: _cell(ours, texts[theirs]) for ours, theirs in self._sources.items()}
         self.choices = choices._replace(given_elsewhere=tuple(self.cells))  # for the file itself
-        self._names = list(texts)
+        self._near = len(texts)
+
+    def narrow_to(self, columns: Collection[str]) -> None:
+        """Leave out the fields that a table with these columns has no use for."""
+        usable = self.choices.usable({*columns, *self.cells})
+        self._sources = {x: name for x, name in self._sources.items() if x in usable}
+        self.cells = {x: cell for x, cell in self.cells.items() if x in usable}
+
+    def unused(self) -> dict[str, str]:
+        """Those that are not ignored either, by the words that would ignore only them."""
+        found = {}
+        for at, (name, text) in enumerate(self._texts):
+            is_used = at < self._near and name in self._sources.values()
+            if not (is_used or _is_ignored(name, self.choices)) and self.choices.to_refuse([name]):
+                found[f"{name}=/" if our_names([name])[0] in FIELDS else name] = text
+        return found
 
     def beside(self, own: ColumnUse) -> ColumnUse:
         """The use of the file's own columns, and of these."""
         used = {x: name for x, name in self._sources.items() if x in self.choices.fields}
-        ignored = [f"{name}=/" for name in self._names if name not in used.values()]
+        ignored = [f"{name}=/" for name, _ in self._texts if name not in used.values()]
         sources = {field: [f"{name}=/"] for field, name in used.items()}
         return ColumnUse(sources | own.sources, own.ignored + ignored)
 
     def added_to(self, table: pa.Table) -> pa.Table:
         own = {"src", *(each.strip().lower() for each in table.column_names)}
         for column, cell in self.cells.items():
-            if column not in own or column not in self.choices.fields:
+            if column not in own:
                 table = table.append_column(column, pa.repeat(pa.scalar(cell), len(table)))
         return table
 
@@ -140,17 +155,9 @@ class FolderColumns:
                     raise InvalidInput(f"its folder gives the op {cells['op']}, which is unknown")
                 each.op = cast(Any, cells["op"])
             column = "kind" if OPS[each.op] in EDGE_OPS else "type"
-            for field in column, "time", "at":
+            for field in column, "type", "time", "at":
                 if field in fields and getattr(each, field) is None:
                     setattr(each, field, cells.get(field))
-            if OPS[each.op] in (Op.ADD_EDGE, Op.SET_FEATURES):
-                refuse_marked(cells, column == "kind", used=("op", column))
-        lacks_time = any(OPS[each.op] <= Op.REMOVE_EDGE and each.time is None for each in objects)
-        if any(OPS[each.op] in EDGE_OPS for each in objects):
-            refuse_unused([*cells, *["time"] * (not lacks_time)], schema)
-        if lacks_time and schema.has_times:
-            unused = {name: [cell] for name, cell in cells.items() if name not in fields}
-            refuse_unused_times(pa.table(unused), np.ones(1, bool))
 
 
 def _folders(path: Path) -> list[Path]:
@@ -161,19 +168,15 @@ def _folders(path: Path) -> list[Path]:
     return list(path.parents)
 
 
-def _marks_of_deletion(names: list[str], choices: ColumnChoices) -> dict[str, str]:
-    """Folders above a plain one may be outside the data set, so they give no field its value."""
-    marks = {}
-    for column, text in (map(unquote, each.split("=", 1)) for each in names if "=" in each):
-        op = OPS.get(_cell("op", text) or 0) if our_names([column]) == ["op"] else None
-        adds = op in (Op.ADD_EDGE, Op.SET_FEATURES)
-        may_delete = is_plain_marker(column, text) if op is None else not adds
-        if may_delete and not choices.left_out([column]):
-            try:
-                refuse_marked({column: _cell(column, text)}, True, used=())
-            except InvalidInput:  # only a row that adds something is refused for it
-                marks[f"../{column}"] = text
-    return marks
+def _is_ignored(name: str, choices: ColumnChoices) -> bool:
+    """`kind=/` is the folder alone, and `kind` is a file's own column too."""
+    return bool(choices.ignored_among([name, f"{name}=/"]))
+
+
+def _is_a_field(ours: str, text: str) -> bool:
+    if ours == "op":
+        return _cell(ours, text) in (*OPS, None)
+    return text.isdecimal() if ours in ("src", "dst") else ours not in _ONLY_IF_CHOSEN
 
 
 def _cell(column: str, text: str) -> Cell:

@@ -59,7 +59,7 @@ class FileIngest:
         self._loaded = await read_loaded(Registry(self._ingester.log))
         for path in filter(Path.is_file, paths):
             self._judged[path] = extent = extent_of(path, self._declared.is_finished)
-            await asyncio.to_thread(self._listing.add_file, path, self._choices, extent)
+            await asyncio.to_thread(self._listing.add_file, path, await self._choices_for(path), extent)
         self._listing.judge()
         last_pipe = max((at for at, path in enumerate(paths) if _is_pipe(path)), default=0)
         for at, path in enumerate(paths):
@@ -72,24 +72,24 @@ class FileIngest:
             unread = f"{path} has changed since it was judged"
         if extent.leaves_a_line and not extent.size_bytes:
             raise InvalidInput(unended(path, extent.doubt))
-        writer = self._declared.writer
+        writer, choices = self._declared.writer, await self._choices_for(path)
         is_harmless = self._ingester.sets and await asyncio.to_thread(
-            _can_be_set_again, path, self._choices, extent, self._schema
+            _can_be_set_again, path, choices, extent, self._schema
         )
-        with open_input(path, self._choices, extent.size_bytes) as source:
+        with open_input(path, choices, extent.size_bytes) as source:
             name = await self._name_for(source, _input_name(path, writer), is_harmless)
             is_meant = writer is not None or is_harmless  # even if it is a copy
             if not (is_meant or await self._has_begun(name)):
                 await refuse_loaded(source, self._loaded, self._schema)
             await refuse_copy(
-                self._ingester, path, name, self._choices, is_meant, extent.size_bytes
+                self._ingester, path, name, choices, is_meant, extent.size_bytes
             )
             await self._send(source, name, unread, extent.doubt * extent.leaves_a_line)
 
     async def _apply_pipe(self, path: Path, unread: str) -> None:
         """Nothing tells one pipe without a writer's name from another, so it is never resumed."""
         writer, name = self._declared.writer, None
-        with open_input(path, self._choices) as source:
+        with open_input(path, await self._choices_for(path)) as source:
             doubt = self._doubt_about_pipe(path)
             if left := doubt * bool(source.unended_bytes):
                 if not source.ended_bytes:
@@ -106,6 +106,13 @@ class FileIngest:
                 await refuse_loaded(source, self._loaded, self._schema)
             await self._send(source, name, unread, left)
             self._choices = choices_after(source)
+
+    async def _choices_for(self, path: Path) -> ColumnChoices:
+        """An input that was begun needs no word on its columns, since it went without one."""
+        writer = self._declared.writer
+        name = _input_name(path, writer) + _WITH_SET * self._ingester.sets
+        can_resume = writer is not None or await asyncio.to_thread(path.is_file)
+        return self._choices._replace(is_begun=can_resume and await self._has_begun(name))
 
     def _doubt_about_pipe(self, path: Path) -> str:
         """Why its last line may be half of one."""

@@ -6,14 +6,14 @@ dictionaries and views, by which a few bytes can stand for very many, are refuse
 
 import pyarrow as pa
 
-from graphtide.protocol.arrow import noticed_columns
 from graphtide.protocol.arrow_ipc import read_stream
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 
 
-def decode(body: bytes, max_rows: int, has_times: bool = False) -> pa.Table:
-    """The columns that mean something to us, checked. Raises `InvalidInput`."""
-    noticed = noticed_columns(has_times)
+def decode(body: bytes, max_rows: int, choices: ColumnChoices = NO_CHOICES) -> pa.Table:
+    """Only the fields have their values, which are checked. Raises `InvalidInput`."""
+    noticed = [each for each in choices.fields if not choices.ignored_among([each])]
     table = read_stream(body, noticed, max_rows, must_be_plain=True)
     for field in table.schema:
         if field.name.strip().lower() in noticed and not _is_plain(field.type):

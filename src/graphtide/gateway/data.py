@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, aclosing
 from functools import partial
 from itertools import repeat
@@ -45,17 +45,30 @@ from graphtide.gateway.read_room import Reservation
 from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
 from graphtide.protocol.arrow import embedding_column, integers, written_updates
+from graphtide.protocol.column_choices import ColumnChoices
+from graphtide.protocol.column_refusals import how_to_ignore
 from graphtide.protocol.errors import InvalidInput, Overloaded
-from graphtide.protocol.json_updates import Decimal, Update, id_column, updates_from_objects
+from graphtide.protocol.json_updates import (
+    Decimal,
+    Update,
+    id_column,
+    own_fields,
+    updates_from_objects,
+)
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
 ASSUMING_KEY = b"graphtide.assuming"  # likewise, with a list of updates as JSON
+_UNKNOWN_FIELD = re.compile(r"unknown field `(.*)` - at `\$\.updates\[")
 _UPDATES_KEY = re.compile(rb'"updates"\s*:')
 
 _VALUES_IN_A_READ = 1 << 20  # of JSON
 _Read = Callable[[], Coroutine[None, None, tuple[ReadResult, str]]]
+
+
+class _LooseWriteRequest(msgspec.Struct, forbid_unknown_fields=True):
+    updates: list[dict[str, Any]]
 
 
 class _Asked(NamedTuple):
@@ -165,7 +178,7 @@ class DataEndpoints:
                 async with deadline.for_room():
                     room = self._backend.rooms.hold("room", "writes", len(body))
                     await held.enter_async_context(room)
-            batch = check(_updates(body, is_arrow, client.schema), client.schema)
+            batch = check(_updates(body, is_arrow, client.schema, query.ignore), client.schema)
             tables = query.tables or None
             return client.forward(
                 batch, writer, sequence, deadline.left_s, deadline.arrived_s, tables
@@ -244,9 +257,29 @@ def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
     return Response(arrow_streams.encode(batch), media_type=ARROW)
 
 
-def _updates(body: bytes, is_arrow: bool, schema: Schema) -> Updates:
+def _updates(body: bytes, is_arrow: bool, schema: Schema, ignored: Sequence[str] = ()) -> Updates:
+    choices = ColumnChoices(ignored=ignored, syntax="query").for_schema(schema)
     if is_arrow:
-        return written_updates(arrow_streams.decode(body, MAX_UPDATES, schema.has_times), schema)
+        return written_updates(arrow_streams.decode(body, MAX_UPDATES, choices), schema, choices)
     if (first := _UPDATES_KEY.search(body)) and _UPDATES_KEY.search(body, first.end()):
         raise InvalidInput("it has `updates` twice, and only the last would be read: join them")
-    return updates_from_objects(requests.json(body, WriteRequest, MAX_JSON_VALUES).updates, schema)
+    return updates_from_objects(_objects(body, choices), schema, choices)
+
+
+def _objects(body: bytes, choices: ColumnChoices) -> list[Update]:
+    if not choices.ignored:
+        try:
+            return requests.json(body, WriteRequest, MAX_JSON_VALUES).updates
+        except InvalidInput as error:
+            if unknown := _UNKNOWN_FIELD.search(str(error)):
+                remedy = how_to_ignore([unknown[1]], choices.syntax)
+                raise InvalidInput(
+                    f"{error}. If it changes nothing of what its row means, {remedy}"
+                ) from None
+            raise
+    rows = requests.json(body, _LooseWriteRequest, MAX_JSON_VALUES).updates
+    try:
+        every = choices._replace(has_times=True)  # `Update` has it, and `check` judges it
+        return msgspec.convert([own_fields(each, {}, every) for each in rows], list[Update])
+    except msgspec.ValidationError as error:
+        raise InvalidInput(f"in the updates: {error}") from error

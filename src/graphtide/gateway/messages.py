@@ -57,6 +57,9 @@ class WriteQuery(msgspec.Struct, forbid_unknown_fields=True):
         | msgspec.UnsetType
     ) = msgspec.UNSET
     tables: Tables | msgspec.UnsetType = msgspec.UNSET
+    ignore: Annotated[
+        list[str], _about("A column or field that is not to be used, or * for all the rest.")
+    ] = []
     timeout: Timeout = 30.0
 
 

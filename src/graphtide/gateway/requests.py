@@ -102,9 +102,13 @@ def query(request: Request, kind: type[T]) -> T:
         pairs = parse_qsl(text, keep_blank_values=True, errors="strict")
     except UnicodeDecodeError as error:
         raise InvalidInput("the query must be percent-encoded UTF-8") from error
-    parameters = dict(pairs)
+    ignored = [value for name, value in pairs if name == "ignore"]
+    pairs = [pair for pair in pairs if pair[0] != "ignore"]
+    parameters: dict[str, object] = dict(pairs)
     if len(parameters) != len(pairs):
         raise InvalidInput("a parameter of the query is repeated")
+    if ignored:
+        parameters["ignore"] = ignored
     for name, value in pairs:
         if name in _INTEGERS and not (value.isascii() and value.isdigit()):
             raise InvalidInput(f"in the query: {name} must have only the digits 0 to 9")

@@ -1,13 +1,11 @@
 """Updates and embeddings as Arrow tables. Arrow is slow to import, so import this only when needed.
 
 A table of updates has the columns of `Updates`, in any letter case, of which only `src` must be
-there. That of a vertex may be called `id`. Others are ignored, unless they look meant for the model
-or mark a row as deleted, or may hold the times that its edges lack. A cell may be null wherever its
-row's op ignores it. Without `op`, a table with `dst` adds edges, and any other sets features. So
-the files of a graph are tables of updates.
+there. That of a vertex may be called `id`. Any other column is refused, unless it is ignored
+by name. A cell may be null wherever its row's op ignores it. Without `op`, a table with `dst` adds
+edges, and any other sets features. So the files of a graph are tables of updates.
 """
 
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -17,81 +15,59 @@ from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.casts import LISTS, TEXT, as_integers, as_rows, plain
-from graphtide.protocol.column_choices import FIELDS
+from graphtide.protocol.column_choices import NO_CHOICES, OF_A_RECORD, ColumnChoices, our_names
+from graphtide.protocol.column_refusals import (
+    Syntax,
+    how_to_ignore,
+    refuse_types_of_edges,
+    refuse_unused,
+)
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.frames import as_table
+from graphtide.protocol.frames import as_table, refuse_index_of_times
 from graphtide.protocol.recorded_conventions import require_served_tables
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR
-from graphtide.protocol.unused_columns import refuse_marked_rows, refuse_unused_times
 from graphtide.protocol.updates import Op, Updates, are_edges
-
-# What PyG and others call a column of edges, and what we do.
-_MISNAMED = {
-    "edge_weight": "attributes",
-    "edge_attr": "attributes",
-    "weight": "attributes",
-    "edge_type": "kind",
-}
-_MISNAMED_TIMES = (
-    "edge_time",
-    "timestamp",
-    "ts",
-    "datetime",
-    "date",
-    "event_time",
-    "event_timestamp",
-    "created_at",
-)
-COLUMNS = tuple(name for name in FIELDS if name != "time")  # that every model may use
-OPTIONAL_COLUMNS = ("op", "kind", "type", *_MISNAMED)  # whose absence may raise no error
 
 _OP_NAMES = [op.name.lower() for op in Op]
 
 
-def noticed_columns(has_times: bool) -> tuple[str, ...]:
-    """Those that are used, or that look meant to be."""
-    return (*COLUMNS, *_MISNAMED, *(("time", *_MISNAMED_TIMES) if has_times else ()))
-
-
-def written_updates(given: Any, schema: Schema) -> Updates:
+def written_updates(given: Any, schema: Schema, choices: ColumnChoices) -> Updates:
     """As `updates_from_table`, for a caller's table, which may come from a saved graph."""
-    updates, columns = updates_from_table(given, schema), getattr(given, "schema", None)
+    updates, columns = updates_from_table(given, schema, choices), getattr(given, "schema", None)
     if isinstance(columns, pa.Schema) and np.any(np.equal(updates.op, Op.SET_FEATURES)):
         require_served_tables(columns, schema)
     return updates
 
 
-def updates_from_table(
-    given: Any, schema: Schema, is_timed: bool = False, head: pa.Table | None = None
-) -> Updates:
-    """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`.
+def updates_from_table(given: Any, schema: Schema, choices: ColumnChoices = OF_A_RECORD) -> Updates:
+    """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`."""
+    table = as_table(given, choices := choices.for_schema(schema))
+    own, unused = choices.divide(names := table.column_names, {})
+    choices.refuse(unused)
+    refuse_index_of_times(table.schema, our_names(own), choices)
+    if len(table) and not own:
+        raise InvalidInput(f"there must be one column named src or id, among {names}")
+    fields = table.select([at for at, name in enumerate(names) if name in own])
+    return updates_from_fields(fields, schema, choices)
 
-    It `is_timed` if it is part of a file whose column `time` is known not to be empty. The `head`
-    has that file's first rows.
-    """
-    table = with_our_names(as_table(given, noticed_columns(schema.has_times)))
-    op, names = ops(table), table.column_names
+
+def updates_from_fields(
+    table: pa.Table, schema: Schema, choices: ColumnChoices = NO_CHOICES
+) -> Updates:
+    """Likewise, from a table that has no other columns."""
+    table = table.rename_columns(names := our_names(table.column_names))
+    op = ops(table, choices.syntax)
     is_edge, is_copy, has_features = are_edges(op), op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
     if len(table) and not {"op", "dst", "features"}.intersection(names):
         raise InvalidInput(
             f"edges need a column named dst, and vertices one column named features, among {names}"
         )
-    used = FIELDS if schema.has_times else COLUMNS
-    unused = [at for at, name in enumerate(names) if name not in used]
-    refuse_marked_rows(table.select(unused), op == Op.ADD_EDGE, has_features)
-    if "type" in names:  # an edge has no use for it, and Maxwell's says "delete"
-        refuse_marked_rows(table.select([names.index("type")]), op == Op.ADD_EDGE, is_edge & False)
-    if is_edge.any():
-        refuse_unused(names, schema)
+    if "type" in names:
+        _refuse_types_of_edges(table, op == Op.ADD_EDGE, schema, choices.syntax)
     time = times(table, "time", is_copy) if schema.has_times and "time" in names else None
-    if schema.has_times and time is None:
-        refuse_unused_times(table.select(unused), is_copy, head)
-    elif time is not None and not is_timed and np.isnat(time).all():
-        # A removal without a time means the oldest copy.
-        refuse_unused_times(table.select(unused), op == Op.ADD_EDGE, head)
     kind: Names | None = None
     if "kind" in names:
         kind = (_names if schema.is_typed else integers)(table, "kind", is_edge)
@@ -109,26 +85,6 @@ def updates_from_table(
     )
 
 
-def our_names(names: Sequence[str]) -> list[str]:
-    """Warehouses and spreadsheets capitalise names. One that is spelled exactly comes first."""
-    folded = (name.strip().lower() for name in names)
-    return [
-        ours if ours in noticed_columns(has_times=True) and ours not in names else name
-        for name, ours in zip(names, folded, strict=True)
-    ]
-
-
-def with_our_names(table: pa.Table) -> pa.Table:
-    """A column `Op` with another tool's words keeps its name, and is judged as their marker."""
-    names = our_names(table.column_names)
-    if "op" in names and "op" not in table.column_names and len(table):
-        at = names.index("op")
-        first = None if pa.types.is_temporal(table.field(at).type) else table[at][0].as_py()
-        if not str(first).isdecimal() and str(first).strip().lower() not in _OP_NAMES:
-            names[at] = table.column_names[at]
-    return table if names == table.column_names else table.rename_columns(names)
-
-
 def _first_column(names: list[str], is_edge: Bools) -> str:
     """A table of edges often has a key called `id`, which is not their source."""
     if "id" not in names:
@@ -140,23 +96,7 @@ def _first_column(names: list[str], is_edge: Bools) -> str:
     return "src" if "src" in names else "id"
 
 
-def refuse_unused(names: list[str], schema: Schema) -> None:
-    """Raise `InvalidInput` if edges with these columns would lose one that is for the model."""
-    misnamed = _MISNAMED if "op" in names else _MISNAMED | {"features": "attributes"}
-    if schema.has_times and "time" not in names:
-        misnamed = misnamed | dict.fromkeys(_MISNAMED_TIMES, "time")
-    for name in filter(misnamed.__contains__, names):
-        ours = misnamed[name]
-        is_of_use = ours not in names and (ours != "attributes" or schema.attribute_width)
-        advice = f"name it {ours}" if is_of_use else "drop it, or export a model that takes it"
-        if ours == "time":
-            advice += f". For a file, give --column time={name} or --ignore {name}"
-        raise InvalidInput(
-            f"the column {name} looks meant for the model, but would not be used: {advice}"
-        )
-
-
-def ops(table: pa.Table) -> NDArray[Any]:
+def ops(table: pa.Table, syntax: Syntax) -> NDArray[Any]:
     """Each row's, as a number."""
     if "op" not in table.column_names:
         op = Op.ADD_EDGE if "dst" in table.column_names else Op.SET_FEATURES
@@ -168,7 +108,12 @@ def ops(table: pa.Table) -> NDArray[Any]:
     _refuse_nulls("op", column, every_row)
     words = pc.utf8_lower(pc.utf8_trim_whitespace(column.cast(pa.string())))
     numbers = pc.index_in(words, pa.array(_OP_NAMES + [str(op.value) for op in Op]))
-    refuse_rows(np.asarray(numbers.is_null()), f"op must be one of {', '.join(_OP_NAMES)}")
+    if numbers.null_count:
+        refuse_rows(
+            np.asarray(numbers.is_null()),
+            f"op must be one of {', '.join(_OP_NAMES)}. If it has another tool's words, and every "
+            f"row is to be added, {how_to_ignore(['op'], syntax, or_the_rest=False)}",
+        )
     return np.asarray(numbers.to_numpy() % len(_OP_NAMES))
 
 
@@ -216,7 +161,7 @@ def _refuse_nulls(name: str, column: pa.Array, needed: Bools) -> None:
         refuse_rows(needed & np.asarray(column.is_null()), f"{name} is null")
 
 
-def _names(table: pa.Table, name: str, needed: Bools) -> Names | None:
+def _names(table: pa.Table, name: str, needed: Bools) -> Coded | None:
     column = _column(table, name, needed)
     if column is None or pa.types.is_null(column.type):
         return None
@@ -228,6 +173,14 @@ def _names(table: pa.Table, name: str, needed: Bools) -> Names | None:
         raise InvalidInput(f"{name} must hold names, not {column.type}")
     coded = pc.dictionary_encode(column, null_encoding="encode")
     return Coded(coded.dictionary.to_pylist(), np.asarray(coded.indices))
+
+
+def _refuse_types_of_edges(table: pa.Table, adds: Bools, schema: Schema, syntax: Syntax) -> None:
+    column = _column(table, "type", adds)
+    if column is not None and column.filter(adds).null_count < adds.sum():
+        types = _names(table, "type", adds)
+        assert types is not None
+        refuse_types_of_edges(types, adds, schema, syntax)
 
 
 def _rows(table: pa.Table, name: str, needed: Bools, widest: int) -> Ragged | None:

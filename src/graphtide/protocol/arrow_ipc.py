@@ -7,7 +7,7 @@ them. The numbers of fields are those of Arrow's Message.fbs and Schema.fbs.
 """
 
 import struct
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 import numpy as np
@@ -15,9 +15,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from graphtide.protocol.casts import is_time
+from graphtide.protocol.column_choices import is_unnamed_index
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.flatbuffers import FlatbufferTable, root
-from graphtide.protocol.unused_columns import watched
 
 MAX_SCHEMA_BYTES = 4_000_000  # of names and other metadata, counted each time that they are used
 MAX_DECODED_BYTES = 128_000_000
@@ -38,10 +39,16 @@ _STRING_VIEWS = pa.StringViewArray | pa.BinaryViewArray
 
 
 def read_stream(
-    body: bytes, columns: Collection[str], max_rows: int, *, must_be_plain: bool = False
+    body: bytes,
+    columns: Collection[str],
+    max_rows: int,
+    *,
+    must_be_plain: bool = False,
+    of_others: Callable[[pa.Table], pa.Table] | None = None,
 ) -> pa.Table:
-    """Those of the `columns` that it has, and any that must be watched, checked.
+    """Those of the `columns` that it has, checked. The others keep only their names, as nulls.
 
+    `of_others` may choose some of those to keep whole instead.
     A plain stream has no compression and no dictionaries. Raises `InvalidInput`.
     """
     try:
@@ -56,8 +63,14 @@ def read_stream(
             )
         table = pa.ipc.open_stream(body).read_all()
         table.validate()
-        table = _narrowed(table, columns)
-        _require_room(sum(_decoded_bytes(chunk) for each in table.columns for chunk in each.chunks))
+        table = _narrowed(table, columns, of_others or _emptied)
+        held = (
+            x
+            for name, x in zip(table.column_names, table.columns, strict=True)
+            if x.type != pa.null() or _is_among(name, columns)
+        )
+        chunks = (chunk for each in held for chunk in each.chunks)
+        _require_room(sum(map(_decoded_bytes, chunks)))
         table.validate(full=True)
         if len(table) != claims.rows:
             raise InvalidInput(f"it has {claims.rows:,} rows, of which {len(table):,} can be read")
@@ -68,12 +81,28 @@ def read_stream(
     return table
 
 
-def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
-    is_wanted = [name in columns or name.strip().lower() in columns for name in table.column_names]
+def _is_among(name: str, columns: Collection[str]) -> bool:
+    return name in columns or name.strip().lower() in columns
+
+
+def _emptied(table: pa.Table) -> pa.Table:
+    """Times keep their type, by which an unnamed index is judged."""
+    nulls = pa.nulls(len(table))
+    cells = [
+        x if is_unnamed_index(name) and is_time(x.type) else nulls
+        for name, x in zip(table.column_names, table.columns, strict=True)
+    ]
+    return pa.Table.from_arrays(cells, table.column_names)
+
+
+def _narrowed(
+    table: pa.Table, columns: Collection[str], of_others: Callable[[pa.Table], pa.Table]
+) -> pa.Table:
+    is_wanted = [_is_among(name, columns) for name in table.column_names]
     if is_wanted and all(is_wanted):
         return table
     unused = table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist())
-    others = watched(unused, with_times="time" in columns)
+    others = of_others(unused)
     if len(table) and not any(is_wanted):  # a table that is built of no columns has no rows
         raise InvalidInput(
             f"none of its columns {table.column_names!s:.200} is one that is read, "

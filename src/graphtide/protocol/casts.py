@@ -34,6 +34,11 @@ def plain(values: pa.Array) -> pa.Array:
     return values.cast(pa.large_string()) if values.type == pa.string_view() else values
 
 
+def is_time(found: pa.DataType) -> bool:
+    is_period = getattr(found, "extension_name", "") == "pandas.period"
+    return bool(is_period or pa.types.is_timestamp(found) or pa.types.is_date(found))
+
+
 def not_integers(name: str, found: pa.DataType) -> str | None:
     """Why a column of this type is refused, if it is."""
     cell = _plain_type(found)

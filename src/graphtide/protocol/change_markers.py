@@ -14,6 +14,8 @@ from collections.abc import Collection, Mapping
 from functools import lru_cache
 from typing import Any, NamedTuple
 
+import pyarrow as pa
+
 from graphtide.protocol.errors import InvalidInput
 
 REMEDY = (
@@ -119,7 +121,7 @@ def rule_for(name: str, is_edge: bool = True) -> Rule | None:
     return Rule(_DELETED + "|d" * is_a_tools, allows=False, is_for_text=True, is_for_words=True)
 
 
-def complaint(name: str, cell: str) -> str:
+def _complaint(name: str, cell: str) -> str:
     return (
         f"{name} is {cell[:40]!r}, which may mark a row as deleted or changed, "
         f"but the row would be added. {REMEDY}"
@@ -143,14 +145,27 @@ def refuse_marked(row: Mapping[str, Any], is_edge: bool, used: Collection[str] =
                 continue
             cell = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
             if bool(_compiled(rule).match(cell)) != rule.allows:
-                raise InvalidInput(complaint(name, cell))
+                raise InvalidInput(_complaint(name, cell))
 
 
-def is_plain_marker(name: str, cell: str) -> bool:
-    """Whether a mark is too plain to be a job's setting, as remove_loops=1 or op=export may be."""
-    words = "_".join(words_of(name))
-    is_a_flag = _ONLY_DELETION.fullmatch(words) or _EXISTENCE.fullmatch(words)
-    return _is_a_tools(name) or bool(is_a_flag or re.fullmatch(_DELETED_BRIEFLY, cell, re.I))
+def marker_columns(table: pa.Table) -> pa.Table:
+    """Those that `refuse_marked` could refuse. A struct's fields get dotted names."""
+    while any(map(pa.types.is_struct, table.schema.types)):
+        table = table.flatten()
+    return table.select([at for at, x in enumerate(table.schema) if _may_mark(x.name, x.type)])
+
+
+def _may_mark(name: str, found: pa.DataType) -> bool:
+    if pa.types.is_dictionary(found) or pa.types.is_run_end_encoded(found):
+        found = found.value_type
+    if isinstance(found, pa.BaseExtensionType):
+        found = found.storage_type
+    if (rule := rule_for(name)) is None or pa.types.is_nested(found):
+        return False
+    if pa.types.is_fixed_size_binary(found):  # such as a UUID
+        return not rule.is_for_words
+    is_number = pa.types.is_primitive(found) or pa.types.is_decimal(found)
+    return not (is_number and rule.is_for_text)
 
 
 def _is_a_tools(name: str) -> bool:

@@ -1,18 +1,26 @@
-"""A user's word on which of a file's columns mean what, and which mean nothing."""
+"""A user's word on which of a table's columns mean what, and which mean nothing.
+
+Every column is used or ignored by name. Only `time` without `keep`, and pandas' unnamed index, may
+be neither. With `op`, each field is used by the rows whose op has a use for it.
+"""
 
 import re
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
+from graphtide.protocol.column_refusals import THE_REST, Syntax, listed, refuse_unused
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import NO_KEEP, Schema
 
 FIELDS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type", "time")
 ROW_NUMBER = "#"  # as the name of a column
+UNNAMED = "Unnamed: "  # and its number from 0, as pandas calls a column whose header is empty
 
 _LISTED = ("features", "attributes")  # which may be put together from several columns
-_MOST_SHOWN = 12  # of a list of names
+_OF_VERTICES = ("op", "id", "features", "type", "time", "at")
+_OF_EDGES = ("op", "src", "dst", "kind", "attributes", "time", "at")
+_UNNAMED_INDEX = re.compile(r"|__index_level_\d+__|Unnamed: 0(\.\d+)?")  # as pandas calls it
 _RANGE = re.compile(r"(.+?)\.\.(.+)")
 
 
@@ -23,8 +31,8 @@ class ColumnUse(NamedTuple):
     ignored: list[str]
 
     def __str__(self) -> str:
-        used = ", ".join(f"{field} from {_listed(each)}" for field, each in self.sources.items())
-        return used + f"; ignoring {_listed(self.ignored)}" * bool(self.ignored)
+        used = ", ".join(f"{field} from {listed(each)}" for field, each in self.sources.items())
+        return used + f"; ignoring {listed(self.ignored)}" * bool(self.ignored)
 
 
 class ColumnChoices(NamedTuple):
@@ -40,6 +48,10 @@ class ColumnChoices(NamedTuple):
     ] = ()  # fields that a file may lack, since its folders have them
     settled: Mapping[str, Sequence[str]] = {}  # the columns of a data set's first file, by field
     has_dst_first: bool = False  # whether another file of the data set has the header dst, src
+    has_types: bool = True  # of vertices
+    table: str = ""  # "vertices" or "edges", for those of a graph's folder
+    syntax: Syntax = "command"
+    is_begun: bool = False  # some of it was applied before, so it is read as it was then
 
     @staticmethod
     def of(
@@ -58,7 +70,7 @@ class ColumnChoices(NamedTuple):
         """Raises `InvalidInput` if a column was chosen for times that the model has no use for."""
         if "time" in self.sources and not schema.has_times:
             raise InvalidInput(NO_KEEP)
-        return self._replace(has_times=schema.has_times)
+        return self._replace(has_times=schema.has_times, has_types=schema.is_typed)
 
     @property
     def counts_rows(self) -> bool:
@@ -120,21 +132,62 @@ class ColumnChoices(NamedTuple):
         lists = {field: list(map(_folded, chosen[field])) for field in _LISTED if field in chosen}
         return self._replace(settled={**lists, **self.settled})
 
-    def left_out(self, names: Sequence[str]) -> set[str]:
-        """Those that are ignored, and those whose field is given another column."""
-        return self._ignored(names) | {name for name in names if _folded(name) in self.sources}
+    def divide(
+        self, names: Sequence[str], chosen: Mapping[str, Sequence[str]]
+    ) -> tuple[list[str], list[str]]:
+        """Of the columns that were not `chosen`: those that are fields, and those to refuse."""
+        spoken_for = self.ignored_among(names).union(*chosen.values())
+        others = [name for name in names if name not in spoken_for]
+        ours = our_names(others)
+        usable = self.usable({*ours, *chosen, *self.given_elsewhere}) - self.sources.keys()
+        pairs = list(zip(others, ours, strict=True))
+        unused = self.to_refuse([name for name, field in pairs if field not in usable])
+        return [name for name, field in pairs if field in usable], unused
+
+    def usable(self, present: Collection[str]) -> set[str]:
+        """The fields that a table with these has a use for."""
+        fields = set(self.fields)
+        if self.table:  # in a graph with types, the folder names each
+            fields &= {*(_OF_EDGES if self.table == "edges" else _OF_VERTICES)}
+            return fields - ({"type", "kind"} if self.has_types else {"type"})
+        if "op" not in present:
+            fields &= {"id", "src", *(_OF_EDGES if "dst" in present else _OF_VERTICES)}
+        if not self.has_types and ("op" not in present or self.ignores_the_rest):
+            fields.discard("type")
+        if "src" in present and ("dst" in present or "src" in self.sources):
+            fields.discard("id")  # such as the key of a table of edges
+        elif "id" in self.sources and "dst" not in present:
+            fields.discard("src")
+        return fields
+
+    def to_refuse(self, unused: Sequence[str]) -> list[str]:
+        """Of columns that are not ignored by name."""
+        if self.ignores_the_rest:
+            return []
+        exempt = () if self.has_times else ("time",)
+        return [x for x in unused if _folded(x) not in exempt and not is_unnamed_index(x)]
+
+    def refuse(self, unused: Sequence[str]) -> None:
+        """Raise `InvalidInput` if there are any."""
+        refuse_unused(unused, self.syntax, () if self.syntax in ("command", "query") else self.ignored)
+
+    @property
+    def ignores_the_rest(self) -> bool:
+        return THE_REST in self.ignored
+
+    def ignored_among(self, names: Sequence[str]) -> set[str]:
+        """By a name or a pattern, which holds even for a column that is named as a field."""
+        return {name for each in self.ignored if each != THE_REST for name in _matches(each, names)}
 
     def _chosen_names(self) -> list[str]:
         """Those that are not numbers of columns."""
         return [x for each in self.sources.values() for x in each if any(map(str.isalpha, x))]
 
-    def _ignored(self, names: Sequence[str]) -> set[str]:
-        return {name for pattern in self.ignored for name in _matches(pattern, names)}
-
     def _picked(self, pattern: str, names: Sequence[str]) -> list[str]:
         """A pattern yields to one in `ignored` that is narrower, and not to `*`."""
-        # A column without a name is pandas' index, or comes of a separator that ends each line.
-        matches = [name for name in _matches(pattern, names) if name or pattern != "*"]
+        matches = _matches(pattern, names)
+        if pattern == THE_REST:
+            matches = [x for x in matches if not (is_unnamed_index(x) or x.startswith(UNNAMED))]
         ignored = (set(_matches(each, names)) for each in self.ignored)
         unwanted = set[str]().union(*(each for each in ignored if not each.issuperset(matches)))
         return [name for name in matches if name not in unwanted]
@@ -148,12 +201,26 @@ class ColumnChoices(NamedTuple):
         if set(folded) <= set(first) <= spelled.keys() and first == sorted(first, key=_by_number):
             return [spelled[name] for name in first]
         raise InvalidInput(
-            f"its {field} would be {_listed(own)}, and those before it are {_listed(first)}. "
+            f"its {field} would be {listed(own)}, and those before it are {listed(first)}. "
             f"Name each in the model's order, as in {field}=a,b,c"
         )
 
 
 NO_CHOICES = ColumnChoices()
+OF_A_RECORD = ColumnChoices(syntax="record")
+
+
+def our_names(names: Sequence[str]) -> list[str]:
+    """Warehouses and spreadsheets capitalise names. One that is spelled exactly comes first."""
+    exact = set(names)
+    return [
+        ours if (ours in FIELDS or ours == "at") and ours not in exact else name
+        for name, ours in zip(names, map(_folded, names), strict=True)
+    ]
+
+
+def is_unnamed_index(name: str) -> bool:
+    return bool(_UNNAMED_INDEX.fullmatch(name))
 
 
 def _folded(name: str) -> str:
@@ -165,7 +232,7 @@ def _require_one_order(field: str, pattern: str, names: list[str]) -> None:
     is_numbered = len({re.sub(r"\d+", "", _folded(name)) for name in names}) == 1
     if is_numbered and not _RANGE.fullmatch(pattern) and names != sorted(names, key=_by_number):
         raise InvalidInput(
-            f"{pattern} matches {_listed(names)}, which do not count up. For that order give "
+            f"{pattern} matches {listed(names)}, which do not count up. For that order give "
             f"{field}={names[0]}..{names[-1]}, and for another name each, or give one pattern "
             f"for each length, as in {field}=f?,f??"
         )
@@ -173,11 +240,6 @@ def _require_one_order(field: str, pattern: str, names: list[str]) -> None:
 
 def _by_number(name: str) -> str:
     return re.sub(r"\d+", lambda digits: digits[0].zfill(20), _folded(name))
-
-
-def _listed(names: Sequence[str]) -> str:
-    shown = " ".join(map(repr, names[:_MOST_SHOWN]))
-    return shown + f" and {len(names) - _MOST_SHOWN:,} more" * (len(names) > _MOST_SHOWN)
 
 
 def _matches(pattern: str, names: Sequence[str]) -> list[str]:

@@ -1,4 +1,8 @@
-"""Data frames as Arrow tables, with what pandas keeps outside their columns."""
+"""Data frames as Arrow tables, with what pandas keeps outside their columns.
+
+Of an index of evenly spaced integers, pandas notes only the ends. Arrow keeps that note when it
+reorders the rows, so it is believed only of a live frame.
+"""
 
 from collections.abc import Collection, Mapping, Sized
 from contextlib import suppress
@@ -8,6 +12,9 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from graphtide.protocol.casts import is_time
+from graphtide.protocol.column_choices import ColumnChoices, is_unnamed_index
+from graphtide.protocol.column_refusals import how_to_ignore
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.times import NO_TIME, as_times, time_in, time_text
 
@@ -26,8 +33,9 @@ class _PandasMetadata(msgspec.Struct):
     columns: list[dict[str, Any]] = []
 
 
-def as_table(given: Any, used: Collection[str]) -> pa.Table:
-    """No column can stop it but one of the `used`, which are in lower case."""
+def as_table(given: Any, choices: ColumnChoices) -> pa.Table:
+    """No column's values can stop it, unless that is a field."""
+    used = set(choices.fields) - choices.ignored_among(choices.fields)
     try:
         table = _converted(given, used)
     except _UNCONVERTIBLE as error:
@@ -40,12 +48,43 @@ def as_table(given: Any, used: Collection[str]) -> pa.Table:
     ours = [name for name in table.column_names if name.strip().lower() in used]
     require_same_as_indexes(table, hidden_indexes(table.schema, len(table), ours), 0)
     for name, ids in index_ranges(table.schema, len(table)).items():
+        if not _is_live(given):
+            refuse_ranges([name] * (name.strip().lower() in used))
+            continue
         table = table.append_column(name, pa.array(np.arange(ids.start, ids.stop, ids.step)))
     return table
 
 
+def refuse_ranges(names: Collection[str]) -> None:
+    """Raise `InvalidInput` if any column that is needed is only a note of its range."""
+    for name in names:
+        raise InvalidInput(
+            f"{name} is no column, but pandas' note of its index's range, which is wrong if the "
+            "rows were reordered since. Call reset_index() before the frame is saved or converted"
+        )
+
+
+def refuse_index_of_times(
+    columns: pa.Schema, fields: Collection[str], choices: ColumnChoices
+) -> None:
+    """With `keep`, raise `InvalidInput` if edges have no time but an unnamed index of times."""
+    if not choices.has_times or choices.ignores_the_rest or "time" in fields or "dst" not in fields:
+        return
+    for each in columns:
+        if (
+            is_time(each.type)
+            and is_unnamed_index(each.name)
+            and not choices.ignored_among([each.name])
+        ):
+            raise InvalidInput(
+                "its unnamed index holds dates or times, but these edges have no time, so old ones "
+                "would count as new. If they are theirs, name the index time. Otherwise "
+                + how_to_ignore([each.name], choices.syntax)
+            )
+
+
 def index_ranges(columns: pa.Schema, rows: int) -> dict[str, range]:
-    """An index of evenly spaced integers is no column: pandas notes only its ends."""
+    """The named ones that are only a note."""
     indexes = _indexes(columns, rows).items()
     return {name: x for name, x in indexes if isinstance(x, range) and name not in columns.names}
 
@@ -101,20 +140,21 @@ def _indexes(columns: pa.Schema, rows: int) -> dict[str, str | range]:
     return found
 
 
+def _is_live(given: Any) -> bool:
+    """Whether it is a frame of pandas."""
+    return hasattr(given, "isetitem")
+
+
 def _converted(given: Any, used: Collection[str]) -> pa.Table:
-    if not hasattr(given, "isetitem"):  # it is no frame of pandas
+    if not _is_live(given):
         return pa.table(given)
     frame = _with_masks_as_nulls(_with_times_as_text(given) if "time" in used else given)
     with suppress(*_UNCONVERTIBLE):
         return pa.table(frame)
-    # A column may mix types. As text, it can still be watched.
     frame = frame.copy(deep=False)
-    for at, (name, cells) in enumerate(given.items()):
-        if str(name).strip().lower() not in used:
-            try:
-                pa.array(cells)
-            except _UNCONVERTIBLE:
-                frame.isetitem(at, cells.map(str, na_action="ignore").astype(object))
+    for at, name in enumerate(given.columns):
+        if str(name).strip().lower() not in used:  # it may mix types, and only its name matters
+            frame.isetitem(at, np.zeros(len(frame), np.int8))
     return pa.table(frame)
 
 

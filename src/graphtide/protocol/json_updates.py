@@ -12,8 +12,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.protocol.change_markers import refuse_marked
-from graphtide.protocol.columns import Ragged, refuse_rows
+from graphtide.protocol.column_choices import OF_A_RECORD, ColumnChoices, our_names
+from graphtide.protocol.column_refusals import refuse_types_of_edges, refuse_unused
+from graphtide.protocol.columns import Ragged, as_coded, refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import NEEDS_KIND, NO_EDGE_TYPES
@@ -57,7 +58,9 @@ class Update(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     time: JsonTime = None
 
 
-def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
+def updates_from_objects(
+    rows: Sequence[Update], schema: Schema, choices: ColumnChoices = OF_A_RECORD
+) -> Updates:
     """Raises `InvalidInput` for a field that is missing, and leaves ranges to `check`."""
     op = np.frombuffer(bytes([OPS[row.op] for row in rows]), np.uint8)
     lacks_dst = np.frombuffer(bytes([row.dst is None for row in rows]), np.bool_)
@@ -69,7 +72,8 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
         refuse_rows(are_edges(op) & lacks_kind, NEEDS_KIND)
     is_plain = not [row for row in rows if row.type is not None or row.attributes is not None]
     if not is_plain:
-        _refuse_marked_edges(rows)
+        types = as_coded("type", [row.type for row in rows], len(rows))
+        refuse_types_of_edges(types, op == Op.ADD_EDGE, schema, choices.syntax)
     times = [row.time for row in rows]
     return Updates(
         op,
@@ -83,14 +87,28 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
     )
 
 
-def _refuse_marked_edges(rows: Sequence[Update]) -> None:
-    """An edge has no use for `type`, and Maxwell's says "delete"."""
-    for number, row in enumerate(rows):
-        if row.type is not None and OPS[row.op] == Op.ADD_EDGE:
-            try:
-                refuse_marked({"type": row.type}, is_edge=True)
-            except InvalidInput as error:
-                raise InvalidRow(number, str(error)) from None
+def own_fields(
+    given: dict[str, Any],
+    chosen: dict[str, list[str]],
+    choices: ColumnChoices,
+    also_unused: Sequence[str] = (),
+) -> dict[str, Any]:
+    """Those of an object that are used, under our names. Raises `InvalidInput` for any other."""
+    names = list(given)
+    own, unused = choices.divide(names, chosen)
+    if not choices.ignores_the_rest:  # each object has its own op, and `Update` judges the rest
+        spare = {"op", "dst", "kind", "features", "attributes", "type"} - choices.sources.keys()
+        own += [x for x in unused if x in spare]
+        unused = [x for x in unused if x not in spare]
+    choices.refuse([*unused, *also_unused])
+    kept = dict(zip(our_names(own), map(given.get, own), strict=True))
+    if len(kept) < len(own):
+        raise InvalidInput(f"it has two fields of one name, among {own}")
+    for field, some in chosen.items():
+        kept[field] = given[some[0]] if len(some) == 1 else [given[name] for name in some]
+    if "id" in chosen and "dst" not in kept and "src" not in kept:
+        kept = {"op": "set_features", "src": kept.pop("id")} | kept
+    return kept
 
 
 def as_list(attributes: float | list[float] | None) -> list[float] | None:

@@ -1,13 +1,12 @@
 """A Parquet or text file as tables with our names for its columns.
 
-Only the columns that are used are read, and those that could mark a row as deleted or be its time.
+Only the columns that are used are read. The caller refuses those that are `unused`.
 """
 
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import partial, reduce
-from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -15,18 +14,26 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphtide.protocol import text_tables
-from graphtide.protocol.arrow import noticed_columns, our_names
 from graphtide.protocol.casts import as_numbers, plain
-from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices, ColumnUse
+from graphtide.protocol.column_choices import (
+    ROW_NUMBER,
+    UNNAMED,
+    ColumnChoices,
+    ColumnUse,
+    our_names,
+)
+from graphtide.protocol.column_refusals import refuse_unused
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import hidden_indexes, index_ranges, require_same_as_indexes
+from graphtide.protocol.frames import (
+    hidden_indexes,
+    index_ranges,
+    refuse_index_of_times,
+    refuse_ranges,
+    require_same_as_indexes,
+)
 from graphtide.protocol.parquet import open_parquet, read_rows
-from graphtide.protocol.times import NO_TIME, time_in
-from graphtide.protocol.totals import without_totals
-from graphtide.protocol.unused_columns import watched_names
 
 _TEXT_ROW_BYTES = 16  # a guess, for sharing out files whose rows have not been counted
-_HEAD_ROWS = 1000
 _DECIMAL_COMMAS = r"^\s*([-+]?\d+\s+)*[-+]?\d+,\d+(\s+[-+]?\d+(,\d+)?)*\s*$"
 
 
@@ -41,14 +48,8 @@ class TableFile(ABC):
         self.their_names = names = [*found.names, *self._ranges]
         self._sources = choices.chosen(names)
         self.choices = choices.settled_by(self._sources)  # for the data set's other files
-        self._spoken_for = choices.left_out(names).union(*self._sources.values())
-        others = [name for name in names if name not in self._spoken_for]
-        self._own = [
-            name
-            for name, ours in zip(others, our_names(others), strict=True)
-            if ours in noticed_columns(choices.has_times)
-            or (choices.has_moments and name.strip().lower() == "at")
-        ]
+        self._own, unused = choices.divide(names, self._sources)
+        self.unused = [name for name in unused if name in found.names]  # nor ignored
         used = dict.fromkeys([*self._own, *(x for each in self._sources.values() for x in each)])
         if twice := [name for name, count in Counter(names).items() if count > 1 and name in used]:
             raise InvalidInput(f"it has two columns of one name: {twice[0]}")
@@ -59,11 +60,13 @@ class TableFile(ABC):
         self.columns = pa.schema(
             zip(our_names(table.column_names), table.schema.types, strict=True), found.metadata
         )
-        self._unused = [x for x in found if x.name not in used and x.name not in self._spoken_for]
-        self.is_timed = False  # until a row has been read that has a time
-        self.head: pa.Table | None = None  # the first rows that were read
         self._hidden = hidden_indexes(found, rows or 0, used)
-        self._needed = self._names_to_read(choices.has_times)
+        indexes = (each for each in self._hidden.values() if isinstance(each, str))
+        self._needed = list(dict.fromkeys([*self._used, *indexes]))
+        if not choices.is_begun:
+            refuse_ranges([name for name in used if name in self._ranges])
+            others = pa.schema(each for each in found if each.name not in used)
+            refuse_index_of_times(others, [*self.columns.names, *choices.given_elsewhere], choices)
 
     @property
     def use(self) -> ColumnUse:
@@ -73,26 +76,24 @@ class TableFile(ABC):
         used = set[str]().union(*sources.values())
         return ColumnUse(sources, [name for name in self.their_names if name not in used])
 
-    def read(self, groups: Sequence[int], first_row: int = 0) -> Iterator[pa.Table]:
-        for table in self._read(groups):
+    def read(
+        self, groups: Sequence[int], first_row: int = 0, beside: Sequence[str] = ()
+    ) -> Iterator[pa.Table]:
+        """Each table has the `columns`, and after them the unused ones that are wanted `beside`."""
+        for table in self._read(groups, list(dict.fromkeys([*self._needed, *beside]))):
             require_same_as_indexes(table, self._hidden, first_row)
-            self.is_timed |= any(_has_a_time(table[x]) for x in self._stored("time"))
             try:
                 named = self._named(table, first_row)
             except InvalidRow as bad:
                 raise InvalidRow(first_row + bad.row, bad.reason) from None
-            self.head = self.head or named[:_HEAD_ROWS]
+            for name, cells in zip(table.column_names, table.columns, strict=True):
+                named = named.append_column(name, cells) if name in beside else named
             yield named
             first_row += len(table)
 
     @abstractmethod
-    def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        """The columns that are used or watched, under the file's names."""
-
-    def _names_to_read(self, may_lack_time: bool) -> list[str]:
-        indexes = (each for each in self._hidden.values() if isinstance(each, str))
-        needed = *self._used, *indexes, *watched_names(self._unused, may_lack_time)
-        return list(dict.fromkeys(needed))
+    def _read(self, groups: Sequence[int], columns: list[str]) -> Iterator[pa.Table]:
+        """Under the file's names."""
 
     def _stored(self, *fields: str) -> list[str]:
         sources = self.use.sources
@@ -113,8 +114,6 @@ class TableFile(ABC):
                 columns.append((field, column(names[0])))
             else:
                 columns.append((field, _side_by_side(names, list(map(column, names)))))
-        pairs = zip(table.column_names, table.columns, strict=True)
-        columns += [(name, cells) for name, cells in pairs if name not in self._used]
         return pa.Table.from_arrays([cells for _, cells in columns], [name for name, _ in columns])
 
 
@@ -125,13 +124,8 @@ class ParquetTable(TableFile):
         self.group_rows = [each.num_rows for each in groups]
         super().__init__(parquet.schema_arrow, choices, parquet.metadata.num_rows)
 
-    def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
-        needed = self._needed
-        for name in self._stored("time"):
-            first = islice(read_rows(self._parquet, [name], groups), 1)
-            if any(_has_a_time(each[name]) for each in first):
-                needed = self._names_to_read(may_lack_time=False)
-        return map(pa.table, read_rows(self._parquet, needed, groups))
+    def _read(self, groups: Sequence[int], columns: list[str]) -> Iterator[pa.Table]:
+        return map(pa.table, read_rows(self._parquet, columns, groups))
 
 
 class TextTable(TableFile):
@@ -145,11 +139,19 @@ class TextTable(TableFile):
         self._open = partial(text_tables.open_bytes, path, self.size_bytes)
         self._layout = layout = text_tables.read_layout(self._open, choices)
         self.group_rows = [layout.has_rows * (1 + self.size_bytes // _TEXT_ROW_BYTES)]
-        found = pa.schema((name, pa.string()) for name in layout.names)
+        index_type = (
+            pa.date32()
+            if layout.has_dated_index and [""] not in choices.sources.values()
+            else pa.string()
+        )
+        found = pa.schema((name, pa.string() if name else index_type) for name in layout.names)
         has_choice = choices.sources.keys() - set(choices.given_elsewhere)
         super().__init__(found, choices if has_choice else self._by_place(choices), None)
         has_dst_first = choices.has_dst_first or our_names(layout.names) == ["dst", "src"]
         self.choices = choices.settled_by(self._sources)._replace(has_dst_first=has_dst_first)
+        # A separator that ends each line makes a column with neither a name nor cells.
+        self._blank = [name for name in self.unused if name.startswith(UNNAMED)]
+        self.unused = [name for name in self.unused if name not in self._blank]
 
     def _by_place(self, choices: ColumnChoices) -> ColumnChoices:
         """Two columns that have only numbers are src and dst."""
@@ -164,16 +166,15 @@ class TextTable(TableFile):
             raise InvalidInput("it has no header, and another file has dst first: give it one")
         return choices._replace(sources={**choices.sources, "src": names[:1], "dst": names[1:]})
 
-    def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
+    def _read(self, groups: Sequence[int], columns: list[str]) -> Iterator[pa.Table]:
         ids = self._stored("src", "dst") or self._stored("id")
         text_tables.refuse_stray_quotes(self._open, self._layout, ids or self._used)
         if self.choices.counts_rows:
             text_tables.refuse_gaps(self._open, self._layout)
-        first = self._layout.names[0]
-        label = None if first in self._used else first
-        columns = self._needed + [first] * (first not in self._needed)
-        tables = without_totals(self._tables(columns), ids, label)
-        return (each.select(self._needed) for each in tables)
+        for table in self._tables(columns + self._blank):
+            others = table.column_names[len(columns) :]
+            self.choices.refuse([x for x in others if _has_text(table[x])])
+            yield table.select(columns)
 
     def _tables(self, columns: list[str]) -> Iterator[pa.Table]:
         numbers = self._stored("features", "attributes") if self._layout.separator == ";" else []
@@ -192,13 +193,8 @@ class TextTable(TableFile):
             yield rows
 
 
-def _has_a_time(cells: pa.ChunkedArray) -> bool:
-    if cells.null_count == len(cells) or pa.types.is_temporal(cells.type):
-        return bool(cells.null_count < len(cells))
-    try:
-        return any(time_in("time", each.as_py()) != NO_TIME for each in cells)
-    except (InvalidInput, ValueError, OverflowError):  # that cell is refused in its turn
-        return True
+def _has_text(cells: pa.ChunkedArray) -> bool:
+    return bool(pc.any(pc.match_substring_regex(cells, r"\S")).as_py())
 
 
 def _refuse_decimal_commas(name: str, cells: pa.ChunkedArray) -> None:

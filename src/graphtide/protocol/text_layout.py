@@ -1,7 +1,8 @@
 """Where a text file's table begins, what separates its cells, and whether it has a header. No I/O.
 
 A header is a line that names the columns that are looked for, or else one that has only words. A
-cell without a word is a value. A line that could be a header, a title or a row is refused.
+cell without a word is a value. A line that could be a header, a title or a row is refused. So is a
+list with no header below a remark, which may name its columns in any order.
 """
 
 import codecs
@@ -13,8 +14,7 @@ from functools import partial
 from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
-from graphtide.protocol.column_choices import ColumnChoices
-from graphtide.protocol.column_order import Caption, may_have_source_last
+from graphtide.protocol.column_choices import UNNAMED, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.time_texts import LIKE_A_DATE
 
@@ -30,6 +30,7 @@ _DECIMAL_COMMA = re.compile(r"\s*[-+]?\d+(,\d+)?\s*")
 _WORD = re.compile(r"(?<![\d.])[^\W\d]|[^\W\de]", re.I)  # any letter but an exponent's
 _SPELLED_VALUE = re.compile(r"\W*(true|false|nan|inf|infinity|null|none|n/?a)\W*$|\\N$", re.I)
 _YEAR_FIRST = r"(19|20)\d\d(\d\d){0,2}"
+_SNAP_HEADERS = (["fromnodeid", "tonodeid"], ["srcnid", "dstnid"], ["nodeid", "nodeid"])
 _HOW_TO_SAY = (
     "Say which with --header or --no-header, or for --graph with header = true or false in "
     "columns.toml"
@@ -44,6 +45,7 @@ class TextLayout(NamedTuple):
     start_bytes: int  # past the titles and the header
     has_header: bool
     has_rows: bool = True
+    has_dated_index: bool = False  # whether its first column has no name, and begins with a date
 
 
 class _Line(NamedTuple):
@@ -90,18 +92,28 @@ def layout_of(head: bytes, choices: ColumnChoices) -> TextLayout:
     if has_header:
         if not header:
             choices.require_names_meant(first.cells)
-        names = [""] * _has_row_names(first, rows, texts) + first.cells
+        names = _filled_in([""] * _has_row_names(first, rows, texts) + first.cells)
+        is_dated = not names[0] and any(re.match(LIKE_A_DATE, x.cells[0]) for x in rows[:1])
         is_quoted = first.separator == SPACES and any(each.separator == " " for each in rows)
         has_rows = bool(rows) or len(head) == HEAD_BYTES
         separator = " " if is_quoted else first.separator
-        return TextLayout(names, separator, starts[first.end], True, has_rows)
+        return TextLayout(names, separator, starts[first.end], True, has_rows, is_dated)
     named = _commented_header(texts[: first.first], first, choices)
+    if not named and len(first.cells) == 2:
+        _require_declared_order(texts[: first.first], choices)
     names = named or [str(each + 1) for each in range(len(first.cells))]
     empty = sum(1 for _ in takewhile(is_empty, reversed(texts[: first.first])))
     is_spacing = len(names) > 1 and not "".join(texts[first.first - empty : first.first]).strip()
     if is_spacing and empty < first.first:  # below a title. An empty row would have separators
         empty = 0
     return TextLayout(names, first.separator, starts[first.first - empty], bool(named))
+
+
+def _filled_in(header: list[str]) -> list[str]:
+    """Empty names at the start are those of pandas' index. Later ones get their numbers."""
+    levels = sum(1 for _ in takewhile(lambda name: not name.strip(), header))
+    later = list(enumerate(header))[levels:]
+    return [""] * levels + [name if name.strip() else f"{UNNAMED}{at}" for at, name in later]
 
 
 def is_empty(line: str) -> bool:
@@ -282,16 +294,6 @@ def _unmarked(text: str) -> _Line:
     return _split([text.lstrip("#% \t")], 0)
 
 
-def _captions(texts: list[str]) -> Iterator[Caption]:
-    """Names may follow a label, or with a separator come before a remark."""
-    for text in texts:
-        label, _, rest = text.replace(" = ", ": ").rpartition(": ")
-        before = _unmarked(label)
-        for own, line in [(label, _unmarked(rest))] + [("", before)] * (before.separator != SPACES):
-            if len(names := line.filled) == 2 and not line.values:
-                yield Caption(own, names[0], names[1], line.separator == SPACES)
-
-
 def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) -> list[str]:
     """NumPy's `savetxt` writes the header as a comment. Empty if there is none."""
     comments = [each.cells for each in _comments(texts) if choices.names_a_key(each.cells)]
@@ -300,13 +302,25 @@ def _commented_header(texts: list[str], first: _Line, choices: ColumnChoices) ->
     best = {tuple(map(str.strip, x)) for x in fitting if choices.count_known(x) == most}
     if len(best) == 1 and (most > 1 or choices.sources or "src" in map(str.lower, min(best))):
         return list(min(best))
-    is_reversed = any(re.match(r"(?i)((?!\bsrc\b).)*\bdst\b.*\bsrc\b", each) for each in texts)
-    if choices.has_header is not False and len(first.cells) == 2:
-        is_reversed |= may_have_source_last(texts, _captions(texts))
-    if (len(best) > 1 and most > 1) or (is_reversed and not choices.sources):
+    if len(best) > 1 and most > 1:
         raise InvalidInput(
             "its comments leave in doubt which column is which: name them in one line, as a header"
-            ", or by number, as in --column src=1 --column dst=2. If no comment or title is a "
-            "header, give --no-header, or for --graph header = false in columns.toml"
         )
     return []
+
+
+def _require_declared_order(above: list[str], choices: ColumnChoices) -> None:
+    """Of a list of two columns that has no header, given the lines above it."""
+    remarks = [words for each in above if (words := re.findall(r"[^\s#%,;|\x1a]+", each.lower()))]
+    is_declared = choices.has_header is False or choices.sources.keys() - {*choices.given_elsewhere}
+    if not remarks or remarks[-1] in _SNAP_HEADERS or is_declared or choices.is_begun:
+        return
+    remedy = (
+        "give --no-header (or else --column src=2 --column dst=1 for the reverse)"
+        if choices.syntax == "command"
+        else 'put header = false in columns.toml, under [edges] (otherwise src = "2" and dst = "1")'
+    )
+    raise InvalidInput(
+        "it has no header, and its titles or comments leave in doubt which column is which. "
+        f"If the source comes first, {remedy}"
+    )

@@ -19,6 +19,7 @@ from graphtide.node.reads.desk import QuestionDesk
 from graphtide.node.worker.answers import Answerer
 from graphtide.protocol import questions, updates
 from graphtide.protocol.arrow import updates_from_table
+from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.json_updates import Update, updates_from_objects
@@ -134,7 +135,9 @@ def timed_arrow_body() -> Target:
     tables = [pa.table({"op": [0, 1], "src": [1, 2], "dst": [3, 4], "time": t}) for t in times]
 
     def decode(data: bytes) -> Updates:
-        return updates_from_table(arrow_streams.decode(data, 1000, has_times=True), _SCHEMA)
+        return updates_from_table(
+            arrow_streams.decode(data, 1000, NO_CHOICES.for_schema(_SCHEMA)), _SCHEMA
+        )
 
     seeds = list(map(arrow_streams.encode, tables))
     return Target(seeds, lambda it: is_a_batch(lambda: decode(it), _SCHEMA))

@@ -24,7 +24,7 @@ async def require_graph(access: Access, folder: Path) -> None:
     if description.founding is None or not folder.exists():  # noqa: ASYNC240
         return
     try:
-        pieces = find_pieces(folder, description.schema)
+        pieces = find_pieces(folder, description.schema, is_loaded=True)
         found = await asyncio.to_thread(fingerprint, pieces, description.founding.graph)
     except InvalidInput as error:
         raise ClusterError(f"{error}. {_REMEDY}") from error

@@ -10,9 +10,10 @@ import pyarrow.compute as pc
 
 from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
-from graphtide.protocol.arrow import noticed_columns, updates_from_table
+from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
-from graphtide.protocol.change_markers import refuse_marked
+from graphtide.protocol.change_markers import marker_columns, refuse_marked
+from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list
 from graphtide.protocol.times import NO_TIME, time_in
@@ -45,7 +46,8 @@ def decoder_for(entries: list[MappingEntry]) -> Decoder:
     """For a topic, given its entries in the mapping."""
     form = entries[0].format
     if not entries[0].columns:
-        return _arrow_updates if form == "arrow" else _json_update
+        choices = ColumnChoices(ignored=entries[0].ignore or (), syntax="mapping")
+        return partial(_arrow_updates, choices) if form == "arrow" else _json_update
     return partial(_arrow_rows if form == "arrow" else _json_row, _Inserts(entries))
 
 
@@ -111,17 +113,17 @@ def _json_row(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
     mapper.add(parsed(_ROW, value), out)
 
 
-def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
+def _arrow_updates(choices: ColumnChoices, value: bytes | None, out: BatchBuilder) -> None:
     most_rows = min(MAX_UPDATES, most_padded_updates(out.schema))
-    table = read_stream(value or b"", noticed_columns(out.schema.has_times), most_rows)
-    batch = check(updates_from_table(table, out.schema), out.schema)
+    table = read_stream(value or b"", choices.for_schema(out.schema).fields, most_rows)
+    batch = check(updates_from_table(table, out.schema, choices), out.schema)
     encode(batch)  # which refuses a record that no batch could hold
     out.extend(batch)
 
 
 def _arrow_rows(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
     most_rows = most_updates(out.schema) // len(mapper.entries)
-    table = read_stream(value or b"", mapper.columns, most_rows)
+    table = read_stream(value or b"", mapper.columns, most_rows, of_others=marker_columns)
     own = BatchBuilder(out.schema)  # so that it is added whole or not at all
     if unclear := [name for name in mapper.columns if table.column_names.count(name) != 1]:
         raise InvalidInput(f"there must be one column named {unclear[0]}")

@@ -19,10 +19,10 @@ import pyarrow.parquet as pq
 from graphtide.connectors.files import is_json
 from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.column_choices import NO_CHOICES
+from graphtide.protocol.column_choices import NO_CHOICES, our_names
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import index_ranges
+from graphtide.protocol.frames import index_ranges, refuse_ranges
 from graphtide.protocol.parquet import MAGIC, open_parquet
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.times import NO_TIME, time_text
@@ -106,7 +106,7 @@ def _checked(table: pa.Table, schema: Schema, earliest: int) -> Queries:
     vertices = vertices.append_column(
         "op", pa.repeat(pa.scalar(Op.REMOVE_VERTEX.value), len(table))
     )
-    named: Updates = arrow.updates_from_table(vertices, schema)  # of a kind that has only an id
+    named: Updates = arrow.updates_from_fields(vertices, schema)  # of a kind that has only an id
     times = arrow.times(table, "time", every_row).view(np.int64)
     refuse_rows(times == NO_TIME, "time is null")
     refuse_rows(
@@ -118,7 +118,7 @@ def _checked(table: pa.Table, schema: Schema, earliest: int) -> Queries:
 
 
 def _our_names(table: pa.Table) -> list[str]:
-    return arrow.our_names(table.column_names)
+    return our_names(table.column_names)
 
 
 def _tables(path: Path) -> Iterator[pa.Table]:
@@ -156,15 +156,11 @@ def _json_rows(path: Path) -> Iterator[list[dict[str, Any]]]:
 
 def _parquet_tables(path: Path) -> Iterator[pa.Table]:
     with pa.OSFile(str(path)) as file:
-        parquet, first = open_parquet(file), 0
-        indexes = index_ranges(parquet.schema_arrow, parquet.metadata.num_rows)
+        parquet = open_parquet(file)
+        noted = index_ranges(parquet.schema_arrow, parquet.metadata.num_rows)
+        refuse_ranges([name for name in noted if name.strip().lower() in ("id", "type")])
         tables = map(pa.table, parquet.iter_batches(_ROWS_AT_ONCE, use_threads=False))
-        for table in tables if parquet.metadata.num_rows else [parquet.schema_arrow.empty_table()]:
-            rows = slice(first, first := first + len(table))
-            for name, numbers in indexes.items():
-                table = table.append_column(name, pa.array(numbers[rows], pa.int64()))
-            # Or else pandas would read that name as both a column and the index.
-            yield table.replace_schema_metadata() if indexes else table
+        yield from tables if parquet.metadata.num_rows else [parquet.schema_arrow.empty_table()]
 
 
 @contextmanager
