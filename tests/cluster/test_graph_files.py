@@ -208,7 +208,7 @@ def test_odd_names_of_types_get_visible_folders_of_their_own():
     [
         ("edges", EDGES | {"op": ["add_edge", "remove_edge", "add_edge"]}, "row 1: op can only"),
         ("vertices", VERTICES | {"op": [2, 2, 3]}, "row 2: op can only be set_features"),
-        ("vertices", VERTICES | {"type": ["user"] * 3}, "'type' would not be used"),
+        ("vertices", VERTICES | {"type": ["user"] * 3}, "the column 'type' would not be used"),
     ],
 )
 def test_a_column_that_changes_what_a_row_means_is_not_ignored(tmp_path, table, columns, complaint):

@@ -75,7 +75,9 @@ def test_markers_are_passed_over_and_other_data_is_reported(tmp_path: Path) -> N
 def test_tables_may_be_text_with_columns_of_their_own(tmp_path: Path) -> None:
     for table in "vertices", "edges":
         (tmp_path / table).mkdir()
-    (tmp_path / "edges/snap.txt.gz").write_bytes(gzip.compress(b"# FromNodeId ToNodeId\n1\t2\n3\t4\n"))
+    (tmp_path / "edges/snap.txt.gz").write_bytes(
+        gzip.compress(b"# FromNodeId ToNodeId\n1\t2\n3\t4\n")
+    )
     (tmp_path / "vertices/users.csv").write_text("User;x1;x2;active\n7;0.5;2;no\n")
     with pytest.raises(InvalidInput, match=r"one column named id, .*'User'.* columns\.toml"):
         loaded(tmp_path)

@@ -190,7 +190,7 @@ def test_id_is_not_the_source_of_an_edge() -> None:
 
 def test_what_was_begun_is_read_as_it_was(tmp_path: Path) -> None:
     (folder := tmp_path / "day=1").mkdir()
-    frame = pd.DataFrame({"dst": [3, 3], "flag": [0, 1], "Op": "I", "type": "click"})
+    frame = pd.DataFrame({"dst": [3, 3], "flag": [0, 1], "Op": "I", "id": 7})
     frame.rename_axis("src").to_parquet(path := folder / "0.parquet")
     assert read(path, SCHEMA, ColumnChoices(is_begun=True)).src.tolist() == [0, 1]
     (tmp_path / "graph/edges").mkdir(parents=True)

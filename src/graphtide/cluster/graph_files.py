@@ -35,7 +35,6 @@ from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.arrow import embedding_column, ops, updates_from_fields
 from graphtide.protocol.casts import not_integers, not_numbers
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
-from graphtide.protocol.column_refusals import refuse_unused
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import (
     Conventions,

@@ -25,7 +25,7 @@ def refuse_marked_rows(ops: ArrayLike, unused: pa.Table, folders: Mapping[str, s
     rows = unused.to_pylist() if unused.num_columns else [{}] * len(op)
     for number in np.flatnonzero(np.isin(op, (Op.ADD_EDGE, Op.SET_FEATURES))).tolist():
         try:
-            refuse_marked(shared | rows[number], op[number] == Op.ADD_EDGE)
+            refuse_marked(shared | rows[number], bool(op[number] == Op.ADD_EDGE))
         except InvalidInput as error:
             raise InvalidRow(number, f"{error} with --ignore") from None
 

@@ -59,7 +59,9 @@ class FileIngest:
         self._loaded = await read_loaded(Registry(self._ingester.log))
         for path in filter(Path.is_file, paths):
             self._judged[path] = extent = extent_of(path, self._declared.is_finished)
-            await asyncio.to_thread(self._listing.add_file, path, await self._choices_for(path), extent)
+            await asyncio.to_thread(
+                self._listing.add_file, path, await self._choices_for(path), extent
+            )
         self._listing.judge()
         last_pipe = max((at for at, path in enumerate(paths) if _is_pipe(path)), default=0)
         for at, path in enumerate(paths):
@@ -81,9 +83,7 @@ class FileIngest:
             is_meant = writer is not None or is_harmless  # even if it is a copy
             if not (is_meant or await self._has_begun(name)):
                 await refuse_loaded(source, self._loaded, self._schema)
-            await refuse_copy(
-                self._ingester, path, name, choices, is_meant, extent.size_bytes
-            )
+            await refuse_copy(self._ingester, path, name, choices, is_meant, extent.size_bytes)
             await self._send(source, name, unread, extent.doubt * extent.leaves_a_line)
 
     async def _apply_pipe(self, path: Path, unread: str) -> None:

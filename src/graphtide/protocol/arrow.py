@@ -20,7 +20,6 @@ from graphtide.protocol.column_refusals import (
     Syntax,
     how_to_ignore,
     refuse_types_of_edges,
-    refuse_unused,
 )
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput

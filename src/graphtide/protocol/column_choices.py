@@ -169,7 +169,9 @@ class ColumnChoices(NamedTuple):
 
     def refuse(self, unused: Sequence[str]) -> None:
         """Raise `InvalidInput` if there are any."""
-        refuse_unused(unused, self.syntax, () if self.syntax in ("command", "query") else self.ignored)
+        refuse_unused(
+            unused, self.syntax, () if self.syntax in ("command", "query") else self.ignored
+        )
 
     @property
     def ignores_the_rest(self) -> bool:

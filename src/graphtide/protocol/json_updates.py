@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.protocol.column_choices import OF_A_RECORD, ColumnChoices, our_names
-from graphtide.protocol.column_refusals import refuse_types_of_edges, refuse_unused
+from graphtide.protocol.column_refusals import refuse_types_of_edges
 from graphtide.protocol.columns import Ragged, as_coded, refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import Schema

@@ -22,7 +22,6 @@ from graphtide.protocol.column_choices import (
     ColumnUse,
     our_names,
 )
-from graphtide.protocol.column_refusals import refuse_unused
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.frames import (
     hidden_indexes,

@@ -81,7 +81,9 @@ def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Repo
         start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))
     queries = read_queries(inputs.queries, schema, clock)
     widths_of(queries.ids, schema, model.output_width)
-    choices = settled_choices(inputs.events, schema, inputs.choices._replace(has_types=schema.is_typed))
+    choices = settled_choices(
+        inputs.events, schema, inputs.choices._replace(has_types=schema.is_typed)
+    )
     extents = _judged_extents(inputs, schema, choices)
     events = merged(inputs.events, schema, choices, inputs.is_listed_once, extents)
     order = queries.times.argsort(kind="stable")
