@@ -8,6 +8,6 @@
 
 **Fix.** Our names match in any letter case, and unused columns are watched for marks of change. See [the design](../reading-other-tools-files.md).
 
-**Test.** `tests/protocol/test_change_markers.py`, through tables, HTTP's Arrow, `ingest`, `--graph` and single records.
+**Test.** `tests/connectors/test_change_markers.py`, through tables, HTTP's Arrow, `ingest`, `--graph` and single records.
 
 **Cost.** A column such as `is_active` or `operation` that means something else must be left out, or named in `--ignore`.

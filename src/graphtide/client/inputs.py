@@ -30,7 +30,9 @@ def as_updates(
     from graphtide.protocol.arrow import written_updates
 
     names = [ignore] if isinstance(ignore, str) else () if ignore is None else ignore
-    choices = ColumnChoices(ignored=list(map(str, names)), syntax="record" if ignore is None else "python")
+    choices = ColumnChoices(
+        ignored=list(map(str, names)), syntax="record" if ignore is None else "python"
+    )
     return written_updates(given, schema, choices)
 
 

@@ -147,7 +147,12 @@ def with_feature_limit(options: Options, model: bytes) -> Options:
 
 
 def agreed_schema(
-    model: bytes, schema: Schema, graph: Path | None, removals: RemovalOrder | None = None, *, is_loaded: bool = True
+    model: bytes,
+    schema: Schema,
+    graph: Path | None,
+    removals: RemovalOrder | None = None,
+    *,
+    is_loaded: bool = True,
 ) -> Schema:
     """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
     from graphtide.cluster import backup, graph_files, table_files

@@ -68,7 +68,12 @@ def initialise(
             "`graphtide up` made. Restart every node with one that `graphtide token` has printed"
         )
     model = bootstrap.checked_model(
-        options.model, options.graph, options.feature_limit, options.clock, options.removals, may_be_loaded=True
+        options.model,
+        options.graph,
+        options.feature_limit,
+        options.clock,
+        options.removals,
+        may_be_loaded=True,
     )
     patience = bootstrap.Patience(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike
 
-from graphtide.protocol.change_markers import marker_columns, refuse_marked
+from graphtide.connectors.change_markers import marker_columns, refuse_marked
 from graphtide.protocol.column_choices import our_names
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import OPS

@@ -9,13 +9,13 @@ from typing import Any, NamedTuple
 import msgspec
 import xxhash
 
+from graphtide.connectors.change_markers import refuse_marked
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
 from graphtide.connectors.kafka.keyed_state import ONLY_VERTICES, has_row
 from graphtide.connectors.kafka.keys import may_be_made_up, units_of
 from graphtide.connectors.kafka.time_units import in_units
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
-from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
 
 POSTGRESQL = "postgresql"

@@ -8,11 +8,11 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from graphtide.connectors.change_markers import marker_columns, refuse_marked
 from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
-from graphtide.protocol.change_markers import marker_columns, refuse_marked
 from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list

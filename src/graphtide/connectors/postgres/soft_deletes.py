@@ -8,11 +8,11 @@ that it never had.
 from collections.abc import Iterable
 from functools import cache
 
+from graphtide.connectors.change_markers import refuse_marked, rule_for, words_of
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.tables import MappedTable, unpublished_columns
 from graphtide.connectors.rows import Row
 from graphtide.connectors.streams import BadRecord, SourceError
-from graphtide.protocol.change_markers import refuse_marked, rule_for, words_of
 from graphtide.protocol.errors import InvalidInput
 
 _STATUS = {"status", "state"}

@@ -10,8 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide.connectors.begun_files import refuse_marked_rows
+from graphtide.connectors.change_markers import refuse_marked
 from graphtide.connectors.files import open_input
-from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
