@@ -183,6 +183,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [debezium-by-key.md](debezium-by-key.md): each key's last row on the connector's disk, tied to the bookmark by a sum
 - [kafka-streams-by-topic.md](kafka-streams-by-topic.md): streams named by topic, old bookmarks, and `accept_loss`
 - [naming-the-other-sources.md](naming-the-other-sources.md): one rule in place of claims
+- [declared-columns.md](declared-columns.md): every column is used or ignored by name, in place of guesses
 - [reading-other-tools-files.md](reading-other-tools-files.md): marks of deletion, a graph's folder, undirected lists and text
 - [timing-windows.md](timing-windows.md): what each phase ran and waited for, without giving up the interpreter lock
 - [the-gateway.md](the-gateway.md): HTTP, tokens for many callers, and what metrics cost

@@ -18,3 +18,7 @@ The rule for sums under 40 [made an edge of totals](small_totals_with_an_unknown
 **Still open.** `# buyer,listing` and `# row,col` stay refused. Nothing in a file tells them from `# receiver,sender`, and the same names are refused as a plain header.
 [One rule](two_names_in_a_comment_pass_for_prose.md) covers all such comments, and the message says that `--no-header` reads the list as it is.
 `test_users_say_what_a_comment_of_two_names_is` shows that way, and `test_a_comment_of_two_names_in_order_stops_no_list` is expected to fail.
+
+## In 0.10.0
+
+Closed by [a declared rule](../declared-columns.md). Sums are no longer judged. Any such comment needs `--no-header`, which is the documented rule. The test is `test_below_any_other_comment_users_say_which_column_is_which`.

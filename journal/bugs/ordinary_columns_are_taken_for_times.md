@@ -26,3 +26,7 @@
 
 The code is unchanged, and no fix can exist. A frame whose unnamed index has such ids equals one whose index has Unix times, in names, types and values. So whatever reads the one makes the other's old edges new.
 The caller says which it is by dropping or naming the index. `test_users_say_that_an_index_of_large_numbers_has_ids` shows that, and `test_an_unnamed_index_of_large_numbers_has_ids` is expected to fail.
+
+## In 0.10.0
+
+Closed by [a declared rule](../declared-columns.md). No number is taken for a time. A named column is used or ignored by name, and an unnamed index of numbers passes. The test is `test_an_unnamed_index_of_large_numbers_has_ids`.

@@ -15,3 +15,7 @@
 **Still open.** A list below `# Karate Club` is refused. So is the last row `buy,1,3` after `view,0,1` and `view,1,2`, which has their sums.
 Only their meanings tell these from `# Receiver Sender` and [`Gesamt,1,3`](small_totals_with_an_unknown_label_become_an_edge.md). Reading them would bring back reversed or invented edges, which is worse.
 `test_a_title_is_no_header_and_an_action_no_total` is expected to fail.
+
+## In 0.10.0
+
+Closed by [a declared rule](../declared-columns.md). Sums are no longer judged, and a title needs `--no-header`, which is the documented rule. The test is `test_a_title_is_no_header_and_an_action_no_total`.

@@ -16,3 +16,7 @@
 
 We tried believing the note only of a live frame. That stopped a plain `to_parquet` of a frame with consecutive ids, and `test_a_parquet_files_index_is_read_and_its_unused_columns_are_not` failed, so it was undone.
 The two tables are also equal in memory and as Arrow streams, metadata included. So any rule either refuses the ordinary one, or reads the sorted one as pandas itself does.
+
+## In 0.10.0
+
+Closed by [a declared rule](../declared-columns.md). The note gives ids only in a live frame. A file or an Arrow table that needs it is refused, and is told to call `reset_index()`. The test is `test_a_note_of_a_range_gives_ids_only_in_a_live_frame`.

@@ -20,3 +20,7 @@ Refusing every comment of two words would stop KONECT's files, and ordinary titl
 
 **Still open.** Two names that are written as prose is, such as `# Receiver sender`, `# Note: receiver sender` or `# the receiver and then the sender`, are passed over.
 `test_two_names_with_one_capital_are_not_passed_over` is expected to fail.
+
+## In 0.10.0
+
+Closed by [a declared rule](../declared-columns.md). A list without a header is refused below any title or comment but ours or SNAP's, until the user gives its order. The test is `test_below_any_other_comment_users_say_which_column_is_which`.

@@ -24,8 +24,9 @@ def compressed(table: pa.Table, codec: str) -> bytes:
     return sink.getvalue().to_pybytes()
 
 
-def test_only_the_columns_that_matter_are_kept() -> None:
-    assert decode(encode(TABLE.append_column("when", pa.nulls(4))), max_rows=4) == TABLE
+def test_other_columns_keep_only_their_names() -> None:
+    decoded = decode(encode(TABLE.append_column("when", [[1, 2, 3, 4]])), max_rows=4)
+    assert decoded == TABLE.append_column("when", pa.nulls(4))
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from graphtide.client.inputs import as_updates
 from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.casts import as_rows
 from graphtide.protocol.errors import InvalidInput
@@ -97,11 +98,11 @@ def test_a_frame_may_be_indexed_by_evenly_spaced_ids() -> None:
         read(pa.table(frame)[1:])  # whose note on the index is still that of the whole
 
 
-def test_an_unused_column_of_mixed_types_is_only_watched() -> None:
+def test_an_ignored_column_may_mix_types() -> None:
     frame = pd.DataFrame({"src": [1, 2], "dst": [3, 4], "extra": [1, "a"], "any": [object(), None]})
-    assert read(frame).src.tolist() == [1, 2]
-    with pytest.raises(InvalidInput, match="row 1: extra is 'delete'"):
-        read(frame.assign(extra=[1, "delete"]))
+    assert as_updates(frame, Schema(2), "*").src.tolist() == [1, 2]
+    with pytest.raises(InvalidInput, match="'extra' 'any' would not be used"):
+        read(frame)
 
 
 def test_parentheses_make_a_tuple_only_with_a_comma() -> None:

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 
 from graphtide import InvalidInput, Op, Updates
+from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.frames import as_table
 from graphtide.protocol.schema import NO_TIME, KeepRule, Schema
 from graphtide.protocol.updates import check, check_ids
@@ -38,7 +39,7 @@ def test_so_is_a_masked_id_that_is_read():
 
 
 def test_a_masked_row_in_a_frame_is_null():
-    table = as_table(pd.DataFrame({"id": [1, 2], "features": list(ROWS)}), ["id", "features"])
+    table = as_table(pd.DataFrame({"id": [1, 2], "features": list(ROWS)}), NO_CHOICES)
     assert table["features"].to_pylist() == [[1, 2], None]
 
 
@@ -64,7 +65,7 @@ def test_a_masked_time_is_the_default(dtype):
 def test_a_stream_that_a_first_attempt_has_read_is_not_repeated_as_an_empty_batch():
     table = pa.table({"src": [1], "dst": [2]})
     stream = table.to_reader()
-    assert as_table(stream, ()) == table
+    assert as_table(stream, NO_CHOICES) == table
     with pytest.raises(InvalidInput, match="an earlier call has used it up"):
-        as_table(stream, ())
-    assert not len(as_table(table.slice(0, 0), ()))
+        as_table(stream, NO_CHOICES)
+    assert not len(as_table(table.slice(0, 0), NO_CHOICES))
