@@ -5,6 +5,7 @@ tokenSecret: ""  # a Secret whose key `token` holds what `graphtide token --tls`
 tls: true  # false lets the pods run with a token that was made without --tls, and so unencrypted
 
 # Log nodes never share a value of this label, and neither do a group's different replicas.
+# An `affinity` below adds to these rules.
 topologyKey: kubernetes.io/hostname
 
 # For every pod: any GRAPHTIDE_* setting, and references to Secrets, such as one with S3's keys.
@@ -21,12 +22,17 @@ log:
     requests: {cpu: 2, memory: 4Gi}
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  priorityClassName: ""
+  podLabels: {}
+  podAnnotations: {}
 
 worker:
   # Each replica is a whole copy of the graph, in one pod. More of them add reads. A new cluster has
   # the numbers from 0 up, and a resize or a rollout makes replicas with the next ones.
   # For a graph that outgrows a machine, give each replica several `pods`, which divide it.
-  # A replica may have its own cores, memory, storage, nodeSelector and tolerations, and a `group`:
+  # A replica may have its own cores, memory, storage and placement, and a `group`:
   # it is kept apart only from that group's replicas.
   replicas:
     - {number: 0}
@@ -36,6 +42,11 @@ worker:
   storage: 20Gi  # cannot be changed for a replica that exists
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  priorityClassName: ""
+  podLabels: {}
+  podAnnotations: {}
 
 gateway:
   count: 2
@@ -46,6 +57,11 @@ gateway:
     requests: {cpu: 1, memory: 1Gi}
   nodeSelector: {}
   tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  priorityClassName: ""
+  podLabels: {}
+  podAnnotations: {}
 
 # The job that gives a new cluster its model and graph. It leaves any other cluster alone.
 init:
@@ -60,5 +76,11 @@ init:
   timeoutSeconds: 1800
   resources:
     requests: {cpu: 1, memory: 1Gi}  # for a large graph, ask for as much as a worker has
-  nodeSelector: {}  # with neither of these, it goes where the first replica's workers may
+  # With no nodeSelector, tolerations or affinity, it goes where the first replica's workers may.
+  nodeSelector: {}
   tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  priorityClassName: ""
+  podLabels: {}
+  podAnnotations: {}

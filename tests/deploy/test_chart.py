@@ -255,6 +255,45 @@ def test_every_pod_can_be_placed_on_tainted_machines(render: Render, roles: str)
     assert [{key: spec.get(key) for key in place} for spec in specs] == [place] * 5
 
 
+def test_every_pod_takes_the_usual_settings_and_keeps_its_labels(render: Render) -> None:
+    spread = {"maxSkew": 2, "topologyKey": "rack", "whenUnsatisfiable": "DoNotSchedule"}
+    place = {"priorityClassName": "high", "topologySpreadConstraints": [spread]}
+    marks = {
+        "podLabels": {"inject": False, "app.kubernetes.io/component": "other"},
+        "podAnnotations": {"inject": False},
+    }
+    objects = render(dict.fromkeys(["log", "worker", "gateway", "init"], place | marks))
+    assert [{key: spec.get(key) for key in place} for spec in pod_specs(objects)] == [place] * 5
+    for each in (each for each in objects if "template" in each["spec"]):
+        kubernetes_validate.validate(each, "1.35", strict=True)
+        labels = each["metadata"]["labels"] | each["spec"].get("selector", {}).get(
+            "matchLabels", {}
+        )
+        assert each["spec"]["template"]["metadata"] == {
+            "labels": labels | {"inject": "false"},
+            "annotations": {"inject": "false"},
+        }
+
+
+@pytest.mark.parametrize("roles", ["log worker gateway init", "log worker gateway"])
+def test_a_given_affinity_adds_to_the_rules_that_keep_pods_apart(
+    render: Render, roles: str
+) -> None:
+    required = "requiredDuringSchedulingIgnoredDuringExecution"
+    pool = {"matchExpressions": [{"key": "pool", "operator": "Exists"}]}
+    machines = {"nodeAffinity": {required: {"nodeSelectorTerms": [pool]}}}
+    term = {"topologyKey": "rack", "labelSelector": {"matchLabels": {"app": "noisy"}}}
+    given = {"affinity": machines | {"podAntiAffinity": {required: [term]}}}
+    plain, placed = pod_specs(render({})), pod_specs(render(dict.fromkeys(roles.split(), given)))
+    assert len(placed) == 5
+    for before, after in zip(plain, placed, strict=True):
+        expected = before["affinity"] | machines
+        if after["containers"][0]["name"] in roles:
+            own = expected.get("podAntiAffinity", {}).get(required, [])
+            expected["podAntiAffinity"] = {required: [*own, term]}
+        assert after["affinity"] == expected
+
+
 def test_the_job_may_go_elsewhere_than_the_workers(render: Render) -> None:
     values = {"worker": {"nodeSelector": {"pool": "a"}}, "init": {"nodeSelector": {"disk": "b"}}}
     [job] = of_kind(render(values), "Job").values()

@@ -22,6 +22,40 @@ securityContext:
   seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
+{{/* A pod's metadata. Takes its values, and the labels by which the chart finds it. */}}
+{{- define "graphtide.metadata" -}}
+{{- $labels := dict }}
+{{- $annotations := dict }}
+{{- range $key, $value := (first .).podLabels }}{{ $_ := set $labels $key (toString $value) }}{{ end }}
+{{- range $key, $value := (first .).podAnnotations }}{{ $_ := set $annotations $key (toString $value) }}{{ end -}}
+labels: {{ mergeOverwrite $labels (fromYaml (last .)) | toJson }}
+annotations: {{ toJson $annotations }}
+{{- end }}
+
+{{/* Where a pod may go. Takes its values, and the chart's own rules, which those only add to. */}}
+{{- define "graphtide.placement" -}}
+{{- $values := first . }}
+{{- $own := fromYaml (last .) }}
+{{- $affinity := deepCopy ($values.affinity | default dict) }}
+{{- range $kind, $rules := $own.affinity }}
+{{- $given := get $affinity $kind | default dict }}
+{{- range $when, $terms := $rules }}
+{{- $_ := set $given $when (concat $terms (get $given $when | default list)) }}
+{{- end }}
+{{- $_ := set $affinity $kind $given }}
+{{- end -}}
+nodeSelector: {{ toJson $values.nodeSelector }}
+tolerations: {{ toJson $values.tolerations }}
+affinity: {{ toJson $affinity }}
+{{- /* Kubernetes refuses two for one key, and the chart's own is only a preference. */}}
+{{- with $values.topologySpreadConstraints | default $own.topologySpreadConstraints }}
+topologySpreadConstraints: {{ toJson . }}
+{{- end }}
+{{- with $values.priorityClassName }}
+priorityClassName: {{ quote . }}
+{{- end }}
+{{- end }}
+
 {{/* The fields that all containers share. It ends inside `env`, so that each can add to that. */}}
 {{- define "graphtide.container" -}}
 {{- $logs := list }}

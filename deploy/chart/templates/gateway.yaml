@@ -1,3 +1,12 @@
+{{- define "graphtide.gatewayRules" -}}
+topologySpreadConstraints:
+  - maxSkew: 1
+    topologyKey: {{ .Values.topologyKey }}
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels: {{- include "graphtide.labels" (list .Release.Name "gateway") | nindent 8 }}
+{{- end }}
+
 {{- $gateway := .Values.gateway }}
 {{- $labels := include "graphtide.labels" (list .Release.Name "gateway") }}
 {{- $scheme := ternary "HTTPS" "HTTP" (or .Values.tls (ne $gateway.certificateSecret "")) }}
@@ -34,18 +43,10 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{- include "graphtide.metadata" (list $gateway $labels) | nindent 6 }}
     spec:
       {{- include "graphtide.pod" . | nindent 6 }}
-      nodeSelector: {{ toJson $gateway.nodeSelector }}
-      tolerations: {{ toJson $gateway.tolerations }}
-      topologySpreadConstraints:
-        - maxSkew: 1
-          topologyKey: {{ .Values.topologyKey }}
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels: {{- $labels | nindent 14 }}
+      {{- include "graphtide.placement" (list $gateway (include "graphtide.gatewayRules" .)) | nindent 6 }}
       containers:
         - name: gateway
           args: [node]

@@ -3,16 +3,18 @@
 {{- $labels := include "graphtide.labels" (list .Release.Name "init") -}}
 spec:
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{- include "graphtide.metadata" (list $init $labels) | nindent 6 }}
     spec:
       {{- include "graphtide.pod" . | nindent 6 }}
       {{- /* With OnFailure, Kubernetes deletes the pod and its logs once the job has failed. */}}
       restartPolicy: Never
+      {{- $place := $init }}
+      {{- if not (or $init.nodeSelector $init.tolerations $init.affinity) }}
       {{- $worker := mergeOverwrite (deepCopy .Values.worker) (first .Values.worker.replicas) }}
-      {{- $place := ternary $worker $init (and (empty $init.nodeSelector) (empty $init.tolerations)) }}
-      nodeSelector: {{ toJson $place.nodeSelector }}
-      tolerations: {{ toJson $place.tolerations }}
+      {{- $machines := dict "affinity" (pick ($worker.affinity | default dict) "nodeAffinity") }}
+      {{- $place = merge $machines (pick $worker "nodeSelector" "tolerations") (deepCopy $init) }}
+      {{- end }}
+      {{- include "graphtide.placement" (list $place "{}") | nindent 6 }}
       containers:
         - name: init
           command: [tini, "--", python, -c]

@@ -1,3 +1,12 @@
+{{- define "graphtide.logRules" -}}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: {{ .Values.topologyKey }}
+        labelSelector:
+          matchLabels: {{- include "graphtide.labels" (list .Release.Name "log") | nindent 12 }}
+{{- end }}
+
 {{- $labels := include "graphtide.labels" (list .Release.Name "log") }}
 apiVersion: v1
 kind: Service
@@ -24,18 +33,10 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{- include "graphtide.metadata" (list .Values.log $labels) | nindent 6 }}
     spec:
       {{- include "graphtide.pod" . | nindent 6 }}
-      nodeSelector: {{ toJson .Values.log.nodeSelector }}
-      tolerations: {{ toJson .Values.log.tolerations }}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: {{ .Values.topologyKey }}
-              labelSelector:
-                matchLabels: {{- $labels | nindent 18 }}
+      {{- include "graphtide.placement" (list .Values.log (include "graphtide.logRules" .)) | nindent 6 }}
       {{- /* No other container, and no hostNetwork: whatever shares its loopback can stop it. */}}
       containers:
         - name: log

@@ -1,3 +1,24 @@
+{{- define "graphtide.workerRules" -}}
+affinity:
+  podAffinity:  # a replica that spreads out may leave the others no place
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm:
+          topologyKey: {{ .key }}
+          labelSelector:
+            matchLabels: {{- .labels | nindent 14 }}
+              graphtide/replica: "{{ .replica }}"
+  {{- if .others }}
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: {{ .key }}
+        labelSelector:
+          matchLabels: {{- .labels | nindent 12 }}
+          matchExpressions:
+            - {key: graphtide/replica, operator: In, values: {{ toJson .others }}}
+  {{- end }}
+{{- end }}
+
 {{- $replicas := .Values.worker.replicas }}
 {{- $all := 0 }}
 {{- range $replicas }}{{ $all = add $all (include "graphtide.pods" (list $ .)) }}{{ end }}
@@ -27,31 +48,11 @@ spec:
     matchLabels: {{- $labels | nindent 6 }}
       graphtide/replica: "{{ $replica }}"
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
-        graphtide/replica: "{{ $replica }}"
+    metadata: {{- include "graphtide.metadata" (list $worker (printf "%s\ngraphtide/replica: %s" $labels (quote $replica))) | nindent 6 }}
     spec:
       {{- include "graphtide.pod" $ | nindent 6 }}
-      nodeSelector: {{ toJson $worker.nodeSelector }}
-      tolerations: {{ toJson $worker.tolerations }}
-      affinity:
-        podAffinity:  # a replica that spreads out may leave the others no place
-          preferredDuringSchedulingIgnoredDuringExecution:
-            - weight: 100
-              podAffinityTerm:
-                topologyKey: {{ $.Values.topologyKey }}
-                labelSelector:
-                  matchLabels: {{- $labels | nindent 20 }}
-                    graphtide/replica: "{{ $replica }}"
-        {{- if $others }}
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: {{ $.Values.topologyKey }}
-              labelSelector:
-                matchLabels: {{- $labels | nindent 18 }}
-                matchExpressions:
-                  - {key: graphtide/replica, operator: In, values: {{ toJson $others }}}
-        {{- end }}
+      {{- $rules := include "graphtide.workerRules" (dict "key" $.Values.topologyKey "labels" $labels "replica" $replica "others" $others) }}
+      {{- include "graphtide.placement" (list $worker $rules) | nindent 6 }}
       containers:
         - name: worker
           args: [node]
