@@ -139,7 +139,9 @@ def columns_directions_and_bits() -> None:
         for column in ("weight", "edge_weight", "edge_attr", "edge_type"):
             table = pa.table({"src": [1], "dst": [2], column: [1.0]})
             raises(graphtide.InvalidInput, client.write, table)
-        position = client.write(pa.table({"src": [1], "dst": [2], "note": [1.0]}))
+        noted = pa.table({"src": [1], "dst": [2], "note": [1.0]})
+        raises(graphtide.InvalidInput, client.write, noted)
+        position = client.write(noted, ignore="note")
         served = client.read(ids, at_least=position).embeddings
     with tempfile.TemporaryDirectory() as name:
         top, command = Path(name), [sys.executable, "-m", "graphtide"]
