@@ -57,7 +57,8 @@ def between(payments: pd.DataFrame, start: pd.Timestamp, end: pd.Timestamp) -> p
 
 
 def as_edges(payments: pd.DataFrame) -> pd.DataFrame:
-    return payments.rename(columns={"card": "src", "store": "dst", "amount": "attributes"})
+    names = {"card": "src", "store": "dst", "amount": "attributes"}
+    return payments[[*names, "time"]].rename(columns=names)
 
 
 def graph(payments: pd.DataFrame, now: pd.Timestamp) -> HeteroData:

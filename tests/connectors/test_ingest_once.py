@@ -6,6 +6,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -222,10 +223,11 @@ def test_set_takes_a_file_of_the_loaded_graph(rig: Rig, tmp_path: Path) -> None:
 
 def test_a_file_may_begin_with_the_only_edge_of_another(rig: Rig, tmp_path: Path) -> None:
     text = f"src,dst,order\n{(src := next(VERTICES))},1,"
-    as_admin(rig, append(tmp_path / "0.csv", f"{text}a"))
-    as_admin(rig, append(tmp_path / "1.csv", f"{text}b\n{src},2,c\n"))
+    run = partial(as_admin, rig, "--ignore", "order")
+    run(append(tmp_path / "0.csv", f"{text}a"))
+    run(append(tmp_path / "1.csv", f"{text}b\n{src},2,c\n"))
     for name, rest in ("copy.csv", "a"), ("grown.csv", f"a\n{src},3,d\n"):
-        assert "begins with the 1 rows" in as_admin(rig, append(tmp_path / name, text + rest))
+        assert "begins with the 1 rows" in run(append(tmp_path / name, text + rest))
     assert targets(rig, src) == [1, 1, 2]
 
 

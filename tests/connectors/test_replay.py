@@ -181,6 +181,6 @@ def test_the_queries_own_columns_come_out_as_they_went_in(again, tmp_path, monke
     assert list(found) == [*first, "embedding"]
     assert (list(found.id), list(found.amount), found.note[1]) == ([1, 2], [1, 1.5], second["note"])
 
-    pd.DataFrame({"time": [day(4)] * 2}).rename_axis("id").to_parquet("q.parquet")
+    pd.DataFrame({"time": [day(4)] * 2}).rename_axis("id").reset_index().to_parquet("q.parquet")
     found = again("--events events-0.parquet --queries q.parquet out.parquet")
     assert list(found.sort_values("id").id) == [0, 1]
