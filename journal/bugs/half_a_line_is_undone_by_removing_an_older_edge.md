@@ -50,3 +50,12 @@ Each edge that is put back is now named in a warning, since another writer may h
 **Options.** `remove_vertex,1` must be applied, since it may be a finished file. To undo it, all the vertex's edges and features would have to be kept for as long as the file could grow, which is for ever.
 That would keep the data of every vertex that a finished file removes last. Nor can the gap be closed: the graph is the same whether or not another writer's removal found nothing.
 The count of such removals does not say which edge they meant, and misses a removed vertex.
+
+## In 0.10.0
+
+**Fix.** [Nothing is undone any more](../what-ingest-is-told.md). A last line without an end is applied only if the file is on a local disk and the kernel says that nobody has it open for writing, or with `--finished`.
+A line that grows all the same stops every later run, until the user has corrected the graph and gives `--accept-grown-line`.
+
+**Test.** `tests/connectors/test_growing.py`, above all `test_half_an_id_from_another_machine_removes_no_other_vertex`.
+
+**Cost.** An unended file on a network disk, or of another user, needs `--finished`.

@@ -41,3 +41,10 @@ A file whose first 1,000 rows are mostly new is not searched further.
 - The first rows of a long list both ways can be those of a list that has each pair once. Only its end tells, and a live stream has none to wait for.
 
 `test_nor_does_a_write_token_double_them` is expected to fail. It has the case that `test_a_connectors_rows_are_not_doubled` lost in 0.7.0.
+
+## In 0.10.0
+
+**Fix.** [The user says which is meant](../what-ingest-is-told.md). A row adds a copy, whoever added the first, and `--set` leaves exactly one. The graph is no longer sampled, so the token and the workers make no difference. A loaded file is still known by how it begins.
+An undirected list that cannot be judged whole is refused before its first edge, unless it has an `op`, `--listed-once` or `--set`.
+
+**Test.** Those of `--set` in `tests/connectors/test_ingest_once.py`, and `tests/connectors/test_listing.py`.

@@ -26,3 +26,9 @@ Hashes of the loaded edges would tell those from what `ingest` wrote, and would 
 The code is unchanged. Any rule that applies a file of repeats also applies an equal part of the loaded list, and [doubles it](known_k12_ingest_doubles_a_loaded_graph.md).
 Only repeats of edges that came later could be told apart, by storing each edge's origin. That would change every snapshot, and was not tried.
 `test_repeats_are_applied_if_only_vertices_were_loaded` loads a real graph again, in place of a mock.
+
+## In 0.10.0
+
+**Fix.** The lookup is gone. [A row adds a copy](../what-ingest-is-told.md), unless `--set` is given.
+
+**Test.** `test_repeats_of_what_ingest_wrote_are_applied` passes.
