@@ -175,6 +175,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 - [types-on-the-wire.md](types-on-the-wire.md): types and attributes in a batch, in tables and in reads, at no cost to plain graphs
 - [resuming-an-ingest.md](resuming-an-ingest.md): exactly once, when batches are cut by timing
+- [what-ingest-is-told.md](what-ingest-is-told.md): last lines, `--set` and undirected lists, with nothing undone or sampled
 - [dumping.md](dumping.md): every embedding at one position, in slices between windows
 - [following-a-source.md](following-a-source.md): exactly once from Kafka and PostgreSQL, with no help from either
 - [watching-the-tables.md](watching-the-tables.md): following PostgreSQL through migrations

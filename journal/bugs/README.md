@@ -4,8 +4,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Open, wholly or in part
 
-- [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
-- [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
 - [Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
@@ -26,7 +24,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [With 1,200 writes in flight, less was saved, and refusals came late (open, fixed in part)](many_writes_in_flight_slow_the_log.md).
 - [`assuming` refuses reads that must scan a giant (open)](assuming_refuses_reads_near_a_giant.md).
 - [`edges` cannot list all the edges of a giant (open)](edges_cannot_list_all_of_a_giant.md).
-- [A file of repeat purchases was refused](repeat_purchases_are_refused.md).
 - [A daily file with the same first edge is taken for a copy (open)](daily_file_with_the_same_first_edge_is_taken_for_a_copy.md).
 - [A large number in an unused column of an integer `x` is refused](unused_integer_column_stops_the_model.md).
 - [A restored cluster at first refuses an automatic pair from after its backup (open)](restored_cluster_refuses_sessions_begun_after_its_backup.md).
@@ -47,6 +44,9 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `61a93650`
 
+- [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
+- [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
+- [A file of repeat purchases was refused](repeat_purchases_are_refused.md).
 - [Two names in a comment passed for prose, and edges were reversed](two_names_in_a_comment_pass_for_prose.md).
 - [A table that is sorted outside pandas gives features to other vertices](sorted_table_gives_features_to_other_vertices.md).
 - [A delete was added, if its mark was in a long Parquet column](known_k11_delete_becomes_an_addition.md).
