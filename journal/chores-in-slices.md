@@ -6,7 +6,7 @@ At 931 workers the runs failed on pauses, and not on the rate ([the runs](runs/m
 round waits for the slowest worker, so one worker's pause is everybody's. We wanted no chore to add
 more than about 100 ms to a window, at either of Kestrelmart's two sizes.
 
-`benchmarks/pauses.py` times each chore on one worker without its peers. The *small* one has one core
+`micro.pauses` (in commit `61a93650`) times each chore on one worker without its peers. The *small* one has one core
 and 9.7M vertices and mirrors. The *large* one has eight cores and 62M. Each column is one run, on a
 busy machine, where an ordinary window varied by a third. Figures are the longest seen, in ms. Where a
 chore is inside a window, they are the excess over the median window: about 100 and 330 ms.

@@ -61,7 +61,7 @@ now copied together up to 128 kB.
 | for each worker and window | before (`9eade82`) | after |
 |---|---|---|
 | rounds on a grid; among up to 16 workers | 12; 4 | 6; 3 |
-| messages, of 945 workers (`benchmarks/fixed_costs.py`) | 358 | 179 |
+| messages, of 945 workers (`micro.fixed_costs`, in commit `61a93650`) | 358 | 179 |
 | CPU there, without sockets | 16.1 ms | 16.4 ms |
 | CPU, of 32 workers with sockets¹ | 18.9, 19.0 ms | 15.9, 14.8 ms |
 | wall time there | 100, 141 ms | 74, 67 ms |

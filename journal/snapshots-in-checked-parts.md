@@ -34,7 +34,7 @@ The limit for stores is lower because a new save can choose other stores.
 Two more things would have spoiled that. Every even replica has its turn at the same moment, so a saver now gives way to one that is getting on, by a compare-and-set on the next upload id.
 And the log refused writes unless twice the largest file was free, even while the next snapshot had already claimed that room.
 
-**Speed.** `python -m graphtide_lab.micro.transfers KIND 2`, with the sender and all servers on 3 cores of the Zen 5, which was busy with other work. These are single runs of 2 GB.
+**Speed.** `python -m graphtide_lab.micro.transfers KIND 2` in commit `61a93650`, with the sender and all servers on 3 cores of the Zen 5, which was busy with other work. These are single runs of 2 GB.
 The disk does about 3 GB/s. A save writes two copies and rests as long as it syncs, which allows about 750 MB/s. With TLS the three cores allow about 570.
 
 | MB/s (the worker's CPU for each GB) | save | fetch |

@@ -2,7 +2,7 @@
 
 **The problem.** The large rig's 100 writers send 5,000 batches and 40 MB a second. The log has 3 cores and 4 GiB, the writers should need 1.5 cores, and the feed shares the dataflow's interpreter lock.
 
-All figures are from `python -m graphtide_lab.micro.log_stream`: one or two runs of 12 to 22 s, on 9 cores of a 32-core Zen 5 that others were loading. The same code varies by about 15%.
+All figures are from `python -m graphtide_lab.micro.log_stream`, which commit `61a93650` has: one or two runs of 12 to 22 s, on 9 cores of a 32-core Zen 5 that others were loading. The same code varies by about 15%.
 Each row includes those above it. The log's cores include its sequencers.
 
 | | writers, cores | log | feed | log, GiB | acknowledged: p50, p99, ms |

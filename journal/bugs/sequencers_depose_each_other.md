@@ -12,7 +12,7 @@ A sequencer whose append was late also moved to another server, and lost what wa
 It does not leave a server that is announcing records. Up to 256 withdrawals share a request.
 
 Afterwards 9,600 batches a second went through the loss of the sequencer's machine of 2 cores with no failure, and a longest wait of 2.5 s. Those were other machines, with batches of one update and no workers.
-So that shows the four changes together, and not against the old code. `micro.crowded_log` showed the takeovers on one machine, but its runs varied too much there to tell the changes apart.
+So that shows the four changes together, and not against the old code. `micro.crowded_log` (in commit `61a93650`) showed the takeovers on one machine, but its runs varied too much there to tell the changes apart.
 
 That was not enough. A standby still judged by a fixed silence, and was wary for only 10 s. So while a backlog kept cuts a second apart, each sequencer that had been replaced took over again 10 s later.
 
