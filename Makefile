@@ -8,28 +8,29 @@ FEAST_PIP := $(BIN)/python -m pip --disable-pip-version-check --python .venv/fea
 BYTECODE := $(BIN)/python -W ignore -m compileall -qq -j 0
 TEST_CACHE := XDG_CACHE_HOME="$(CURDIR)/build/test-cache" NUMBA_OPT=2
 
+# A test that starts no process keeps one core busy.
+QUICK_JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, len(os.sched_getaffinity(0))))")
+
 # Many tests start a whole cluster, which wants several cores but spends most of its time waiting.
 JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, max(2, len(os.sched_getaffinity(0)) // 2)))")
 
 # Tests that judge time run side by side only if each can have 8 cores to itself.
 LANES ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 8))")
 
-# What needs no cluster and few kernels.
-QUICK := $(addprefix tests/,cli graph kernels model protocol test_layers.py docs/test_links.py \
-	$(addprefix dataflow/test_,aggregators.py checksums.py messages.py state.py sweeping.py))
-
-.PHONY: demo test quick lint kernels signatures pins clean
+.PHONY: demo test test-all lint kernels signatures pins clean
 
 demo: .venv/.product
 	$(BIN)/graphtide-lab demo
 
+# The tests that start no process and are not marked `slow`, and one cluster: see tests/selection.py.
 test: .venv/.tests
+	$(MAKE) -j 2 lint kernels
+	$(BIN)/pytest -n $(QUICK_JOBS) --dist loadfile --no-loadscope-reorder --quick --durations 5
+
+test-all: .venv/.tests
 	$(MAKE) -j 3 lint kernels .venv/feast/.installed
 	$(BIN)/pytest -n $(JOBS) --dist loadfile --no-loadscope-reorder -m "not alone"
 	$(BIN)/pytest -n $(LANES) -m alone
-
-quick: .venv/.tests
-	$(BIN)/pytest -n $(JOBS) --dist loadfile $(QUICK)
 
 lint: .venv/.tests
 	$(BIN)/ruff format --check

@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
+from tests import selection
+
 # Tests patch the code, so neither they nor the processes that they start may write kernels where a
 # real cluster would find them. They all share one cache, which lasts from run to run.
 CACHE = Path(__file__).resolve().parent.parent / "build" / "test-cache"
@@ -33,15 +35,21 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 # Files are dealt out in order. A long one that began last would leave the other processes idle.
 LONGEST_FIRST = (
     *("dataflow/test_simulated", "cluster/test_replacing", "connectors/test_kafka"),
-    *("connectors/test_ingest", "examples/", "log/nats/", "cluster/", "connectors/", "docs/"),
-    *("pyg/test_baselines", "e2e/", "lab/", "dataflow/"),
+    *("connectors/test_ingest", "examples/", "black_box/", "log/nats/", "cluster/", "connectors/"),
+    *("docs/", "pyg/test_baselines", "e2e/", "lab/", "dataflow/"),
 )
 
 Report = pytest.TestReport | pytest.CollectReport
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--quick", action="store_true", help="only the tests of `make test`")
+
+
 def pytest_configure(config: pytest.Config) -> None:
-    """Where several processes run the tests that judge time, each gets cores of its own."""
+    if config.getoption("quick"):
+        config.pluginmanager.register(selection.QuickRun())
+    # Where several processes run the tests that judge time, each gets cores of its own.
     if config.option.markexpr == "alone" and (given := getattr(config, "workerinput", None)):
         cpus, lane = sorted(os.sched_getaffinity(0)), int(given["workerid"].removeprefix("gw"))
         cores = len(cpus) // given["workercount"]
@@ -58,7 +66,8 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
 def _without_a_skip_in_ci(report: Report) -> Report:
     """There, a test that lacks what it needs fails. An expected failure is reported as a skip."""
-    if report.skipped and os.environ.get("CI") and not hasattr(report, "wasxfail"):
+    is_meant = hasattr(report, "wasxfail") or selection.is_left(report)
+    if report.skipped and os.environ.get("CI") and not is_meant:
         report.outcome = "failed"
         report.longrepr = "No test may be skipped in CI. {}:{}: {}".format(*report.longrepr)
     return report

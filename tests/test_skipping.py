@@ -1,4 +1,4 @@
-"""In CI, a test that lacks what it needs fails."""
+"""Which tests `make test` leaves out, and that in CI a test that lacks what it needs fails."""
 
 import os
 import subprocess
@@ -22,6 +22,61 @@ def test_of_an_open_bug():
     assert False
 """
 
+OF_EVERY_KIND = """
+import pathlib, subprocess, pytest
+
+def start(name):
+    subprocess.run(["touch", name], check=True)
+
+@pytest.fixture(scope="module")
+def server():
+    start("by_a_fixture")
+
+def test_that_starts_a_process():
+    try:
+        start("by_a_test")
+    finally:
+        pathlib.Path("by_a_test").stat()
+
+@pytest.mark.parametrize("turn", range(2))
+def test_that_shares_a_server(server, turn):
+    pass
+
+class TestInOrder:
+    def test_first(self):
+        start("by_a_class")
+
+    def test_second(self):
+        pathlib.Path("by_a_class").stat()
+
+@pytest.mark.slow
+def test_that_is_slow():
+    pass
+
+@pytest.mark.quick_cluster
+def test_that_may_start_a_process():
+    start("by_permission")
+
+def test_that_is_pure():
+    pass
+
+def test_that_is_pure_and_fails():
+    assert False
+"""
+
+
+def run_pytest(folder: Path, ci: str, *more: str) -> subprocess.CompletedProcess[str]:
+    options = "-q -p tests.conftest --continue-on-collection-errors --disable-warnings -W ignore"
+    environment = {"CI": ci, "PYTHONPATH": str(Path(__file__).parents[1]), "PYTEST_ADDOPTS": ""}
+    return subprocess.run(
+        [sys.executable, "-m", "pytest", *options.split(), *more],
+        cwd=folder,
+        env=os.environ | environment,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
 
 @pytest.mark.parametrize(
     ("ci", "status", "summary"),
@@ -30,14 +85,18 @@ def test_of_an_open_bug():
 def test_a_skip_fails_only_in_ci(tmp_path: Path, ci: str, status: int, summary: str) -> None:
     (tmp_path / "test_some.py").write_text(TESTS)
     (tmp_path / "test_all.py").write_text("import pytest; pytest.importorskip('not_installed')")
-    options = "-q -p tests.conftest --continue-on-collection-errors --disable-warnings -W ignore"
-    environment = {"CI": ci, "PYTHONPATH": str(Path(__file__).parents[1]), "PYTEST_ADDOPTS": ""}
-    ended = subprocess.run(
-        [sys.executable, "-m", "pytest", *options.split()],
-        cwd=tmp_path,
-        env=os.environ | environment,
-        capture_output=True,
-        text=True,
-        check=False,
-    )
+    ended = run_pytest(tmp_path, ci)
     assert (ended.returncode, summary in ended.stdout) == (status, True), ended.stdout
+
+
+@pytest.mark.parametrize(
+    ("options", "summary", "processes"),
+    [([], "1 failed, 8 passed in", 4), (["--quick"], "1 failed, 2 passed, 6 left for test-all", 1)],
+)
+def test_a_quick_run_starts_no_process_without_permission(
+    tmp_path: Path, options: list[str], summary: str, processes: int
+) -> None:
+    (tmp_path / "test_some.py").write_text(OF_EVERY_KIND)
+    ended = run_pytest(tmp_path, "true", *options)
+    assert summary in ended.stdout, ended.stdout
+    assert len(list(tmp_path.glob("by_*"))) == processes

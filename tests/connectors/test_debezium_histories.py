@@ -261,6 +261,7 @@ def outcome(seed: int, folder: Path, kind: type[History] = History) -> str:
             shutil.rmtree(folder / str(seed), ignore_errors=True)
 
 
+@pytest.mark.slow
 def test_the_graph_equals_the_table_or_the_connector_stops_for_a_reason(tmp_path: Path) -> None:
     outcomes = {seed: outcome(seed, tmp_path) for seed in SEEDS}
     assert [seed for seed, each in outcomes.items() if each == "wrong"] == []
@@ -269,6 +270,7 @@ def test_the_graph_equals_the_table_or_the_connector_stops_for_a_reason(tmp_path
     assert counts["right"] > len(SEEDS) * 0.6
 
 
+@pytest.mark.slow
 def test_so_it_does_with_purges_and_misleading_keys_and_no_lost_disk_stops_it(
     tmp_path: Path,
 ) -> None:

@@ -216,6 +216,7 @@ def test_an_audit_finds_and_repairs_a_wrong_cached_sum(layer):
 EVICTING = replace(DELTAS_ONLY, batches=30, tuning=Tuning(3, 1e9, cache=CACHES[2]))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [1, 3])
 def test_trials_in_small_pieces_are_exact(monkeypatch, workers):
     shrink_pieces(monkeypatch)

@@ -111,6 +111,7 @@ def plant(monkeypatch, owner, name, bug):
     monkeypatch.setattr(owner, name, lambda *given: bug(right, *given))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("owner", "name", "bug", "setup"),
     [

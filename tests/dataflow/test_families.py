@@ -44,6 +44,7 @@ def test_each_is_exact_at_every_position_amid_crashes(name):
     assert events["crashes"] > 0
 
 
+@pytest.mark.slow
 def test_types_and_attributes_in_many_pieces_reach_every_mechanism(monkeypatch):
     shrink_pieces(monkeypatch)
     monkeypatch.setattr(features, "_NUMBERS_AT_ONCE", 200)
@@ -56,11 +57,13 @@ def test_types_and_attributes_in_many_pieces_reach_every_mechanism(monkeypatch):
         assert events[name] > 0, name
 
 
+@pytest.mark.slow
 def test_attributes_go_back_to_the_owner_of_a_vertex_that_leaves_the_split_list():
     setups = {seed: replace(unsplitting(seed), program=TYPED) for seed in range(300, 304)}
     assert sum(run(*each)["unsplit"] for each in setups.items()) > 0
 
 
+@pytest.mark.slow
 def test_a_replica_of_another_size_is_cut_from_snapshots_with_types_and_attributes():
     for seed in range(7):
         resize(seed, unsplits=seed >= 5, program=TYPED)

@@ -54,6 +54,7 @@ def run_backlog(model, workers, updates, monkeypatch):
     return max(held), replica.workers[0].counters.windows
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [1, 8, 20])
 @pytest.mark.parametrize(
     "updates",
@@ -80,6 +81,7 @@ def test_updates_that_are_spread_out_fill_every_workers_intake(all_offered, monk
     assert windows <= 3 + 300 * len(IDS) * 48 // (2 * INTAKE_BYTES)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_trials_are_exact_with_small_intakes_and_slices(monkeypatch, seed):
     monkeypatch.setattr(partition, "RECORDS_IN_A_SLICE", 37)

@@ -41,6 +41,7 @@ def sliced(monkeypatch):
     return counts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("program", [None, TYPED], ids=["plain", "typed"])
 def test_trials_are_exact_amid_crashes_splits_and_resizes(sliced, program):
     for seed in (0, 1, 300, 301):
@@ -76,6 +77,7 @@ def test_the_checksum_covers_it(monkeypatch, owner, name, bug):
     assert isinstance(raised.value.__cause__, ChecksumMismatch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize(
     ("family", "op"),

@@ -38,6 +38,7 @@ PROGRAMS = {
 }
 
 
+@pytest.mark.slow
 def test_the_latest_count_exactly_amid_crashes():
     seeds = [seed for seed in range(20) if Setup.draw(seed).workers <= 5]
     trials = (run_trial(seed, keep=Keep(latest=(1, 4, 30)[seed % 3])) for seed in seeds)
@@ -46,12 +47,14 @@ def test_the_latest_count_exactly_amid_crashes():
         assert events[name] > 0, name
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_also_for_other_models_while_vertices_are_split_and_made_whole(name):
     seed = 300 + list(PROGRAMS).index(name)
     Trial(seed, replace(unsplitting(seed), program=PROGRAMS[name])).run()
 
 
+@pytest.mark.slow
 def test_they_are_found_again_after_a_resize():
     for seed in range(5):
         resize(seed, unsplits=seed >= 3, program=PROGRAMS["types"])

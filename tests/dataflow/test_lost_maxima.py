@@ -38,6 +38,7 @@ class Following:
         return np.unique(np.argpartition(-offered[:, lanes], count, axis=0)[:count])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("decimals", [0, 6], ids=["ties", "distinct"])
 @pytest.mark.parametrize(("followers", "hub_order"), [(3000, 8), (3000, 4), (20_000, 6)])
 def test_maxima_follow_their_holders(followers, hub_order, decimals):

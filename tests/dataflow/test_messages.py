@@ -73,6 +73,7 @@ class Giants:
         return check(Updates(op, *self.edges[places].T, attributes=attributes), self.model.schema)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "name",
     ["gat with extreme logits", "gatv2 with attributes", "transformer", "std", "weighted gcn"],

@@ -66,6 +66,7 @@ def test_a_weighted_gcn_that_an_earlier_release_exported_takes_the_heaviest_self
         np.testing.assert_allclose(served(exported, loops), expected, atol=1e-5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first_seed", [0, 40])
 def test_random_architectures_are_exact_through_hubs_and_faults(first_seed):
     seeds = range(first_seed, first_seed + 40)
@@ -74,6 +75,7 @@ def test_random_architectures_are_exact_through_hubs_and_faults(first_seed):
         assert events[name] > 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_bits_depend_on_neither_workers_nor_history(seed):
     content, ids = random_model(5, seed, 1 + seed % 3), np.arange(60)
@@ -89,6 +91,7 @@ def test_bits_depend_on_neither_workers_nor_history(seed):
     assert np.array_equal(worn, serve(content, afresh, ids, 1))
 
 
+@pytest.mark.slow
 def test_three_sums_in_a_row_keep_the_largest_values_and_then_the_smallest():
     """Vertex 3 gets vertex 0's feature along 10^18 walks, and vertex 7's along 10^6."""
     content, copies = save_chain(Chain(1, "forward", [SUM] * 3)), 250_000

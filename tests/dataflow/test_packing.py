@@ -186,6 +186,7 @@ def weak_keys(monkeypatch):
     monkeypatch.setattr(Index, "rekey", lambda index, _: rekey(index, WEAK_KEY))
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("weak_keys")
 @pytest.mark.parametrize("seed", range(300, 312))
 def test_trials_in_which_many_ids_share_their_hash(seed):

@@ -279,6 +279,7 @@ def drop_records_from_beyond_the_window(release, router, after, end):
     return due
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "setup",
     [DELTAS, SCANS, SPLIT, STREAMED, STREAMED_AND_SPLIT, CROWDED, SWEPT, UNSPLIT, INTERRUPTED],
@@ -335,6 +336,7 @@ def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, se
             Trial(seed, setup).run()
 
 
+@pytest.mark.slow
 def test_a_gap_in_a_crowded_table_is_caught(monkeypatch):
     """With a good key hardly any id passes a bucket, so the bug would hide none."""
     rekey = Index.rekey

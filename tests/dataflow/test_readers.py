@@ -36,6 +36,7 @@ def program_for(family, keeps, seed=0):
     return msgspec.structs.replace(program, keep=rules[keeps])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_whole", [True, False], ids=["whole", "shards"])
 @pytest.mark.parametrize(("family", "keeps"), MODELS)
 def test_every_reader_is_exact_between_any_two_kernels(family, keeps, is_whole):
@@ -65,6 +66,7 @@ def stay_quiet_during_a_window(end_quiet, publication):
     pass
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("owner", "method", "bug", "family", "workers"),
     [

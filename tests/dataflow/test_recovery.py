@@ -82,6 +82,7 @@ def test_a_broken_link_resends_only_the_last_window():
     assert all(worker.counters.resumptions == 1 for worker in replica.workers)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first_step", [150, 330])
 def test_a_second_crash_during_a_recovery(first_step):
     setup = replace(TROUBLED, batches=6, windows_per_batch=1, fatal_fraction=0.5)
@@ -125,11 +126,13 @@ def outcomes_of_a_cut_at_every_step(depth, last_op=Op.ADD_EDGE):
     return outcomes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("depth", [1, 2])
 def test_a_cut_at_every_step_of_a_window_changes_no_bit(depth):
     assert len(outcomes_of_a_cut_at_every_step(depth)) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_rows_that_were_streamed_to_a_peer_that_was_cut_off_are_sent_again(monkeypatch, is_planted):
     send_rows = Layer._send_rows
@@ -186,6 +189,7 @@ def overlook_the_newcomer(monkeypatch):
     monkeypatch.setattr(worker_module, "introduce_to_newcomers", lambda *_: None)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant", "depth"),
     [(take_the_last_window_as_delivered, 2), (take_introductions_as_delivered, 1)],
@@ -215,6 +219,7 @@ def run_and_then_lose_each_worker(seed):
         trial.run(crash_steps=set())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(5))
 def test_overlooking_the_newcomer_is_caught_by_every_trial_that_passes_otherwise(monkeypatch, seed):
     run_and_then_lose_each_worker(seed)

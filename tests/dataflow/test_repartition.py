@@ -54,16 +54,19 @@ def resize(
     Resized(seed, replace(setup, workers=after), old).run()
 
 
+@pytest.mark.slow
 def test_any_size_can_be_cut_from_any_other():
     for seed in SEEDS:
         resize(seed)
 
 
+@pytest.mark.slow
 def test_the_same_holds_with_a_partitioning_key():
     for seed in SEEDS[:8]:
         resize(seed, Partitioner.seeded(seed))
 
 
+@pytest.mark.slow
 def test_the_same_holds_while_vertices_leave_the_split_list():
     for seed in SEEDS[:6]:
         resize(seed, unsplits=True)
@@ -76,6 +79,7 @@ def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeyp
         test_any_size_can_be_cut_from_any_other()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "flaw",
     [

@@ -58,6 +58,7 @@ SLICED = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", SLICED)
 def test_work_on_all_arcs_takes_little_more_than_their_entries(name, monkeypatch):
     monkeypatch.setattr(lists, "ARCS_IN_A_SLICE", 4096)

@@ -40,6 +40,7 @@ def test_an_idle_worker_frees_its_caches_and_fills_them_again_when_it_may():
     assert np.array_equal(worker.read(ids)[1], before)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("workers", "family"), [(1, None), (3, None), (2, "gat")])
 def test_workers_that_keep_dropping_their_caches_stay_exact(monkeypatch, workers, family):
     fractions, window, drop, dropped = (

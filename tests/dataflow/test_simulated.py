@@ -23,7 +23,9 @@ DELTAS_ONLY = Setup(
 )
 
 
-@pytest.mark.parametrize("first_seed", range(0, 200, 50))
+@pytest.mark.parametrize(
+    "first_seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (50, 100, 150))]
+)
 def test_random_trials_are_exact_and_reach_every_mechanism(first_seed):
     events = sum((run_trial(seed) for seed in range(first_seed, first_seed + 50)), Counter())
     for name in ("crashes", "pauses", "deltas", "dense_passes", "segments_repaired", "audits"):
@@ -42,6 +44,7 @@ def unsplitting(seed):
     )
 
 
+@pytest.mark.slow
 def test_vertices_leave_the_split_list_amid_crashes():
     events = Counter()
     for seed in range(300, 310):
@@ -70,12 +73,14 @@ def test_any_number_of_workers(workers):
     Trial(workers, replace(DELTAS_ONLY, workers=workers)).run()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", range(2, 17))
 def test_any_number_of_workers_with_carriers(workers):
     tuning = DELTAS_ONLY.tuning._replace(most_direct=1)
     Trial(workers, replace(DELTAS_ONLY, workers=workers, tuning=tuning)).run()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fatal_fraction", [0, 1], ids=["pause", "crash"])
 def test_a_crash_at_every_step(fatal_fraction):
     setup = replace(DELTAS_ONLY, workers=2, batches=4, fatal_fraction=fatal_fraction)
@@ -94,6 +99,7 @@ def shrink_pieces(monkeypatch, slice_bytes=500):
         monkeypatch.setattr(name, value)
 
 
+@pytest.mark.slow
 def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
     shrink_pieces(monkeypatch)
     reached, compute_on, next_task = set(), Layer.compute_on, HubUpdate.next_task
@@ -116,6 +122,7 @@ def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
     assert reached == {"a streamed slice", "a slice before partials", "early deltas"}
 
 
+@pytest.mark.slow
 def test_the_tighter_containers_of_large_replicas(monkeypatch):
     monkeypatch.setattr(index_module, "_MOST_WITH_LOOSE_LOAD", 0)
     for seed in range(225, 240):

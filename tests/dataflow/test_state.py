@@ -70,6 +70,7 @@ def aggregators(worker, ids):
     ]
 
 
+@pytest.mark.slow
 def test_millions_of_cycles_leave_the_state_of_a_fresh_load():
     random, ids = np.random.default_rng(1), np.arange(2000)
     worn, fresh = marketplace(ALWAYS_DELTAS), marketplace()
@@ -109,6 +110,7 @@ def test_bits_depend_on_neither_workers_nor_thresholds():
     assert len(answers) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("neighbours", "listed"), [(1, []), (300, []), (300, [0])], ids=["folded", "hub", "split"]
 )

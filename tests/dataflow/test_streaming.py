@@ -88,6 +88,7 @@ def test_rows_are_sent_handed_on_and_pushed_before_the_last_is_computed():
     assert seen == {"a row has made both hops", "a delta has been applied"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("workers", "cores", "rows"), [(4, 1, 10), (7, 1, 10), (4, 2, 10), (4, 2, 0)]
 )
@@ -107,6 +108,7 @@ def test_a_stalled_peer_holds_all_back_within_their_buffers(expected, workers, c
         assert final_rows(replica) == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_lost", [False, True], ids=["pause", "crash"])
 @pytest.mark.parametrize("rows", [1, 20, 40, 60, 80])
 def test_a_worker_that_fails_in_mid_stream_changes_no_bit(expected, rows, is_lost):
@@ -121,6 +123,7 @@ def test_a_worker_that_fails_in_mid_stream_changes_no_bit(expected, rows, is_los
     assert final_rows(replica) == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_trials_with_crashes_behind_buffers_of_one_chunk(seed):
     setup = Setup(3 + seed, 16, 2 + seed % 2, 200, 8, GRID._replace(giant_length=16), crashes=4)

@@ -52,6 +52,7 @@ def most_numbers(replica):
     return max(len(worker.graph.ids) for worker in replica.workers)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [1, 3])
 def test_a_restart_needs_no_more_numbers_than_the_worker_had(workers):
     replica, images = churned(workers)
@@ -90,6 +91,7 @@ def test_nor_does_a_resize_from_snapshots_that_are_far_apart():
     assert np.array_equal(read(replica, IDS), read(old, IDS))
 
 
+@pytest.mark.slow
 def test_trials_are_exact_when_every_idle_vertex_is_swept_at_once(monkeypatch):
     monkeypatch.setattr(partition, "_SWEEP_SLACK", -1000)
     for seed in range(15):

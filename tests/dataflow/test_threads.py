@@ -83,6 +83,7 @@ def churned(model_seed):
     return model, *on_one_core(model, churn(np.random.default_rng(4), IDS, 16, 20), IDS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("workers", "cores", "model_seed", "tuning"),
     [
@@ -105,6 +106,7 @@ def test_any_cores_and_workers_give_the_same_bits_while_they_are_read(
     assert wrong_positions(replica, batches, IDS, expected) == set()
 
 
+@pytest.mark.slow
 def test_attention_gives_the_same_bits_while_it_is_read(monkeypatch):
     model = load_model(save_program(FAMILIES["gat with extreme logits"]()))
     batches, expected = on_one_core(model, churn(np.random.default_rng(4), IDS, WIDTH, 20), IDS)

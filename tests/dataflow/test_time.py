@@ -37,28 +37,33 @@ TYPED = keeping(FAMILIES["typed weighted"]())
 UNDIRECTED = keeping(sage(), conventions=(("edges", "undirected"),))
 
 
+@pytest.mark.slow
 def test_edges_expire_exactly_amid_crashes():
     events = sum((run_trial(seed, keep=KEEP) for seed in SEEDS), Counter())
     for name in ("crashes", "deltas", "split", "images in slices", "expired_edges"):
         assert events[name] > 0, name
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("program", [TYPED, UNDIRECTED], ids=["typed", "undirected"])
 def test_also_with_types_and_attributes_and_in_either_order(program):
     assert sum(run_trial(seed, program=program)["expired_edges"] for seed in SEEDS[:8]) > 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("program", [None, FAMILIES["typed weighted"]()], ids=["plain", "typed"])
 def test_edges_are_cleared_without_keep(program):
     for seed in SEEDS[:5]:
         Trial(seed, replace(Setup.draw(seed), clears=True, program=program)).run()
 
 
+@pytest.mark.slow
 def test_times_and_the_clock_outlast_a_resize():
     for seed in range(8):
         resize(seed, unsplits=seed >= 6, program=(TYPED, UNDIRECTED)[seed % 2])
 
 
+@pytest.mark.slow
 def test_times_go_back_to_the_owner_of_a_vertex_that_leaves_the_split_list():
     events = Counter()
     for seed in range(300, 304):

@@ -163,6 +163,7 @@ def test_a_leaving_vertex_that_is_busy_again_is_asked_to_stay():
     assert leaving.with_vertices(replica.workers[0].vertex_cuts.wanted).leaving.tolist() == [0]
 
 
+@pytest.mark.slow
 def test_snapshots_from_before_and_after_vertices_left_can_be_mixed():
     replica, plain, images = marketplace(workers=3), marketplace(workers=3), []
     listed = SplitList(np.array([1, 0, 2, 3]))

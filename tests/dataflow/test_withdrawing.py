@@ -36,6 +36,7 @@ def with_a_giant() -> Lone:
     return lone
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("flood", FLOODS)
 def test_a_window_beyond_the_budget_keeps_no_old_values_and_gives_the_same_rows(flood, monkeypatch):
     monkeypatch.setattr(lists, "ARCS_IN_A_SLICE", 512)
@@ -78,6 +79,7 @@ def short_of_room(monkeypatch, seed, cores, old_bytes, family=None):
     return trial.replica, withdrawals
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("given", [(0, 1, 0), (1, 1, 2000), (3, 1, 0, "gat")])
 def test_workers_with_no_room_for_their_mirrors_old_rows_stay_exact_amid_crashes(
     given, monkeypatch

@@ -19,6 +19,8 @@ from graphtide.log.writer import LogWriter
 from tests.cluster.waiting import eventually, listening
 from tests.e2e.rig import IDS, PATIENCE_S, WIDTH, Rig, open_rig
 
+pytestmark = pytest.mark.quick_cluster
+
 WRITE_ONE_EDGE = """
 import sys, graphtide
 with graphtide.connect(sys.argv[1]) as client:

@@ -30,6 +30,7 @@ def write_graph(folder: Path, updates: Updates) -> None:
         pq.write_table(table, folder / name / "0.parquet")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "name", ["sage", "sage sum", "sage min", "gin", "gcn", "rgcn", "rgcn inverse", "mixed"]
 )

@@ -65,6 +65,7 @@ def test_nor_does_a_second_list_in_json_hide_the_first() -> None:
         _updates(b'{"updates": [{"src": 1, "dst": 2}], "updates": []}', False, Schema(2))
 
 
+@pytest.mark.slow
 def test_a_damaged_body_is_refused_or_valid() -> None:
     sound, random, accepted = np.frombuffer(encode(TABLE), np.uint8), np.random.default_rng(0), 0
     for _ in range(30_000):

@@ -127,6 +127,7 @@ def test_garbage_is_refused_in_json_like_any_other_failure() -> None:
     assert body == b'{"error":"InvalidInput","message":"Invalid HTTP request received."}'
 
 
+@pytest.mark.slow
 def test_a_request_that_came_during_a_pause_is_answered_and_an_idle_connection_ends() -> None:
     async def main() -> bytes:
         async with connected() as (reader, writer):

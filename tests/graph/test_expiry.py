@@ -39,6 +39,7 @@ def arcs_in(graph):
     return Counter((Copy(*row[:3], (), row[3]), row[4]) for row in rows)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("workers", "split"), [(1, []), (3, []), (3, [0, 2])], ids=str)
 @pytest.mark.parametrize("is_sliced", [False, True])
 def test_the_copies_and_the_counts_are_the_oracles_wherever_windows_end(

@@ -10,6 +10,7 @@ from graphtide.dataflow.exchange.routing import Routed
 from graphtide_lab.runners.fuzz.running import TARGETS, fuzz
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", TARGETS)
 def test_a_decoder_accepts_some_inputs_and_cleanly_refuses_the_rest(name):
     tally = fuzz(name, seed=0, inputs=1500)

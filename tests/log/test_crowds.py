@@ -14,6 +14,7 @@ def test_no_writer_starves_in_a_log_that_needs_fewer_and_larger_records():
     assert Crowd(record_s=130e-6).run().latency_s(100, from_s=2) < 1.2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_nor_in_one_that_takes_only_three_records_a_second_from_each(seed):
     assert np.isfinite(Crowd(record_s=300e-6, seed=seed).run().latencies_s).all()

@@ -198,6 +198,7 @@ def longest_gap_s(saved_s: list[float]) -> float:
     return max(b - a for a, b in itertools.pairwise([*saved_s, LONG_S]))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clients", [1, 40])
 @pytest.mark.parametrize("failover_s", [None, 6, 30, 36])
 def test_a_small_writer_is_not_held_up_by_an_overload(clients, failover_s) -> None:

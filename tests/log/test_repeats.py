@@ -132,6 +132,7 @@ def test_a_burst_does_not_outrun_its_first_writes(name):
     simulate(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("timeout_s", [0, 1, HOUR_S * 0.45])
 @pytest.mark.parametrize("idle_minutes", [0, 14, 29, 55, 65, 600])
 def test_an_unknown_write_can_be_repeated_for_a_whole_hour(idle_minutes, timeout_s):

@@ -132,6 +132,7 @@ def random_graph(program, random, size):
     return features, np.column_stack([ends, kinds])
 
 
+@pytest.mark.slow
 def test_random_graphs_of_operations_are_exact():
     for seed in range(150):
         program, random = random_program(seed), np.random.default_rng(seed)
@@ -313,6 +314,7 @@ def assert_in_bounds(update):
         assert does.at + does.width * is_product < len(update.parameters)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", FAMILIES)
 def test_a_damaged_file_is_refused_or_stays_within_its_rows(family):
     accepted = 0

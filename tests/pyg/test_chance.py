@@ -53,6 +53,7 @@ def puts_back(draw, get_state, set_state):
     return int(number > RARELY)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "factor",
     [
@@ -168,6 +169,7 @@ def falling_back(fall_back):
     return model_with(forward)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "fall_back",
     [

@@ -64,6 +64,7 @@ def up(model=MODEL):
     return agreed_schema(content, load_model(content).schema, GRAPH)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("model", "trained_on", "saved", "reason"),
     [
@@ -156,6 +157,7 @@ class WithCast(torch.nn.Module):
         return self.conv(x[:, self.columns].float(), edge_index)
 
 
+@pytest.mark.slow
 def test_an_integer_x_that_is_only_cast_may_differ_between_examples():
     first, later = (Data(torch.randint(9, (n, 16)), torch.tensor(PAIRS).T) for n in (3, 4))
     exported(WithCast(slice(None)), first)
@@ -244,6 +246,7 @@ def test_an_integer_x_that_is_only_cast_is_saved_as_it_is_now():
     up()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "features"),
     [

@@ -24,6 +24,7 @@ def with_convolutions(forward):
     return model_with(forward, gcn=nn.GCNConv(WIDTH, WIDTH), gat=nn.GATConv(WIDTH, WIDTH))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "forward",
     [
@@ -49,6 +50,7 @@ def test_self_loops_for_only_the_first_vertices_are_refused(forward, tmp_path):
         graphtide.export(with_convolutions(forward), tmp_path / "model", graph())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "forward",
     [

@@ -34,6 +34,7 @@ def masked(power):
     return power.masked_fill(power == float("inf"), 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "function",
     [
@@ -54,6 +55,7 @@ def test_a_model_that_has_no_answer_at_a_vertex_without_edges_is_refused():
         translate(dividing(lambda h, e, d: total(h, e) / d), small())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "function",
     [

@@ -27,6 +27,7 @@ def _repeatable_torch():
     torch.manual_seed(0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ZOO)
 def test_engine_and_oracle_agree_with_pyg_at_every_position(name, tmp_path):
     trained = Trained(name, path := tmp_path / "model.safetensors")
@@ -196,6 +197,7 @@ REFUSED = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("build", "reason"), REFUSED, ids=[reason for _, reason in REFUSED])
 def test_anything_else_is_refused_with_the_module_and_the_reason(build, reason, tmp_path):
     with pytest.raises(graphtide.InvalidInput, match=reason):
@@ -225,6 +227,7 @@ TAKING_MORE = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("build", "name"), TAKING_MORE)
 def test_an_argument_that_serving_lacks_is_refused_unless_it_is_omitted(build, name, tmp_path):
     with pytest.raises(graphtide.InvalidInput, match=f"it takes {name}, "):
@@ -250,6 +253,7 @@ UNABLE_TO_USE_WEIGHTS = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("build", UNABLE_TO_USE_WEIGHTS)
 def test_an_optional_argument_that_cannot_weigh_edges_need_not_be_omitted(build, tmp_path):
     graphtide.export(build(), path := tmp_path / "model")

@@ -34,6 +34,7 @@ def _repeatable_torch():
     torch.manual_seed(0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "construct"), [*enumerate(CONSTRUCTS)])
 def test_a_construct_that_gives_a_second_path_is_refused_wherever_it_is(seed, construct):
     for place in PLACES:
@@ -42,6 +43,7 @@ def test_a_construct_that_gives_a_second_path_is_refused_wherever_it_is(seed, co
         assert re.search(r"self\.training.*method=\n  at <string>, line \d+", str(refusal.value))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_each_is_free_in_training(seed):
     guarded = "\n".join(map(in_training, CONSTRUCTS))
@@ -51,6 +53,7 @@ def test_each_is_free_in_training(seed):
     assert len({save_program(translate(each, data).program) for each in (model, plain)}) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", STYLES)
 def test_an_ordinary_model_is_translated_however_it_is_written(name):
     model, data = STYLES[name](), graph()

@@ -31,6 +31,7 @@ def adding_a_key_first(m, x, e):
     return len(m.plain) > 10**6
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("question", "reason"),
     [
@@ -60,6 +61,7 @@ def test_a_path_that_it_chooses_is_refused(question, reason):
         translate(model_with(forward, plain={}, wrapped=UserDict()), graph())
 
 
+@pytest.mark.slow
 def test_a_model_that_computes_the_same_for_every_answer_is_translated():
     def forward(m, x, e):
         if m.asks:
@@ -107,10 +109,12 @@ def test_two_kinds_that_the_example_lacks_need_not_be_equally_many():
         translate(*by_kinds(lambda fifth, sixth: fifth.size(1) == sixth.size(1)))
 
 
-@pytest.mark.xfail(strict=True, reason="export is no sandbox")
 @pytest.mark.parametrize(
     "question", [lambda x: "0x0>" in repr(object()), lambda x: x.contiguous() is not x]
 )
-def test_a_path_that_is_hidden_on_purpose_is_refused(question):
-    with pytest.raises(graphtide.InvalidInput):
-        translate(model_with(lambda m, x, e: m.conv(x, e) * (1 + question(x))), graph())
+def test_a_path_that_is_hidden_on_purpose_is_served_as_export_saw_it(question):
+    """An assumption: journal/bugs/known_k05_path_is_frozen_at_export.md."""
+    hiding = model_with(lambda m, x, e: m.conv(x, e) * (1 + question(x)))
+    sound = model_with(lambda m, x, e: m.conv(x, e) * 1, conv=hiding.conv)
+    served, expected = (save_program(translate(each, graph()).program) for each in (hiding, sound))
+    assert served == expected

@@ -97,6 +97,7 @@ AS_THEY_ARE = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", AS_THEY_ARE)
 def test_the_model_is_served_as_it_computes_and_not_as_a_copy_would(name):
     build, more = AS_THEY_ARE[name]
@@ -172,6 +173,7 @@ NOT_THE_SAME = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("forward", "more", "reason"), NOT_THE_SAME)
 def test_what_would_be_served_as_something_else_is_refused(forward, more, reason, size):
     model = model_with(forward)
@@ -246,6 +248,7 @@ def test_the_model_and_its_data_are_left_as_they_were():
     assert model.training and not model.head.training and not model.calls
 
 
+@pytest.mark.slow
 def test_rows_that_are_looked_up_in_a_parameter_are_saved_for_every_vertex(size):
     model = model_with(lambda m, x, edge_index, group: m.conv(x + m.rows[group], edge_index))
     model.rows = torch.nn.Parameter(torch.randn(3, WIDTH))
@@ -256,6 +259,7 @@ def test_rows_that_are_looked_up_in_a_parameter_are_saved_for_every_vertex(size)
     assert np.array_equal(features[:, WIDTH:], model.rows[data.group].detach())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("direction", ["both", {"follows": "both"}, {"rev_follows": "both"}])
 def test_both_ways_keeps_a_reverse_within_one_type_as_the_reverse(direction):
     data = HeteroData(user={"x": torch.randn(9, WIDTH)})
@@ -353,6 +357,7 @@ class LoopedContrast(Contrast):
         return self.propagate(add_self_loops(edge_index, num_nodes=len(x))[0], x=x)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "model",
     [

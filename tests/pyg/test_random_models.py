@@ -108,6 +108,7 @@ def draw(seed):
     return Drawn(layers, form).eval(), form
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:There exist node types")
 @pytest.mark.parametrize("seed", range(30))
 def test_any_model_made_of_served_parts_is_served_exactly(seed):

@@ -38,6 +38,7 @@ def test_it_has_every_method_of_a_client():
         assert {name for name in dir(graphtide.Client) if name[0] != "_"} <= {*dir(client)}
 
 
+@pytest.mark.slow
 def test_the_example_is_position_0_and_a_repeated_write_applies_once():
     with serve() as client, serve() as other:
         assert not client.read(IDS).positions.any()
@@ -68,6 +69,7 @@ def test_a_write_that_is_interrupted_is_finished_by_the_next_call(monkeypatch):
         assert np.array_equal(client.read(IDS).embeddings, other.read(IDS).embeddings)
 
 
+@pytest.mark.slow
 def test_an_interrupt_at_any_moment_leaves_a_write_applied_once_or_not_at_all():
     with serve() as client, serve() as other:
         for moment in itertools.count():

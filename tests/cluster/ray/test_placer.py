@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
+import pytest
 
 from graphtide.cluster import programs
 from graphtide.cluster.layout import ClusterFolder
@@ -98,6 +99,7 @@ def test_a_lost_workers_successor_does_not_wait_for_it_again(tmp_path, monkeypat
         asyncio.run(replace(cluster))
 
 
+@pytest.mark.slow
 def test_heartbeats_go_on_while_ray_is_asked_and_are_repeated_if_that_takes_long(
     tmp_path, monkeypatch
 ):

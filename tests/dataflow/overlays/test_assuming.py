@@ -32,6 +32,7 @@ MODELS = [
 CHURN = 6, 3, 2, 0.1, 0.5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", MODELS)
 def test_it_has_the_bits_of_writing(name):
     model, random = model_named(name), np.random.default_rng(MODELS.index(name))
@@ -73,6 +74,7 @@ def test_a_running_window_does_not_show(name):
     assert sum(answered) > 100
 
 
+@pytest.mark.slow
 def test_answers_beside_windows_and_audits_are_those_of_their_positions():
     model, random = model_named("depth 2"), np.random.default_rng(0)
     lone, assumer, answers = Lone(model, Tuning(hub_order=5)), Assumer(model), defaultdict(list)

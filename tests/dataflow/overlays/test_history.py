@@ -17,6 +17,7 @@ MODELS = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", MODELS)
 @pytest.mark.parametrize("vertices", [6, 60])
 def test_each_query_sees_just_the_events_before_it(name, vertices, seed=0):

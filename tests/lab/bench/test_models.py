@@ -23,6 +23,7 @@ from tests.protocol.schemas import TYPED
 MARKET = Marketplace(shares=1, seed=3, scale=0.002)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "build", [marketplace_sage, FAMILIES["weighted gcn"], FAMILIES["gat with attributes"]]
 )

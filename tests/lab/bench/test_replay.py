@@ -17,6 +17,7 @@ from graphtide_lab.workloads.scenario import Scenario
 from graphtide_lab.workloads.writers import open_stream
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("width", "depth", "latest"), [(16, 2, 0), (3, 3, 0), (3, 2, 100)])
 def test_the_large_oracle_agrees_with_the_plain_one(width, depth, latest):
     """Loops, doubled edges, removals of nothing, and lists that outgrow their rows."""
@@ -79,6 +80,7 @@ class History:
 on_both_rigs = pytest.mark.parametrize("is_large", [False, True], ids=["standard", "large"])
 
 
+@pytest.mark.slow
 @on_both_rigs
 @pytest.mark.parametrize("workload", [Workload.CELEBRITY, Workload.FLASH_SALE, Workload.PURGE])
 def test_right_answers_pass(workload, is_large, monkeypatch):
@@ -90,6 +92,7 @@ def test_right_answers_pass(workload, is_large, monkeypatch):
     assert checked.rows == 2 * history.scenario.numbers
 
 
+@pytest.mark.slow
 @on_both_rigs
 def test_one_wrong_number_in_a_row_is_found(is_large):
     history = History(Workload.STEADY, is_large)
@@ -98,6 +101,7 @@ def test_one_wrong_number_in_a_row_is_found(is_large):
     assert history.check().wrong == 2
 
 
+@pytest.mark.slow
 @on_both_rigs
 def test_rows_tagged_one_batch_early_are_found(is_large):
     history = History(Workload.STEADY, is_large)
@@ -113,6 +117,7 @@ def test_a_thinned_sample_keeps_a_wrong_celebrity(monkeypatch):
     assert (checked.rows, checked.wrong) == (2 * (15 + 10), 1)
 
 
+@pytest.mark.slow
 def test_a_batch_that_was_acknowledged_and_lost_is_found():
     history = History(Workload.STEADY, is_large=True)
     history.writes["position"][23] = 2 * 23 + 1  # the answers were given without it

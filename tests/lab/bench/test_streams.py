@@ -118,6 +118,7 @@ def test_the_base_stream_has_its_mix_and_its_rate():
     assert np.mean(changes.dst[changes.op == Op.ADD_EDGE] == top) == pytest.approx(popularity, 0.2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "scenario",
     [
@@ -175,6 +176,7 @@ def test_a_sale_hits_three_vertices_of_one_partition_and_moves_on():
     assert popular > 4 * cold > brand_new == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_large", [False, True])
 def test_a_purge_removes_the_holders_of_maxima(is_large):
     scenario = replace(scenario_of(Workload.PURGE), is_large=is_large)

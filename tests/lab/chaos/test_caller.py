@@ -24,6 +24,7 @@ async def write(caller: Caller) -> None:
     await caller.write(0, caller.workload.trifle(), named=False)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("call", "error", "broken"),
     [

@@ -210,6 +210,7 @@ def a_client_crashes(script: Script) -> None:
     script.note("problem", "b ended with status 1")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("tale", "broken"), TALES, ids=[tale.__name__ for tale, _ in TALES])
 def test_exactly_the_broken_promises_are_named(
     tmp_path: Path, tale: Tale, broken: list[str]

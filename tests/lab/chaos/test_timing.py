@@ -54,6 +54,7 @@ def backs_up(held: int, named: int) -> Callable[[Script], object]:
     return error
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("fault", "gap_s", "error", "broken"),
     [

@@ -1,6 +1,7 @@
 from itertools import combinations, groupby
 
 import numpy as np
+import pytest
 
 from graphtide import Op
 from graphtide.model.files import stand_in
@@ -14,6 +15,7 @@ BATCHES_PER_S = 15
 WORKLOAD = witnessed.WitnessedWorkload(witnessed.WIDTH)
 
 
+@pytest.mark.slow
 def test_hubs_rise_and_fall_and_every_op_is_used() -> None:
     rng = np.random.default_rng(0)
     streams = [witnessed.CoreStream(rng, SOURCES) for _ in range(SOURCES)]

@@ -95,6 +95,7 @@ def checked(size, *runs):
     return in_a_team(size, work)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [1, 4, 6])
 def test_every_vertex_agrees_with_the_large_oracle(size):
     market = Marketplace(shares=50, seed=0, scale=0.0005)
@@ -108,6 +109,7 @@ def test_every_vertex_agrees_with_the_large_oracle(size):
     np.testing.assert_allclose(in_a_team(size, work), expected, rtol=0, atol=1e-12)
 
 
+@pytest.mark.slow
 def test_right_answers_pass_in_one_run_after_another_with_a_machine_fewer():
     history, runs = None, []
     for workload in Workload.FLASH_SALE, Workload.PURGE, Workload.CELEBRITY:
@@ -118,6 +120,7 @@ def test_right_answers_pass_in_one_run_after_another_with_a_machine_fewer():
         assert min(live.rows / 2, final.rows) > 1_000
 
 
+@pytest.mark.slow
 def test_wrong_answers_are_found(tmp_path):
     history = History(Workload.STEADY)
     history.samples[1].positions[:] -= 1
@@ -135,6 +138,7 @@ def test_wrong_answers_are_found(tmp_path):
     assert found["final"]["wrong"] > 0
 
 
+@pytest.mark.slow
 def test_a_quiet_sample_that_one_machine_could_not_read_counts_as_not_checked():
     history = History(Workload.STEADY)
     evidence = history.evidence(2, lambda ns, at: None if 0 in ns[:1] else history.read(ns, at))
@@ -142,6 +146,7 @@ def test_a_quiet_sample_that_one_machine_could_not_read_counts_as_not_checked():
     assert (live.positions, final.rows) == (2, 0)
 
 
+@pytest.mark.slow
 def test_a_run_that_was_cut_short_has_its_first_samples_checked():
     history = History(Workload.STEADY)
     history.samples = {0: history.samples[1]}

@@ -29,6 +29,7 @@ def gate_after(*moments):
     return gate
 
 
+@pytest.mark.slow
 def test_nothing_acknowledged_is_lost_and_the_log_always_comes_back():
     acknowledged = 0
     for seed in SEEDS:
@@ -67,6 +68,7 @@ class WithoutFloors(RejoinGate):
         return last_entry >= self.floor("none")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("flawed", [Credulous, Impatient, WithoutTerms, WithoutFloors])
 def test_the_model_finds_out_a_gate_that_lacks_any_part(flawed):
     def run_all():

@@ -115,6 +115,7 @@ class World:
             self.rng.choice(actions)()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
 def test_rival_sequencers_keep_every_promise(seed):
     world = World(seed)

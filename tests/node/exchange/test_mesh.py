@@ -143,6 +143,7 @@ def run_rounds(connections: list[dict[int, socket.socket]], count: int) -> list[
         return list(pool.map(work, range(len(connections))))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [1, 2, 5])
 def test_each_chunk_arrives_once_in_order_and_in_its_own_round(workers: int, host: str) -> None:
     traffic = run_rounds(connect(workers, host), count=12)

@@ -84,6 +84,7 @@ class Tap:
                 writer.write(data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("far_side", ["tls", "unix"])
 @on_loop
 async def test_greetings_that_are_passed_on_to_another_connection_are_refused(far_side):
@@ -159,6 +160,7 @@ class NarrowTap(Tap):
                 writer.write(b"" if is_stuck else data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("token", "is_narrow_there"), [("token", True), (TOKEN, False)])
 @on_loop
 async def test_a_link_that_loses_large_packets_keeps_workers_apart_and_counts_as_cut(

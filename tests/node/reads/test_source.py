@@ -92,6 +92,7 @@ async def serving(cores=1, token=TOKEN, read_index=1):
             client.writer.transport.abort()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cores", [1, 3])
 @on_loop
 async def test_reads_are_exact_and_in_order_while_windows_run(cores, token):

@@ -152,6 +152,7 @@ def test_room_ends_before_a_table_doubles_that_has_no_room_to(capacity):
     assert capacity.fullness["memory"] > 1
 
 
+@pytest.mark.slow
 def test_a_save_takes_what_was_expected_and_is_freed_without_the_collector():
     graph, edges = Partition(16), np.random.default_rng(0).integers(0, 4_000_000, (2, 8_000_000))
     graph.apply(*route(check(Updates(edges[0] * 0, *edges), Schema(16)), 1)[0])

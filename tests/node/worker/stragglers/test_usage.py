@@ -95,6 +95,7 @@ async def test_a_worker_that_runs_again_after_a_pause_no_longer_crawls(monkeypat
         assert [meter.vitals("w0").paused > 0.5 for _ in range(2)] == [True, False]
 
 
+@pytest.mark.slow
 @on_loop
 async def test_one_whose_peer_is_missing_or_silent_only_waits():
     ours, theirs = socket.socketpair()

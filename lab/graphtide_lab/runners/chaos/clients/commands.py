@@ -79,7 +79,7 @@ def ingester(stage: Stage) -> None:
 
 
 def feast_reader(stage: Stage) -> None:
-    """It needs Feast's environment, which `make test` makes."""
+    """It needs Feast's environment, which `make test-all` makes."""
     (home := stage.folder / "feast").mkdir()
     np.save(home / "ids.npy", stage.workload.ids(np.arange(stage.workload.vertex_count)))
     program = Path(__file__).with_name("through_feast.py")
