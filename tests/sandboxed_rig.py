@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from graphtide.cluster import bootstrap, fleet
+from graphtide.cluster import bootstrap, fleet, waiting
 from graphtide.cluster.config import ClusterConfig, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
@@ -23,15 +23,16 @@ from graphtide.cluster.local.ports import reserve_ports
 from graphtide.cluster.settings import GATEWAY
 from graphtide.cluster.status import ClusterStatus, Roster
 from graphtide.protocol.access import Access
-from graphtide.protocol.certificates import new_admin_token
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system import progress
+from graphtide.system.certificates import new_admin_token
+from graphtide.system.tls import is_encrypted
 from graphtide_lab.faults import disks
 from graphtide_lab.faults.network import Network
 from graphtide_lab.workloads.checked.witnessed import WIDTH, WitnessedWorkload
 
 CLIENT_HOSTS = ["clients-0", "clients-1", "clients-2"]
 POLL_S = 0.2
-PATIENCE = bootstrap.Patience(300, bootstrap.report_nothing)
+PATIENCE = waiting.Patience(300, progress.report_nothing)
 
 
 class Rig:
@@ -84,7 +85,7 @@ class Rig:
         graph = self.folder.path / "graph"
         WitnessedWorkload(WIDTH).save_graph(graph)
         try:
-            with bootstrap.compiling_kernels(bootstrap.report_nothing):
+            with bootstrap.compiling_kernels(progress.report_nothing):
                 self.start(self.config.shape.log_names())
             self.start(self.nodes)
             fleet.initialise(self.access, replace(self._options, graph=graph))

@@ -9,5 +9,5 @@
 **Fix.** Our own connections do not check dates. New certificates begin in 1950, and the NATS server is given the authority's
 certificate made again with those dates, so older tokens are mended too.
 
-**Test.** `test_no_connection_depends_on_the_clock` in `tests/protocol/test_tls.py`, and
+**Test.** `test_no_connection_depends_on_the_clock` in `tests/system/test_tls.py`, and
 `test_workers_meet_whatever_their_clocks_show` in `tests/node/exchange/test_rendezvous.py`.

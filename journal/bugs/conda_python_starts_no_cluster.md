@@ -10,4 +10,4 @@
 **Fix.** Call the C library of the machine through `ctypes`, on every Python. To find others of the kind, we listed each name of the standard library that the source
 uses, and looked each up on conda-forge's 3.11, 3.12 and 3.14. This was the only one missing.
 
-**Test.** `test_secrets_are_kept_in_memory_by_a_python_without_memfd_create`, in `tests/protocol/test_tls.py`.
+**Test.** `test_secrets_are_kept_in_memory_by_a_python_without_memfd_create`, in `tests/system/test_tls.py`.

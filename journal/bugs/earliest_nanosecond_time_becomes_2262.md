@@ -9,7 +9,7 @@
 **Fix.** Units are converted by integer division. A frame's objects, in a column or the index, are converted one by one before Arrow sees them. A negative zone needs minutes before it.
 Text is now read in any order of day, month and year that gives exactly one date.
 
-**Test.** `tests/protocol/test_time_columns.py` compares every magnitude of each unit with exact arithmetic, and random mixes of Python's types, for each way in.
+**Test.** `tests/tables/test_time_columns.py` compares every magnitude of each unit with exact arithmetic, and random mixes of Python's types, for each way in.
 
 **Cost.** A frame's column of objects is converted in Python. Give it the dtype `datetime64` where speed matters.
 

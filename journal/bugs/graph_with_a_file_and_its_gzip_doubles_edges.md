@@ -6,7 +6,7 @@
 
 **Cause.** Copies were found by their stored bytes.
 
-**Fix.** Text is compared once it is unpacked, and Parquet by its rows, in `cluster/graph_copies.py`. Only files that begin alike are read to their ends.
+**Fix.** Text is compared once it is unpacked, and Parquet by its rows, in `tables/graph_copies.py`. Only files that begin alike are read to their ends.
 
 **Test.** `test_nor_does_a_copy_that_is_compressed` in `tests/cluster/test_graph_folder.py`.
 

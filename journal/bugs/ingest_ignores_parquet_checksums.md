@@ -7,6 +7,6 @@ damage.
 
 **Cause.** `ingest` and `--graph` each opened Parquet in their own way, and only `--graph` verified pages.
 
-**Fix.** Both use `protocol/parquet.py`. It also requires the pages to have as many rows as the footer says.
+**Fix.** Both use `tables/parquet.py`. It also requires the pages to have as many rows as the footer says.
 
 **Test.** `test_a_damaged_page_is_refused` in `tests/connectors/test_files.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** The conversion itself now decides whether a cell has a time.
 
-**Test.** `test_blank_text_is_no_time` in `tests/protocol/test_time_columns.py`.
+**Test.** `test_blank_text_is_no_time` in `tests/tables/test_time_columns.py`.
 
 **Cost.** Cells up to the first time are converted twice. That was not timed.
 

@@ -10,4 +10,4 @@ with `--dead-letter`. So did a date that Python cannot hold.
 **Fix.** Views become plain strings first, so the record is applied. Whatever else Arrow or Python cannot convert is a bad record, and a
 value that is nested too deeply is shown cut short.
 
-**Test.** `tests/protocol/test_arrow_ipc.py`: a record with compression, dictionaries and views; a far date; and 5,000 damaged records.
+**Test.** `tests/tables/test_arrow_ipc.py`: a record with compression, dictionaries and views; a far date; and 5,000 damaged records.

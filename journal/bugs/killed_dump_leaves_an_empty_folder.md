@@ -8,6 +8,6 @@
 
 **Fix.** They are deleted too. An owner that finds its draft gone makes another.
 
-**Test.** The last two of `tests/protocol/test_files.py`.
+**Test.** The last two of `tests/system/test_files.py`.
 
 **Cost.** None.

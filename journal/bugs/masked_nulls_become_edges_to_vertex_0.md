@@ -8,4 +8,4 @@
 
 **Fix.** A masked value is a null, as in an Arrow table: it is refused in a row that needs it, and is the default for a time. That holds for reads' ids too.
 
-**Test.** `tests/protocol/test_hidden_values.py`.
+**Test.** `tests/tables/test_hidden_values.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a cell is null, and such an array is `InvalidInput`.
 
-**Test.** `test_a_masked_row_in_a_frame_is_null` and the one after it, in `tests/protocol/test_hidden_values.py`.
+**Test.** `test_a_masked_row_in_a_frame_is_null` and the one after it, in `tests/tables/test_hidden_values.py`.
 
 **Cost.** One pass over each of a frame's columns of Python objects.

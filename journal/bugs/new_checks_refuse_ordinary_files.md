@@ -14,7 +14,7 @@
 | `features=*` took the empty column after a final separator. | `*` matched no name too. | It needs a name. |
 | `0,5;1,5` could be a title. | It split better at commas. | The refusal names the decimal comma. |
 
-**Test.** `tests/connectors/test_text_files.py`, `tests/protocol/test_time_columns.py` and `test_a_file_may_begin_with_the_only_edge_of_another`.
+**Test.** `tests/connectors/test_text_files.py`, `tests/tables/test_time_columns.py` and `test_a_file_may_begin_with_the_only_edge_of_another`.
 
 **Cost.** A file of one row is no longer recognised once it is converted to another format.
 

@@ -8,7 +8,7 @@
 
 **Fix.** So do other names of ids, quantities and labels. Timestamps and dates in digits with separators count under any name.
 
-**Test.** `tests/protocol/test_time_columns.py`.
+**Test.** `tests/tables/test_time_columns.py`.
 
 ## In 0.8.0
 

@@ -8,6 +8,6 @@
 
 **Fix.** The name is encoded as for DNS.
 
-**Test.** `test_a_hosts_name_need_not_be_ascii` in `tests/protocol/test_tls.py`.
+**Test.** `test_a_hosts_name_need_not_be_ascii` in `tests/system/test_tls.py`.
 
 **Cost.** None.

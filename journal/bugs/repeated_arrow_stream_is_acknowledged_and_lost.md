@@ -8,6 +8,6 @@
 
 **Fix.** An object that has no length and gives no rows is refused, since it may be either empty or spent. Keeping each reader's rows for a repeat would hold memory for as long as the caller keeps the reader.
 
-**Test.** The last in `tests/protocol/test_hidden_values.py`.
+**Test.** The last in `tests/tables/test_hidden_values.py`.
 
 **Cost.** A query with no rows must be read into a table before it is written.

@@ -8,7 +8,7 @@
 
 **Fix.** That part is undone. The index is judged like any other unused column.
 
-**Test.** `test_unix_times_in_an_unnamed_index_are_noticed` in `tests/protocol/test_time_columns.py`.
+**Test.** `test_unix_times_in_an_unnamed_index_are_noticed` in `tests/tables/test_time_columns.py`.
 
 **Cost.** As in 0.7.0, an unnamed index of ids that look like Unix times must be dropped.
 

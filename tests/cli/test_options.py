@@ -10,9 +10,9 @@ from graphtide.cluster import fleet
 from graphtide.cluster.loading import loader
 from graphtide.node import tuning
 from graphtide.protocol.access import is_loopback
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.tokens import new_token
+from graphtide.system.certificates import new_admin_token
 from tests.log.rig import free_ports
 
 # A test of a guard must reach nobody even if the guard fails. So its ports are reserved and unused,

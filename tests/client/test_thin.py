@@ -13,8 +13,8 @@ import graphtide
 from graphtide.__main__ import SERVER_MODULES
 from graphtide.cluster.config import ClusterConfig, load_config
 from graphtide.cluster.local import commands as local
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.system.certificates import new_admin_token
 from tests.cluster.test_commands import Expected
 from tests.log.rig import free_ports
 

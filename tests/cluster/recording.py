@@ -22,11 +22,11 @@ from unittest.mock import patch
 import numpy as np
 
 from graphtide import Updates
-from graphtide.cluster.graph_files import write_batch
 from graphtide.metadata.storage import Bucket
 from graphtide.model.checking import schema_of
 from graphtide.model.files import save_program
 from graphtide.protocol.updates import check
+from graphtide.tables.graph_files import write_batch
 from tests.cluster.test_commands import IDS, write_graph
 from tests.cluster.waiting import eventually
 from tests.programs import VERTEX_TYPES, typed_sage

@@ -10,8 +10,6 @@ import pytest
 
 from graphtide.cluster import backup, capture
 from graphtide.cluster.backup import back_up
-from graphtide.cluster.graph_files import find_pieces, read_piece
-from graphtide.cluster.inventory import discrepancy, read_list, take_inventory
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
@@ -30,6 +28,9 @@ from graphtide.protocol.tokens import token_fingerprint
 from graphtide.protocol.updates import Updates, check, encode
 from graphtide.snapshots.holds import gather_holds
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.tables import backups
+from graphtide.tables.graph_files import find_pieces, read_piece
+from graphtide.tables.inventory import discrepancy, read_list, take_inventory
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
 from graphtide_lab.runners.simulator.trial import churn
 from tests.graph.test_attributes import TYPED, expected, multigraph
@@ -191,7 +192,7 @@ def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatc
     monkeypatch.setattr(capture, "current_state", roll_out_first)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         assert asyncio.run(main()).model == "next-model"
-    assert (tmp_path / "backup" / backup.MODEL).read_bytes() == stand_in(seed=1)
+    assert (tmp_path / "backup" / backups.MODEL).read_bytes() == stand_in(seed=1)
 
 
 def test_a_backup_begins_again_once_the_serving_models_tables_have_other_rows(monkeypatch):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 import graphtide
 from graphtide.client.target import resolve
-from graphtide.cluster import bootstrap
+from graphtide.cluster import bootstrap, waiting
 from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
@@ -22,8 +22,8 @@ from graphtide.cluster.local import ports
 from graphtide.cluster.local.commands import Arrival
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.programs import supervised
-from graphtide.protocol import places, stamp
 from graphtide.protocol.errors import ClusterError, CopiedFolder
+from graphtide.system import folder_identity, places
 from tests.cluster.test_commands import Expected, refusal, write_graph
 from tests.cluster.waiting import eventually
 
@@ -68,7 +68,7 @@ def shop(tmp_path, monkeypatch) -> Path:
     monkeypatch.setattr(local, "_start", start)
     monkeypatch.setattr(local, "_end_replacement", lambda *_: None)
     monkeypatch.setattr(bootstrap, "checked_model", lambda *_: bootstrap.model_or_stand_in(None))
-    monkeypatch.setattr(bootstrap.Patience, "wait", lambda _, step, __: step.close())
+    monkeypatch.setattr(waiting.Patience, "wait", lambda _, step, __: step.close())
     local.up(tmp_path / "shop", Options(relays=1))
     return tmp_path / "shop"
 
@@ -88,7 +88,7 @@ def amend_origin(folder: Path, **fields) -> None:
 def test_no_two_folders_ever_lead_to_one_cluster(shop, monkeypatch, has_birth_times, seed):
     """Names are used again, and so are the inodes of folders that were deleted."""
     if not has_birth_times:
-        monkeypatch.setattr(stamp, "_STATX_BTIME", 0)
+        monkeypatch.setattr(folder_identity, "_STATX_BTIME", 0)
         local.up(shop.rename(shop.with_name("a")), arrival=Arrival.COPY)
         shop.with_name("a").rename(shop)
     dice, names = random.Random(seed), [shop.with_name(name) for name in ("shop", "a", "b", "c")]
@@ -111,7 +111,9 @@ def test_no_two_folders_ever_lead_to_one_cluster(shop, monkeypatch, has_birth_ti
             if leads_to[other]:
                 local.up(other, local.Options(unchecked=True), arrival=Arrival.MOVED)
         for each, access in leads_to.items():
-            assert stamp.is_copy(each) if access is None else resolve(each, None) == access
+            assert (
+                folder_identity.is_copy(each) if access is None else resolve(each, None) == access
+            )
         clusters = list(filter(None, leads_to.values()))
         assert len({each.token for each in clusters}) == len(clusters)
 
@@ -121,7 +123,7 @@ def test_files_that_were_moved_from_under_a_running_cluster_are_refused(shop):
     (moved / "stopped").unlink(missing_ok=True)
     with pytest.raises(ClusterError, match="lack any writes that it acknowledged meanwhile"):
         local.up(moved, arrival=Arrival.MOVED)
-    assert stamp.is_copy(moved)
+    assert folder_identity.is_copy(moved)
     local.up(moved, local.Options(unchecked=True), arrival=Arrival.MOVED)
     assert resolve(moved, None) == resolve(shop, None)
 
@@ -150,7 +152,7 @@ def test_a_copy_with_the_originals_inode_is_refused(shop):
     """As when each is the root of a volume."""
     trial = copy_of(shop, "trial")
     amend_origin(trial, inode=trial.stat().st_ino)
-    assert stamp.is_copy(trial)
+    assert folder_identity.is_copy(trial)
 
 
 @pytest.mark.parametrize("arrival", list(Arrival))
@@ -169,21 +171,21 @@ def test_an_image_of_the_disk_is_refused_on_another_machine(shop, monkeypatch):
     (other := shop.with_name("machine-id")).write_text("another")
     monkeypatch.setattr(places, "_MACHINE_ID", other)
     monkeypatch.setattr(places, "BOOT_ID", other)
-    assert stamp.is_copy(shop)
+    assert folder_identity.is_copy(shop)
 
 
 def test_a_reboot_and_then_a_mount_in_a_container_make_no_copy(shop, monkeypatch):
     monkeypatch.setattr(places, "BOOT_ID", "version")
     local.up(shop)
     monkeypatch.setattr(os.path, "ismount", lambda path: path == shop)
-    assert not stamp.is_copy(shop)
+    assert not folder_identity.is_copy(shop)
 
 
 def test_a_clone_of_the_whole_machine_is_like_a_reboot_until_it_is_declared(shop, monkeypatch):
     """An assumption: journal/bugs/known_k04_disk_image_takes_the_originals_writes.md."""
     original = resolve(shop, None)
     monkeypatch.setattr(places, "BOOT_ID", "version")
-    assert not stamp.is_copy(shop)
+    assert not folder_identity.is_copy(shop)
     local.up(shop, arrival=Arrival.COPY)
     assert resolve(shop, None).token != original.token
 
@@ -191,7 +193,7 @@ def test_a_clone_of_the_whole_machine_is_like_a_reboot_until_it_is_declared(shop
 def test_a_change_of_mode_makes_no_copy_where_births_are_known(shop):
     time.sleep(0.02)
     (shop / "stamp").chmod(0o640)
-    assert stamp.is_copy(shop) == (len(stamp._times_ns(shop / "stamp")) == 1)
+    assert folder_identity.is_copy(shop) == (len(folder_identity._times_ns(shop / "stamp")) == 1)
 
 
 def test_an_access_file_that_was_handed_out_leads_to_the_cluster(shop):
@@ -208,7 +210,7 @@ def test_a_copy_that_cannot_be_a_cluster_of_its_own_stays_refused(shop, monkeypa
     for folder, reason in (linked, "hard links"), (torn, "has stopped"), (on_ray, "on Ray"):
         with pytest.raises(ClusterError, match=reason):
             local.up(folder, arrival=Arrival.COPY)
-        assert stamp.is_copy(folder)
+        assert folder_identity.is_copy(folder)
     with pytest.raises(ClusterError, match="needs a cluster's folder"):
         local.up(shop.with_name("mistyped"), arrival=Arrival.MOVED)
 

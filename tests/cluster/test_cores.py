@@ -3,8 +3,10 @@ import pytest
 
 from graphtide.cluster import cores
 from graphtide.cluster.config import ClusterConfig, Node, Placement, Shape
-from graphtide.cluster.cores import allowed_cores, cores_of, cpus_of
+from graphtide.cluster.cores import cores_of, cpus_of
 from graphtide.cluster.local.options import Options
+from graphtide.system import cores
+from graphtide.system.cores import allowed_cores
 
 SHAPE = Shape(workers=8)
 CONFIG = ClusterConfig(

@@ -12,7 +12,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.options import Options
 from graphtide.gateway.config import Certificate
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system.tls import is_encrypted
 
 # Graphtide takes this host for a name, and the system for 127.0.0.2. So nothing leaves the machine.
 EXPOSED = Options(workers=1, cores=1, placements={"worker-0": Placement("127.2")})

@@ -6,10 +6,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import find_pieces, read_piece, write_batch
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import folder_name
 from graphtide.protocol.updates import Batch, Updates, check
+from graphtide.tables.graph_files import find_pieces, read_piece, write_batch
 from tests.protocol.schemas import FOLLOWS, RATES, SEQUEL, TYPED, WEIGHTED
 
 SCHEMA = Schema(width=2)

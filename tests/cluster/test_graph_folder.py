@@ -10,10 +10,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import find_pieces, fingerprint, read_piece
-from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.connectors.files import open_input
 from graphtide.protocol.schema import Schema, VertexType
+from graphtide.tables.graph_files import find_pieces, fingerprint, read_piece
+from graphtide.tables.graph_folder import children_on_disk, other_data
 from tests.protocol.schemas import TYPED
 
 SCHEMA = Schema(width=2)

@@ -9,19 +9,19 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide.cluster import backup
-from graphtide.cluster.graph_files import write_batch
-from graphtide.cluster.inventory import (
+from graphtide.metadata.topology import model_name
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Updates, check
+from graphtide.tables import backups
+from graphtide.tables.graph_files import write_batch
+from graphtide.tables.inventory import (
     SAVED_LIST,
     discrepancy,
     list_files,
     new_list_id,
     take_inventory,
 )
-from graphtide.metadata.topology import model_name
-from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Updates, check
 
 SCHEMA = Schema(2)
 FIRST, SECOND = "edges/0.parquet", "edges/1.parquet"
@@ -37,19 +37,19 @@ def write(folder: Path, *, is_backup: bool) -> Path:
         listed = list_files(folder, list_id, may_change=True)
         (folder / SAVED_LIST).write_bytes(msgspec.json.encode(listed))
         return folder
-    for name in backup.MODEL, "writers":
+    for name in backups.MODEL, "writers":
         (folder / name).write_text(list_id)
     listed = msgspec.structs.asdict(list_files(folder, list_id, may_change=False))
     model = model_name(list_id.encode())
-    manifest = backup.BackupManifest(position=1, model=model, feature_limit=9, **listed)
-    (folder / backup.MANIFEST).write_bytes(manifest.encoded())
+    manifest = backups.BackupManifest(position=1, model=model, feature_limit=9, **listed)
+    (folder / backups.MANIFEST).write_bytes(manifest.encoded())
     return folder
 
 
 def objection(*folders: Path) -> str | None:
     """That of one loader for each folder."""
     try:
-        lists = list(filter(None, map(backup.files_listed_in, folders)))
+        lists = list(filter(None, map(backups.files_listed_in, folders)))
     except InvalidInput as error:
         return str(error)
     found = [take_inventory(each, each.glob("*/*"), with_digests=True) for each in folders]
@@ -102,7 +102,7 @@ def test_rows_that_a_tool_has_written_elsewhere_need_no_list(tmp_path):
 
 
 def test_every_flipped_bit_of_a_backups_list_is_refused(tmp_path):
-    path = write(tmp_path, is_backup=True) / backup.MANIFEST
+    path = write(tmp_path, is_backup=True) / backups.MANIFEST
     whole, accepted = path.read_bytes(), []
     assert objection(tmp_path) is None
     for place, bit in itertools.product(range(len(whole)), range(8)):
@@ -112,7 +112,7 @@ def test_every_flipped_bit_of_a_backups_list_is_refused(tmp_path):
 
 
 def test_a_list_from_before_checksums_is_accepted(tmp_path):
-    path = write(tmp_path, is_backup=True) / backup.MANIFEST
+    path = write(tmp_path, is_backup=True) / backups.MANIFEST
     fields = msgspec.json.decode(path.read_bytes()) | {"format": 1}
     del fields["checksum"]
     path.write_bytes(msgspec.json.encode(fields))
@@ -134,7 +134,7 @@ def test_an_unmarked_backup_that_has_lost_its_list_is_refused(tmp_path, trace):
     if trace != "metadata":
         pq.write_table(pq.read_table(file).replace_schema_metadata(), file)
     if trace == "model":
-        (tmp_path / backup.MODEL).touch()
+        (tmp_path / backups.MODEL).touch()
     assert "backup.json or saved.json is missing" in (objection(tmp_path) or "")
     file.rename(file.with_stem("mine"))
     assert objection(tmp_path) is None

@@ -10,15 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.cluster import replacement
-from graphtide.cluster.bootstrap import Patience, report_nothing
 from graphtide.cluster.config import Node, Placement, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import ports, processes
 from graphtide.cluster.local.nodes import LocalNodes
 from graphtide.cluster.local.options import Options
-from graphtide.cluster.locks import exclusive
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+from graphtide.cluster.waiting import Patience
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import (
     Design,
@@ -30,6 +29,8 @@ from graphtide.metadata.topology import (
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
+from graphtide.system.locks import exclusive
+from graphtide.system.progress import report_nothing
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from graphtide.cluster import bootstrap
+from graphtide.cluster import bootstrap, waiting
 from graphtide.protocol.errors import ClusterError
 
 
@@ -17,9 +17,9 @@ def wait_through(fractions, monkeypatch):
         while len(reported) < len(fractions):  # noqa: ASYNC110
             await asyncio.sleep(0)
 
-    monkeypatch.setattr(bootstrap, "CHECK_INTERVAL_S", 0.001)
+    monkeypatch.setattr(waiting, "CHECK_INTERVAL_S", 0.001)
     monkeypatch.setattr(bootstrap, "time", SimpleNamespace(monotonic=lambda: 200 * len(reported)))
-    patience = bootstrap.Patience(300, lambda _, fraction: reported.append(fraction))
+    patience = waiting.Patience(300, lambda _, fraction: reported.append(fraction))
     patience.wait(step(), lambda: "loading", lambda: fractions[len(reported)])
     return reported
 

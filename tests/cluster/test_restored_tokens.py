@@ -10,9 +10,9 @@ from graphtide.cluster import backup, bootstrap, fleet
 from graphtide.cluster.loading import loader
 from graphtide.cluster.local import commands as local
 from graphtide.log import greetings
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.tokens import new_token
+from graphtide.system.certificates import new_admin_token
 from tests.cluster.loading.test_loading import cluster, snapshots, write_backup  # noqa: F401
 from tests.cluster.test_copies import shop  # noqa: F401
 from tests.log.rig import NODES, LogCluster

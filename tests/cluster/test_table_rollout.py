@@ -15,10 +15,8 @@ from msgspec.structs import replace
 
 import graphtide
 from graphtide import InvalidInput, Updates
-from graphtide.cluster import backup, replacement
+from graphtide.cluster import replacement
 from graphtide.cluster.bootstrap import checked_model
-from graphtide.cluster.graph_files import write_batch
-from graphtide.cluster.inventory import SAVED_LIST, list_files
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.cluster.table_rollout import NewTables, TableRows
@@ -37,6 +35,9 @@ from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import TYPE_SHIFT, Schema, VertexType
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.updates import Op, check
+from graphtide.tables import backups
+from graphtide.tables.graph_files import write_batch
+from graphtide.tables.inventory import SAVED_LIST, list_files
 from graphtide_lab.checkers.oracle import Oracle
 from tests.cluster.loading.test_loading import (  # noqa: F401
     cluster,
@@ -351,8 +352,8 @@ class TestOneCluster:
         succeed(start("backup", "--dir", folder, saved))
         vertices = pq.read_table(saved / "vertices").sort_by("id")
         assert np.array_equal(vertices["features"].to_pylist(), np.hstack([history.x, new.rows]))
-        checked_model(saved / backup.MODEL, saved, None)
-        assert backup.first_tables(saved) == tables_name(load_model(old.model.read_bytes()).schema)
+        checked_model(saved / backups.MODEL, saved, None)
+        assert backups.first_tables(saved) == tables_name(load_model(old.model.read_bytes()).schema)
         with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
             checked_model(old.model, saved, None)
         ingest = "ingest", "--dir", folder

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 import graphtide
 from graphtide import Op, Updates
-from graphtide.cluster import backup
 from graphtide.cluster.bootstrap import agreed_schema
-from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.local import commands as local
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.protocol.updates import check
+from graphtide.tables import backups
+from graphtide.tables.graph_files import write_batch
 from tests.cluster.test_commands import refusal, start, succeed
 
 UNDIRECTED = (("edges", "undirected"),)
@@ -38,7 +38,7 @@ def test_a_rollout_makes_it_so_for_later_removals_and_for_good(tmp_path):
     def backed_up(name):
         """The edges, and whether they would be undirected if restored with a plain model."""
         succeed(start("backup", "--dir", folder, saved := tmp_path / name))
-        assert backup.is_backup(saved)
+        assert backups.is_backup(saved)
         is_undirected = bool(agreed_schema(stand_in(seed=2), PLAIN, saved).undirected_kinds)
         return sorted(pq.read_table(saved / "edges")["dst"].to_pylist()), is_undirected
 

@@ -6,8 +6,8 @@ from functools import partial
 
 import pytest
 
-from graphtide.cluster.bootstrap import Patience, report_nothing
 from graphtide.cluster.replacement import Wish, replace_replicas
+from graphtide.cluster.waiting import Patience
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
 from graphtide.protocol.access import Access
@@ -15,6 +15,7 @@ from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.system.progress import report_nothing
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster

@@ -24,7 +24,7 @@ from pathlib import Path
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
-from graphtide.protocol.polling import readable
+from graphtide.system.polling import readable
 from tests.cluster.waiting import eventually
 from tests.connectors.following import reserve_port
 

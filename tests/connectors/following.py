@@ -20,7 +20,7 @@ from prometheus_client.parser import text_string_to_metric_families
 import graphtide
 from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget
-from graphtide.cluster.backup import MODEL, back_up
+from graphtide.cluster.backup import back_up
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.ports import reserve_ports
 from graphtide.connectors.follow import FollowOptions, open_destination
@@ -28,6 +28,7 @@ from graphtide.connectors.sources import GRAPH, list_sources
 from graphtide.log.named_writers import list_writers
 from graphtide.log.sequencer.sources import SOURCE_PREFIX
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.tables.backups import MODEL
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, Rig
 

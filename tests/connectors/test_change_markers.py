@@ -12,9 +12,9 @@ import pytest
 from graphtide.connectors.begun_files import refuse_marked_rows
 from graphtide.connectors.change_markers import refuse_marked
 from graphtide.connectors.files import open_input
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.tables.column_choices import ColumnChoices
 
 SCHEMA = Schema(2)
 BEGUN = ColumnChoices(is_begun=True)

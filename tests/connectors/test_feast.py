@@ -18,7 +18,7 @@ import pytest
 import graphtide
 from graphtide.cluster.config import load_config
 from graphtide.cluster.local import commands as local
-from graphtide.protocol.certificates import new_admin_token
+from graphtide.system.certificates import new_admin_token
 from tests.cluster.test_commands import IDS, Expected, nodes, send
 from tests.cluster.waiting import eventually
 from tests.docs.pages import blocks

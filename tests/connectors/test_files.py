@@ -13,14 +13,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import write_batch
 from graphtide.connectors import files
 from graphtide.connectors.files import bounded_memory, open_input, settled_choices
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.conventions import DIRECTED, EDGES, TABLES, UNDIRECTED
-from graphtide.protocol.parquet import MAX_READ_BYTES, open_parquet, read_rows
 from graphtide.protocol.schema import EdgeType, KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Op, encode
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.tables.graph_files import write_batch
+from graphtide.tables.parquet import MAX_READ_BYTES, open_parquet, read_rows
 from tests.protocol.schemas import RATES, TYPED
 
 PLAIN = Schema(2)
@@ -269,7 +269,7 @@ def test_what_the_loaders_read_at_once_is_bounded_without_that_cap(tmp_path: Pat
 def test_a_large_dictionary_of_short_strings_is_not_taken_for_a_huge_row(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("graphtide.protocol.parquet.MAX_READ_BYTES", 10_000)
+    monkeypatch.setattr("graphtide.tables.parquet.MAX_READ_BYTES", 10_000)
     rows = [{"src": f"{number:018}", "dst": 0} for number in range(1000)]
     assert read(write(tmp_path / "0.parquet", *rows)).src.tolist() == list(range(1000))
 

@@ -28,10 +28,10 @@ from graphtide.log.connection import Log
 from graphtide.log.messages import Answer, Request
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, list_writers, move_bookmark
 from graphtide.log.writer import LogWriter
-from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.protocol.updates import count_additions
+from graphtide.tables.column_choices import NO_CHOICES
 from tests.cluster.test_commands import start as start_command
 from tests.cluster.test_commands import succeed
 from tests.cluster.waiting import eventually

@@ -35,9 +35,9 @@ from graphtide.connectors.streams import OffsetBookmark
 from graphtide.gateway import arrow_streams
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import move_bookmark
-from graphtide.protocol.certificates import host_identity, new_admin_token
-from graphtide.protocol.tls import certificate
 from graphtide.protocol.tokens import Role
+from graphtide.system.certificates import host_identity, new_admin_token
+from graphtide.system.tls import certificate
 from tests.cluster.waiting import eventually
 from tests.connectors.brokers import (
     OTHER_BROKER,

@@ -16,6 +16,7 @@ from graphtide.cluster import backup
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.updates import check
+from graphtide.tables import backups
 from tests.dataflow.overlays.scenes import Lone
 
 FEATURES = np.random.default_rng(0).normal(size=(4, 16)).astype(np.float32)
@@ -162,12 +163,12 @@ def test_a_partitions_folder_may_say_when_its_events_happened(again, tmp_path, f
 
 
 def test_the_graph_may_be_the_backup_of_a_cluster_with_a_manual_clock(again, tmp_path, monkeypatch):
-    (tmp_path / "graph" / backup.MODEL).write_bytes(model := stand_in(keep=KEEPS[1]))
-    manifest = backup.BackupManifest(
+    (tmp_path / "graph" / backups.MODEL).write_bytes(model := stand_in(keep=KEEPS[1]))
+    manifest = backups.BackupManifest(
         position=1, model=model_name(model), feature_limit=1e4, clock="manual", clock_ms=ms(2)
     )
     monkeypatch.setattr(backup, "_manifest_in", lambda _: manifest)
-    monkeypatch.setattr(backup, "files_listed_in", lambda _: None)
+    monkeypatch.setattr(backups, "files_listed_in", lambda _: None)
     found = again("--graph graph --events events-0.parquet --queries queries.parquet out.parquet")
     assert [list(row) for row in found.embedding] == [served(KEEPS[1], *each) for each in QUERIES]
 

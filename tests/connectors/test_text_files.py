@@ -17,10 +17,10 @@ import pytest
 from graphtide.connectors.files import open_input
 from graphtide.connectors.replay.events import merged
 from graphtide.protocol.batches import Batches
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.updates import Batch
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
 
 SCHEMA = Schema(2)
 NUMBERED = ColumnChoices.of({"id": ["#"], "features": ["*"]}, [])

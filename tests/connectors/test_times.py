@@ -15,9 +15,9 @@ from graphtide.connectors.kafka.memo import digest_of
 from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping, read_mapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.schema import NO_TIME
 from graphtide.protocol.updates import decode
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
 from tests.protocol.test_times import NOON, NOON_TEXT, PLAIN, TIMED
 
 EDGES = Edges(topic="t", src="a", dst="b", time="at")

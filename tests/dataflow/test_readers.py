@@ -11,11 +11,11 @@ from itertools import product
 import msgspec
 import pytest
 
-from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.operators.cache import Cache
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.overlays.publication import Publication
 from graphtide.protocol.schema import KeepRule
+from graphtide.system.cores import allowed_cores
 from graphtide_lab.runners.simulator.readers import run_with_readers, setup_for_readers
 from graphtide_lab.runners.simulator.times import WITHIN_MS
 from graphtide_lab.runners.simulator.trial import Violation

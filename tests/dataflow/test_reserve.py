@@ -18,11 +18,11 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.model.program import Relation
-from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
+from graphtide.system.memory import Memory
 from graphtide_lab.runners.simulator.replica import Replica
 from tests.programs import Sketch
 

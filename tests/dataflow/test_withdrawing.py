@@ -9,10 +9,10 @@ from graphtide.dataflow import reserve
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Budget
 from graphtide.graph import lists
-from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.reads import UNPUBLISHED
 from graphtide.protocol.updates import Op, Updates, check
+from graphtide.system.memory import Memory
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import Setup, Trial
 from tests.dataflow.test_reserve import MODEL, Lone, batch, ring

@@ -25,9 +25,9 @@ import yaml
 import graphtide
 from graphtide.cluster.status import ClusterStatus
 from graphtide.model.files import stand_in
-from graphtide.protocol import tls
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.system import tls
+from graphtide.system.certificates import new_admin_token
 from tests.cluster.test_commands import Expected, write_graph
 from tests.cluster.waiting import eventually, processes_naming
 from tests.log.rig import free_ports

@@ -10,9 +10,9 @@ import pytest
 import graphtide
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.options import Options
-from graphtide.protocol import tls
-from graphtide.protocol.certificates import host_identity, new_admin_token
 from graphtide.protocol.partition import Partitioner
+from graphtide.system import tls
+from graphtide.system.certificates import host_identity, new_admin_token
 from tests.cluster.test_commands import DST, SRC, Expected, start, succeed, write_graph
 from tests.gateway.curl import Curl
 

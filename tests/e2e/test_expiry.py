@@ -13,7 +13,7 @@ from graphtide import InvalidInput, Op, Updates
 from graphtide.cli.main import app
 from graphtide.cluster.local import commands as local
 from graphtide.model.files import stand_in
-from graphtide.protocol.arrow import embedding_column
+from graphtide.tables.arrow import embedding_column
 from graphtide_lab.checkers.oracle import Oracle
 from tests.e2e.rig import PATIENCE_S, Rig
 

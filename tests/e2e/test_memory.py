@@ -12,11 +12,12 @@ from typer.testing import CliRunner
 
 import graphtide
 from graphtide.cli.main import app
-from graphtide.cluster.bootstrap import compiling_kernels, report_nothing
+from graphtide.cluster.bootstrap import compiling_kernels
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.kernels.caching import cache_folder
 from graphtide.log.sequencer.admission import CRASH_LOOP_RESTARTS
+from graphtide.system.progress import report_nothing
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, Rig, open_rig, send
 

@@ -17,13 +17,14 @@ import graphtide
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.options import Options
 from graphtide.gateway.messages import ARROW
-from graphtide.protocol import reads, tls
-from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol import reads
 from graphtide.protocol.formats import PEER_FORMAT
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.tokens import Role, password
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
+from graphtide.system import tls
+from graphtide.system.certificates import new_admin_token
 from tests.cluster.test_commands import DST, SRC, Expected, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, listening, processes_naming
 from tests.gateway.curl import Curl

@@ -22,7 +22,6 @@ from selenium.webdriver.support.select import Select
 
 import graphtide
 from graphtide import InvalidInput, Op, ReadResult, Updates
-from graphtide.cluster.graph_files import find_pieces, read_piece, write_batch
 from graphtide.cluster.local import commands as local
 from graphtide.gateway import arrow_streams
 from graphtide.gateway.messages import ARROW
@@ -33,6 +32,7 @@ from graphtide.protocol.columns import Ragged
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import check
+from graphtide.tables.graph_files import find_pieces, read_piece, write_batch
 from graphtide_lab.checkers.program_oracle import Multigraph, ProgramOracle
 from tests.cluster.test_commands import refusal, start, succeed
 from tests.cluster.waiting import eventually

@@ -17,7 +17,7 @@ from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.process import Process
 from graphtide.gateway.read_room import Budgets
 from graphtide.gateway.requests import Deadline
-from graphtide.protocol.certificates import host_identity, new_admin_token
+from graphtide.system.certificates import host_identity, new_admin_token
 from tests.client.fakes import until
 from tests.gateway.test_connection import TOKEN, request
 

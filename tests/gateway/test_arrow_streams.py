@@ -9,9 +9,9 @@ import pytest
 from graphtide import InvalidInput, Updates
 from graphtide.gateway.arrow_streams import decode, encode
 from graphtide.gateway.data import _updates
-from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import check
+from graphtide.tables.arrow import updates_from_table
 from tests.connectors.forms import as_table
 
 TABLE = as_table(Updates([0, 2, 1, 3], [1, 2, 3, 4], [5, 0, 6, 0], [0] * 4, np.ones((4, 2))))

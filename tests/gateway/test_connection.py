@@ -18,8 +18,8 @@ from graphtide.gateway.connection import MAX_HEAD_BYTES, MAX_HEADERS
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.process import Process
 from graphtide.gateway.read_room import Budgets
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.system.certificates import new_admin_token
 from tests.client.fakes import until
 
 TOKEN = new_admin_token(False)

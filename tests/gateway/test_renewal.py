@@ -13,7 +13,7 @@ from graphtide.gateway.channel import nearby
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.process import Process
-from graphtide.protocol.certificates import host_identity, new_admin_token
+from graphtide.system.certificates import host_identity, new_admin_token
 from tests.gateway.test_connection import TOKEN
 
 END = "-----END CERTIFICATE-----\n"

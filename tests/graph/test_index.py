@@ -9,7 +9,7 @@ from graphtide.graph.buckets import follow_hashes, hash_of, look_up
 from graphtide.graph.index import SHARED, Index
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
-from graphtide.node.memory import resident_bytes
+from graphtide.system.memory import resident_bytes
 
 
 def test_the_index_numbers_badly_split_ids_densely_and_reuses_numbers():

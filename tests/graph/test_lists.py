@@ -15,7 +15,7 @@ from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.lists import Lists
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
-from graphtide.node.memory import resident_bytes
+from graphtide.system.memory import resident_bytes
 from tests.graph.layout import blocks_of, entries_of, is_wide, leaf_lengths
 
 LAST_NARROW = (1 << 29) - 1

@@ -17,12 +17,12 @@ from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.listener import CONNECTIONS, Listener
 from graphtide.node.store.server import StoreServer
 from graphtide.protocol import reads
-from graphtide.protocol.certificates import new_admin_token
-from graphtide.protocol.polling import readable
-from graphtide.protocol.tls import client_context
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
 from graphtide.snapshots.stores.folder import Folder
+from graphtide.system.certificates import new_admin_token
+from graphtide.system.polling import readable
+from graphtide.system.tls import client_context
 from tests.client.fakes import FakeWorker, RawClient, on_loop, until
 from tests.keys import PARTITIONER
 

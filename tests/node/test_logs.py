@@ -3,7 +3,7 @@ import subprocess
 import sys
 
 from graphtide.node.logs import MOST_QUEUED_LINES
-from graphtide.protocol.polling import readable
+from graphtide.system.polling import readable
 
 PROGRAM = """
 import logging

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from graphtide.node.memory import MemoryGauge, resident_heap_bytes
+from graphtide.system.memory import MemoryGauge, resident_heap_bytes
 
 GIB = 1 << 30
 UNLIMITED_V1 = 2**63 - 4096

@@ -9,8 +9,8 @@ import pytest
 from graphtide.node import listener
 from graphtide.node.listener import Listener
 from graphtide.node.stalled_clients import LEAST_TAKEN_BYTES, Stalls
-from graphtide.protocol.certificates import new_admin_token
-from graphtide.protocol.tls import as_client, server_context
+from graphtide.system.certificates import new_admin_token
+from graphtide.system.tls import as_client, server_context
 from tests.client.fakes import on_loop, until
 
 HOST = "127.0.0.1"

@@ -11,7 +11,6 @@ import safetensors.numpy
 
 from graphtide import InvalidInput, Keep, Updates
 from graphtide.model.files import as_accepted, load_model, read_program, save_program, stand_in
-from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.compatibility import require_same_graph
 from graphtide.protocol.keep import rules_of
@@ -23,6 +22,7 @@ from graphtide.protocol.updates import (
     encode,
     vertices_set_or_removed,
 )
+from graphtide.tables.arrow import updates_from_table
 from tests.protocol.schemas import TYPED, WEIGHTED
 
 PLAIN, TIMED = Schema(1), Schema(1, keep=(KeepRule(1000, 2),))

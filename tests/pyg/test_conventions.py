@@ -12,13 +12,15 @@ from torch_geometric import nn
 from torch_geometric.data import Data
 
 import graphtide
-from graphtide.cluster import backup, bootstrap, replacement
+from graphtide.cluster import bootstrap, replacement, waiting
 from graphtide.cluster.bootstrap import agreed_schema, checked_model
 from graphtide.cluster.loading.load import Load
 from graphtide.cluster.local.options import Options
 from graphtide.metadata.topology import Layout, Replica, Topology
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
+from graphtide.system import progress
+from graphtide.tables import backups
 from tests.pyg.graphs import Form
 
 MODEL, GRAPH = Path("model"), Path("graph")
@@ -130,9 +132,9 @@ def test_the_table_of_another_training_is_refused_by_rollout_and_by_a_restore():
     assert rolled_out(MODEL.read_bytes(), cluster) == "new"
     shutil.rmtree(GRAPH)
     (GRAPH / "edges").mkdir(parents=True)
-    (GRAPH / backup.MANIFEST).touch()
-    (GRAPH / backup.MODEL).write_bytes(first)
-    up(GRAPH / backup.MODEL)
+    (GRAPH / backups.MANIFEST).touch()
+    (GRAPH / backups.MODEL).write_bytes(first)
+    up(GRAPH / backups.MODEL)
     with pytest.raises(graphtide.InvalidInput, match=r"tables as those .* is a backup"):
         up()
 
@@ -193,8 +195,8 @@ def test_the_untrained_model_takes_any_graph_and_makes_way_for_the_one_trained_o
 def test_where_a_cluster_or_a_backup_records_nothing_its_model_has_the_say():
     first = exported(sage(), example(PAIRS))
     (GRAPH / "edges").mkdir(parents=True)
-    (GRAPH / backup.MANIFEST).touch()
-    MODEL.rename(GRAPH / backup.MODEL)
+    (GRAPH / backups.MANIFEST).touch()
+    MODEL.rename(GRAPH / backups.MODEL)
     cluster = as_read_by(first, first._replace(conventions=()))
     with pytest.raises(graphtide.InvalidInput, match="edges as directed"):
         require_same_graph(exported(sage(), example(PAIRS[1:])), cluster)
@@ -210,7 +212,7 @@ def test_a_cluster_is_founded_on_a_directed_graph_with_the_untrained_model(monke
     monkeypatch.setattr(bootstrap, "_prepare_log", AsyncMock(return_value=True))
     monkeypatch.setattr(bootstrap, "await_stores", Mock())
     monkeypatch.setattr(Load, "from_folder", lambda load, *_: loads.append(load))
-    loads, patience = [], bootstrap.Patience(60, bootstrap.report_nothing)
+    loads, patience = [], waiting.Patience(60, progress.report_nothing)
     bootstrap.initialise(Mock(), Options(graph=GRAPH), stand_in(), None, patience)
     [load] = loads
     assert ("edges", "directed") in load.description.schema.conventions

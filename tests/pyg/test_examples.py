@@ -10,13 +10,13 @@ from torch_geometric import nn, transforms
 from torch_geometric.data import Data, HeteroData
 
 import graphtide
-from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.dataflow.in_process import embed
 from graphtide.model.checking import shapes_of
 from graphtide.model.files import load_model, read_program
 from graphtide.model.program import Aggregate
 from graphtide.pyg import layout
 from graphtide.pyg.translation import translate
+from graphtide.tables.graph_files import find_pieces, read_piece
 from tests.pyg import custom
 from tests.pyg.baselines import BASELINES, Featureless, Lazy, Variational, sage
 from tests.pyg.graphs import FOLLOWS, RATES, VERTICES, WIDTH, Form

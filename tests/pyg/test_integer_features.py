@@ -15,7 +15,6 @@ from graphtide import InvalidInput, Op, Updates
 from graphtide.cluster import backup
 from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.chosen_rows import ChosenRows
-from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.table_rollout import TableRows
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.contents import Features
@@ -30,6 +29,8 @@ from graphtide.protocol.conventions import (
     with_tables_of,
 )
 from graphtide.protocol.updates import check
+from graphtide.tables import backups
+from graphtide.tables.graph_files import write_batch
 
 COUNT = 12
 IDS = np.arange(COUNT)
@@ -138,7 +139,7 @@ def of_0_4_0(*parts, tables=None):
     named = ", then ".join(f"{each.shape[1]} of a table" for each in parts)
     record = ("features", named), ("tables", tables or name_rows(parts)), ("edges", "directed")
     program = replace(read_program(stand_in(features.shape[1])), conventions=record)
-    Path(backup.MODEL).write_bytes(content := save_program(program))
+    Path(backups.MODEL).write_bytes(content := save_program(program))
     schema = load_model(content).schema
     batch = check(Updates(Op.SET_FEATURES, IDS, features=features), schema)
     write_batch(Path("graph"), "saved-00000", batch, schema._replace(conventions=record))
@@ -426,7 +427,7 @@ def test_ids_that_share_a_written_row_in_a_backup_are_no_category(monkeypatch):
     Path("graph").rename("other")
     batch = check(Updates(Op.SET_FEATURES, IDS, features=saved), schema)
     write_batch(Path("graph"), "0", batch, schema)
-    monkeypatch.setattr(backup, "is_backup", lambda _: True)
+    monkeypatch.setattr(backups, "is_backup", lambda _: True)
     assert np.array_equal(rolled_out(schema, schema, model.rows), saved)
 
 

@@ -16,11 +16,11 @@ import torch
 from torch_geometric import nn, utils
 
 import graphtide
-from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.connectors.mapping import Edges, Mapping, check_mapping
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.graph.partition import Partition
-from graphtide.protocol.json_updates import Update, updates_from_objects
+from graphtide.tables.graph_files import find_pieces, read_piece
+from graphtide.tables.json_updates import Update, updates_from_objects
 from tests.cluster.waiting import eventually
 from tests.interrupts import is_interrupted
 from tests.pyg.graphs import VERTICES, WIDTH, Form

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from graphtide.cluster import replacement
-from graphtide.cluster.bootstrap import Patience, report_nothing
+from graphtide.cluster.waiting import Patience
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.protocol.access import Access
@@ -13,6 +13,7 @@ from graphtide.protocol.schema import Schema
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.ownership import uploads_key
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.system.progress import report_nothing
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import NODES, TOKEN, LogCluster

@@ -7,13 +7,14 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from graphtide.cluster.bootstrap import Patience, await_stores, report_nothing
+from graphtide.cluster.bootstrap import await_stores
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.ray.actors import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import Placer
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+from graphtide.cluster.waiting import Patience
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.registry import Registry
 from graphtide.metadata.stores import (
@@ -25,7 +26,6 @@ from graphtide.metadata.stores import (
     well_placed,
 )
 from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
-from graphtide.node.linux import boot_id
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
@@ -33,6 +33,8 @@ from graphtide.snapshots.copies import survey_snapshots
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 from graphtide.snapshots.stores.fanout import Fanout
+from graphtide.system.linux import boot_id
+from graphtide.system.progress import report_nothing
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports

@@ -21,7 +21,6 @@ from graphtide.node.store.config import StoreConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.protocol.formats import PEER_FORMAT, UnknownFormat
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots import saving
 from graphtide.snapshots.catalogue import Catalogue
@@ -32,6 +31,7 @@ from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder
 from graphtide.snapshots.stores.parts import as_parts, count_parts
+from graphtide.system.polling import readable
 from tests.cluster.waiting import eventually as eventually_found
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster

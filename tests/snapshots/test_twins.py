@@ -11,11 +11,11 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, describe, new_identity
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Layout
-from graphtide.node import linux
-from graphtide.node.linux import place_of
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.system import linux
+from graphtide.system.linux import place_of
 from tests.keys import PARTITIONER
 from tests.log.rig import NODES, TOKEN, LogCluster
 from tests.snapshots.stores.servers import (

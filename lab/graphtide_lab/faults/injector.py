@@ -18,10 +18,10 @@ from typing import NamedTuple
 
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.locks import exclusive
 from graphtide.cluster.replacement import Wish
 from graphtide.model.files import stand_in
 from graphtide.protocol.errors import InvalidInput
+from graphtide.system.locks import exclusive
 from graphtide_lab.checkers.black_box.record import Fault
 from graphtide_lab.faults import (  # noqa: F401 (each adds to FAULTS)
     of_disks,

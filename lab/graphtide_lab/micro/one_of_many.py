@@ -36,11 +36,11 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.exchange.pump import compile_pump
-from graphtide.node.memory import Memory, resident_bytes, resident_heap_bytes
 from graphtide.node.worker.capacity import Capacity
 from graphtide.node.worker.status import MEMORY
 from graphtide.node.worker.warm_pages import MOST_BYTES, WarmPages
 from graphtide.snapshots.migration import upgrade
+from graphtide.system.memory import Memory, resident_bytes, resident_heap_bytes
 from graphtide_lab.micro import made_up_partition as made_up
 from graphtide_lab.micro.made_up_partition import EDGE_CHANGES, FEATURE_CHANGES, RANDOM, Array
 from graphtide_lab.micro.made_up_peers import Peers, Script, connected_pair, script_of_tables

@@ -22,7 +22,7 @@ import pyarrow.parquet as pq
 from graphtide import Keep, Op
 from graphtide.connectors.replay.command import Inputs, replay
 from graphtide.model.files import load_model, stand_in
-from graphtide.protocol.arrow import embedding_column
+from graphtide.tables.arrow import embedding_column
 from graphtide_lab.workloads.marketplace import Marketplace
 
 MONTH = timedelta(days=30)

@@ -31,10 +31,10 @@ import pyarrow.parquet as pq
 
 from graphtide import InvalidInput
 from graphtide.protocol.arrays import Bytes, Float32s, Int32s, Int64s
-from graphtide.protocol.arrow import embedding_column as as_lists
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.type_names import folder_name
 from graphtide.protocol.updates import MAX_ID
+from graphtide.tables.arrow import embedding_column as as_lists
 from graphtide_lab.workloads import numbering
 from graphtide_lab.workloads.numbering import CELEBRITIES, FOLLOW, KINDS, LISTING_STRIDE
 

@@ -16,13 +16,13 @@ from graphtide.cli import parsing
 from graphtide.cli.column_uses import UsePrinter
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.tokens import Role
+from graphtide.tables.column_choices import ColumnChoices
 
 if TYPE_CHECKING:
-    from graphtide.cluster.bootstrap import Report
     from graphtide.connectors.ingest_files import Declarations
+    from graphtide.system.progress import Report
 
 PLAIN_PROGRESS_S = 10.0
 
@@ -282,7 +282,8 @@ def backup(
 ) -> None:
     """Write the graph at one position, and the model, for `up` to restore from."""
     from graphtide.cli.display import progress_bar
-    from graphtide.cluster.backup import BackupManifest, back_up
+    from graphtide.cluster.backup import back_up
+    from graphtide.tables.backups import BackupManifest
 
     access = shared.access(folder, log, token)
 

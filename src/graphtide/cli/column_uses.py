@@ -4,8 +4,8 @@ from pathlib import Path
 
 import typer
 
-from graphtide.protocol.column_choices import ColumnUse
 from graphtide.protocol.schema import Schema
+from graphtide.tables.column_choices import ColumnUse
 
 
 class UsePrinter:
@@ -21,7 +21,7 @@ class UsePrinter:
 
 
 def print_graph_uses(folder: Path, schema: Schema) -> None:
-    from graphtide.cluster.graph_files import column_uses, find_pieces
+    from graphtide.tables.graph_files import column_uses, find_pieces
 
     for use in column_uses(find_pieces(folder, schema, is_loaded=True)):
         typer.echo(f"Columns of {use}.", err=True)

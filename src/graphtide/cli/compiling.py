@@ -23,9 +23,9 @@ def compile(
     """
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import checked_model
-    from graphtide.cluster.cores import allowed_cores
     from graphtide.model.files import limit_for, read_program
     from graphtide.node.compiler.child import Compiler, Request
+    from graphtide.system.cores import allowed_cores
 
     began_s, folder = time.monotonic(), _writable_cache()
     content = checked_model(model, None, feature_limit)

@@ -14,12 +14,12 @@ from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, T
 from rich.table import Column, Table
 from rich.text import Text
 
-from graphtide.cluster.bootstrap import Report
 from graphtide.cluster.status import ClusterStatus, NodeStatus
 from graphtide.metadata.summary import ModelSummary
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.worker.status import WorkerStatus
 from graphtide.snapshots.copies import oldest_age_s
+from graphtide.system.progress import Report
 
 WATCHED_ROWS = 40
 WATCHED_WORKERS_PER_S = 100

@@ -46,7 +46,7 @@ def token(
     config: shared.ConfigFile = None,
 ) -> None:
     """Print the admin token of a new cluster, or a weaker token of an existing one."""
-    from graphtide.protocol.certificates import new_admin_token
+    from graphtide.system.certificates import new_admin_token
 
     if role is None:
         typer.echo(new_admin_token(is_encrypted=bool(tls)))

@@ -16,7 +16,7 @@ import typer
 from graphtide.cli import bulk, cluster, compiling, fleet, plan, replay, replicas, verify, writers
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.errors import Error
-from graphtide.protocol.local_paths import require_local
+from graphtide.system.local_paths import require_local
 
 DATA = "Data in and out"
 SEVERAL_MACHINES = "On several machines"

@@ -62,11 +62,11 @@ def replay(
     """
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import agreed_schema, checked_model
-    from graphtide.cluster.cores import allowed_cores
     from graphtide.connectors.files import open_input
     from graphtide.connectors.replay import command
     from graphtide.model.files import load_model
     from graphtide.node.compiler.on_demand import compiling_on_demand
+    from graphtide.system.cores import allowed_cores
 
     *more_events, target = files
     bulk.require_parquet_name(target, "the output")

@@ -90,10 +90,10 @@ def _replace(
     adds_vertices: bool = False,
 ) -> None:
     from graphtide.cli.display import progress_bar
-    from graphtide.cluster.bootstrap import Patience
     from graphtide.cluster.local import commands as local
     from graphtide.cluster.local.options import read_model_file
     from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+    from graphtide.cluster.waiting import Patience
 
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")

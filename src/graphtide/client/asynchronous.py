@@ -40,12 +40,12 @@ from graphtide.protocol.errors import (
     Unauthorized,
     Unavailable,
 )
-from graphtide.protocol.forks import abandon, this_process
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import KnownTables, checked_name, require_serving
 from graphtide.protocol.times import refuse_far_ahead
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Batch, encode, require_little_padding
+from graphtide.system.forks import abandon, this_process
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")

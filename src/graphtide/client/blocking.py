@@ -22,9 +22,9 @@ from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import ThreadOutcome
 from graphtide.client.target import Target
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.forks import Process, this_process
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
+from graphtide.system.forks import Process, this_process
 
 if sys.platform == "win32":  # for which there is no uvloop
     from asyncio import SelectorEventLoop as new_event_loop

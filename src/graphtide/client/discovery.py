@@ -15,10 +15,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from graphtide.protocol import tls
 from graphtide.protocol.access import LOG_PATH, Access, LogLocation
-from graphtide.protocol.connecting import on_a_thread
 from graphtide.protocol.errors import InvalidInput, Unauthorized
+from graphtide.system import tls
+from graphtide.system.connecting import on_a_thread
 
 _ANSWER_S = 2.0  # for each step of a request
 _WHOLE_ANSWER_S = 4 * _ANSWER_S  # after which one that trickles makes way for the next

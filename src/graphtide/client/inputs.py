@@ -6,10 +6,10 @@ Arrow is imported only once a table has been given.
 from collections.abc import Sequence
 from typing import Protocol
 
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import checked_name
 from graphtide.protocol.updates import Updates
+from graphtide.tables.column_choices import ColumnChoices
 
 
 class ArrowTable(Protocol):
@@ -27,7 +27,7 @@ def as_updates(
     """
     if not hasattr(given, "__arrow_c_stream__"):
         return given
-    from graphtide.protocol.arrow import written_updates
+    from graphtide.tables.arrow import written_updates
 
     names = [ignore] if isinstance(ignore, str) else () if ignore is None else ignore
     choices = ColumnChoices(
@@ -42,7 +42,7 @@ def tables_of(given: object, schema: Schema, named: str | None) -> str | None:
         return checked_name(named)
     import pyarrow as pa
 
-    from graphtide.protocol.recorded_conventions import recorded_tables
+    from graphtide.tables.recorded_conventions import recorded_tables
 
     columns = getattr(given, "schema", None)
     return recorded_tables(columns, schema) if isinstance(columns, pa.Schema) else None

@@ -8,7 +8,7 @@ import msgspec
 
 from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.errors import InvalidInput, Unauthorized
-from graphtide.protocol.stamp import refuse_copy
+from graphtide.system.folder_identity import refuse_copy
 
 Target = str | os.PathLike[str] | Sequence[str]
 

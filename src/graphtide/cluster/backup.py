@@ -11,25 +11,12 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Annotated
 
 import msgspec
 import numpy as np
-import xxhash
 
 from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
-from graphtide.cluster.cores import allowed_cores
-from graphtide.cluster.graph_files import TABLES, write_batch
-from graphtide.cluster.inventory import (
-    BACKUP_LIST,
-    BACKUP_MODEL,
-    REMEDY,
-    FileList,
-    list_files,
-    new_list_id,
-    read_list,
-)
 from graphtide.graph.contents import Edges, Features
 from graphtide.graph.image import in_groups
 from graphtide.graph.times import times_in
@@ -39,63 +26,41 @@ from graphtide.log.connection import Log
 from graphtide.log.greetings import others_with_token
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
-from graphtide.metadata.loaded_files import Beginning, read_loaded
+from graphtide.metadata.loaded_files import read_loaded
 from graphtide.metadata.topology import (
     Replica,
     current_topology,
-    model_name,
     read_model,
     read_topology,
 )
-from graphtide.model.files import stand_in, stored_conventions, unmigrated_conventions
+from graphtide.model.files import stored_conventions, unmigrated_conventions
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.conventions import Conventions, merged, of_features, with_tables_of
+from graphtide.protocol.conventions import merged, of_features, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
-from graphtide.protocol.files import draft_folder, sync
-from graphtide.protocol.in_order import map_in_order
-from graphtide.protocol.schema import MAX_TIME, NO_TIME, ClockMode, Schema
+from graphtide.protocol.schema import NO_TIME, Schema
 from graphtide.protocol.tokens import belongs_to_folder, token_fingerprint
 from graphtide.protocol.updates import Batch, Op, concatenated
+from graphtide.system.cores import allowed_cores
+from graphtide.system.files import draft_folder, sync
+from graphtide.system.in_order import map_in_order
+from graphtide.tables.backups import (
+    MANIFEST,
+    MODEL,
+    BackupManifest,
+    manifest_in,
+)
+from graphtide.tables.graph_files import TABLES, write_batch
+from graphtide.tables.inventory import (
+    list_files,
+    new_list_id,
+)
 
-MANIFEST, MODEL = BACKUP_LIST, BACKUP_MODEL
-
-_FORMAT = 2  # of `MANIFEST`. The first had no checksum
 _ATTEMPTS = 5
 _BYTES_IN_A_FILE = 1 << 25  # roughly
 _SNAPSHOT_BYTES_FOR_A_WRITER = 2 << 30  # so their files take little memory beside the worker's
 _COPYING_FRACTION = 0.2  # of the progress bar
 
 logger = logging.getLogger(__name__)
-
-
-class BackupManifest(FileList, frozen=True, kw_only=True):
-    """What `MANIFEST` holds."""
-
-    format: int = 1
-    position: int  # the backup has exactly the batches up to here
-    model: str
-    feature_limit: float
-    tokens: tuple[str, ...] = ()  # fingerprints: of its cluster's, and those it was restored from
-    log_urls: tuple[str, ...] = ()  # of its cluster
-    clock: ClockMode | None = None  # if edges have times
-    clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
-    loaded: tuple[Beginning, ...] = ()  # of its cluster, and of those it was restored from
-    first_tables: str = ""  # as in its cluster's description
-    checksum: str = ""  # of the file's bytes, with this left empty
-
-    def encoded(self) -> bytes:
-        def with_checksum(checksum: str) -> bytes:
-            sealed = msgspec.structs.replace(self, format=_FORMAT, checksum=checksum)
-            return msgspec.json.format(msgspec.json.encode(sealed)) + b"\n"
-
-        return with_checksum(xxhash.xxh3_64_hexdigest(with_checksum("")))
-
-    def is_whole(self, encoded: bytes) -> bool:
-        """Whether the bytes that it was read from are as they were written, if that can be told."""
-        if self.format == 1 and not self.checksum:
-            return True
-        unsealed = encoded.replace(self.checksum.encode(), b"")
-        return self.checksum == xxhash.xxh3_64_hexdigest(unsealed)
 
 
 async def back_up(
@@ -122,31 +87,13 @@ async def back_up(
     return manifest
 
 
-def is_backup(folder: Path) -> bool:
-    return (folder / MANIFEST).exists()
-
-
-def conventions_of(folder: Path) -> Conventions:
-    """If it is a backup, those of the model that it was serving. Older backups record no others."""
-    model = trained_model_in(folder)
-    return () if model is None else stored_conventions(model)
-
-
-def trained_model_in(folder: Path) -> bytes | None:
-    """If it is a backup, the model that it was serving, unless that was the stand-in."""
-    if not (is_backup(folder) and (folder / MODEL).exists()):
-        return None
-    model = (folder / MODEL).read_bytes()
-    return None if model == stand_in() else model
-
-
 def used_tokens(folder: Path, token: str, log_urls: Sequence[str]) -> tuple[str, ...]:
     """If it is a backup, as `BackupManifest.tokens`, given the new cluster's token and log.
 
     Raises `InvalidInput` if the token is one of those, or if a log node of the backup's cluster
     has been given it since. That would acknowledge writes that were meant for the new cluster.
     """
-    if (manifest := _manifest_in(folder)) is None:
+    if (manifest := manifest_in(folder)) is None:
         return ()
     if token_fingerprint(token) in manifest.tokens:
         raise _shared_token("a cluster that the backup comes from")
@@ -161,54 +108,6 @@ def _shared_token(holder: str) -> InvalidInput:
         f"a restored cluster needs new tokens, and this one has those of {holder}. Restart every "
         "node of the new cluster, and no other, with one that `graphtide token` has printed"
     )
-
-
-def loaded_before(folder: Path) -> tuple[Beginning, ...]:
-    """If it is a backup, how the files begin that its edges were first loaded from."""
-    manifest = _manifest_in(folder)
-    return manifest.loaded if manifest else ()
-
-
-def first_tables(folder: Path) -> str:
-    """If it is a backup, the name of the tables that its writers began with."""
-    manifest = _manifest_in(folder)
-    return manifest.first_tables if manifest else ""
-
-
-def clock_in(folder: Path, *, is_mode_chosen: bool) -> int | None:
-    """If it is a backup with times, its clock. Raises `InvalidInput` if the mode is in doubt."""
-    manifest = _manifest_in(folder)
-    if manifest and manifest.clock == "manual" and not is_mode_chosen:
-        raise InvalidInput(
-            "the backup comes from a cluster with a manual clock: give --clock manual too, or "
-            "--clock real to drop the edges that are too old by today"
-        )
-    return manifest.clock_ms if manifest and manifest.clock else None
-
-
-def has_real_clock(folder: Path) -> bool:
-    manifest = _manifest_in(folder)
-    return manifest is not None and manifest.clock == "real"
-
-
-def files_listed_in(folder: Path) -> FileList | None:
-    """As `read_list`, which covers neither the list itself, nor the model of `7adf3aaf`."""
-    manifest, model = _manifest_in(folder), folder / MODEL
-    if manifest and not manifest.is_whole((folder / MANIFEST).read_bytes()):
-        raise InvalidInput(f"{folder / MANIFEST} is damaged, or has been changed. {REMEDY}")
-    listed = read_list(folder)
-    if manifest and not (model.exists() and model_name(model.read_bytes()) == manifest.model):
-        raise InvalidInput(f"{model} is missing, or is not the backup's own model: copy it again")
-    return listed
-
-
-def _manifest_in(folder: Path) -> BackupManifest | None:
-    try:
-        return msgspec.json.decode((folder / MANIFEST).read_bytes(), type=BackupManifest)
-    except FileNotFoundError:
-        return None
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        raise InvalidInput(f"cannot read {folder / MANIFEST}: {error}") from error
 
 
 async def _attempt_patiently(

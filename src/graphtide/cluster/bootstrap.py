@@ -5,18 +5,17 @@ Each step may be repeated after an interruption.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
-from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
+from graphtide.cluster.waiting import CHECK_INTERVAL_S, Patience
 from graphtide.log.connection import connected
 from graphtide.log.copies import create_streams
 from graphtide.log.messages import Answer
@@ -49,58 +48,11 @@ from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.removals import RemovalOrder, require_removals
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode, Schema
-
-CHECK_INTERVAL_S = 0.1
+from graphtide.system.cores import allowed_cores
+from graphtide.system.progress import Report
 
 _ANSWER_S = 0.5
 _CLOCK_ANSWER_S = 5.0
-
-T = TypeVar("T")
-Report = Callable[[str, float | None], None]  # what is being done, and the fraction that is done
-
-
-def report_nothing(activity: str, fraction: float | None) -> None:
-    """The `Report` of a caller who shows no progress."""
-
-
-@dataclass(frozen=True)
-class Patience:
-    """How long to wait for each step, whom to tell, and a check that raises if it is hopeless."""
-
-    timeout_s: float
-    report: Report
-    check: Callable[[], None] = lambda: None
-
-    def checking(self, check: Callable[[], None]) -> "Patience":
-        return replace(self, check=check)
-
-    def wait(
-        self,
-        step: Awaitable[T],
-        activity: Callable[[], str],
-        fraction: Callable[[], float | None] = lambda: None,
-    ) -> T:
-        """Run a step that would otherwise wait for ever.
-
-        The time counts from when the `fraction` that is done was last higher than ever before. So
-        a step that keeps beginning again runs out of time too.
-        """
-        return asyncio.run(self._watch(step, activity, fraction))
-
-    async def _watch(
-        self, step: Awaitable[T], activity: Callable[[], str], fraction: Callable[[], float | None]
-    ) -> T:
-        task = asyncio.ensure_future(step)
-        furthest, advanced_s = 0.0, time.monotonic()
-        while not task.done():
-            if (done := fraction()) and done > furthest:
-                furthest, advanced_s = done, time.monotonic()
-            if time.monotonic() - advanced_s > self.timeout_s:
-                raise ClusterError(f"gave up after {self.timeout_s:g} s of {activity()}")
-            self.report(activity(), done)
-            self.check()
-            await asyncio.wait([task], timeout=CHECK_INTERVAL_S)
-        return task.result()
 
 
 def model_or_stand_in(model: Path | None) -> bytes:
@@ -120,8 +72,8 @@ def checked_model(
     may_be_loaded: bool = False,
 ) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
-    from graphtide.cluster import backup
     from graphtide.model.files import load_model
+    from graphtide.tables import backups
 
     content = model_or_stand_in(model)
     try:
@@ -131,10 +83,10 @@ def checked_model(
     if clock == "manual" and not schema.has_times:
         raise InvalidInput("--clock manual needs a --model with `keep`, since no other has a clock")
     if graph is not None:
-        if model is None and backup.is_backup(graph):
-            raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
+        if model is None and backups.is_backup(graph):
+            raise InvalidInput(f"{graph} is a backup: give its --model {graph / backups.MODEL} too")
         if schema.has_times:
-            backup.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
+            backups.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
         agreed_schema(content, schema, graph, removals, is_loaded=may_be_loaded)
     return content
 
@@ -155,8 +107,9 @@ def agreed_schema(
     is_loaded: bool = True,
 ) -> Schema:
     """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
-    from graphtide.cluster import backup, graph_files, table_files
+    from graphtide.cluster import table_files
     from graphtide.model.files import stand_in
+    from graphtide.tables import backups, graph_files
 
     needed = schema.conventions if model != stand_in() else ()  # it was trained on no graph
     if graph is None:
@@ -164,11 +117,11 @@ def agreed_schema(
     pieces = graph_files.find_pieces(
         graph, schema._replace(conventions=needed), is_loaded=is_loaded
     )
-    recorded = merged(backup.conventions_of(graph), graph_files.conventions_of(pieces))
+    recorded = merged(backups.conventions_of(graph), graph_files.conventions_of(pieces))
     require_agreement(needed, recorded, f"{graph} is a backup: give its --model too")
     if model != stand_in():
-        table_files.require_own_rows(schema, pieces, backup.conventions_of(graph))
-    is_backup = backup.is_backup(graph)
+        table_files.require_own_rows(schema, pieces, backups.conventions_of(graph))
+    is_backup = backups.is_backup(graph)
     return as_loaded(schema._replace(conventions=needed), recorded, removals, is_backup=is_backup)
 
 
@@ -344,8 +297,8 @@ def _require_serving(topology: Topology, model: bytes) -> None:
 
 
 def _founding(options: Options, schema: Schema, recorded: int | None = None) -> Founding:
-    from graphtide.cluster.backup import is_backup
-    from graphtide.cluster.graph_files import find_pieces, fingerprint
+    from graphtide.tables.backups import is_backup
+    from graphtide.tables.graph_files import find_pieces, fingerprint
 
     size, folder = (options.shape.workers, options.shape.replicas, options.loaders), options.graph
     if folder is None:

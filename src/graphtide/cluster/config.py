@@ -15,7 +15,6 @@ from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.access import Access, host_and_port
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.files import write_private
 from graphtide.protocol.formats import (
     FOLDER_FORMAT,
     OLDEST_FOLDER_FORMAT,
@@ -24,7 +23,8 @@ from graphtide.protocol.formats import (
 )
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system.files import write_private
+from graphtide.system.tls import is_encrypted
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -151,7 +151,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
             )
 
     def with_new_token(self, *, adds_tls: bool = False) -> "ClusterConfig":
-        from graphtide.protocol.certificates import new_admin_token
+        from graphtide.system.certificates import new_admin_token
 
         token = new_admin_token(adds_tls or is_encrypted(self.token), is_for_folder=True)
         return msgspec.structs.replace(self, token=token, first_name=self.name)

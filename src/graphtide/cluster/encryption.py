@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from graphtide.protocol.access import is_loopback
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system.tls import is_encrypted
 
 
 def require_encryption(token: str, hosts: Iterable[str], remedy: str) -> None:

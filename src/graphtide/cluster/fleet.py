@@ -7,20 +7,21 @@ import os
 from pathlib import Path
 from typing import NoReturn
 
-from graphtide.cluster import bootstrap, programs
-from graphtide.cluster.bootstrap import Report, report_nothing
-from graphtide.cluster.cores import affordable_cores, allowed_cores, divide_cores
+from graphtide.cluster import bootstrap, programs, waiting
+from graphtide.cluster.cores import affordable_cores, divide_cores
 from graphtide.cluster.encryption import require_encryption
 from graphtide.cluster.layout import NodeFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.processes import server_environment
-from graphtide.cluster.locks import claim
 from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.metadata.description import Loaded
-from graphtide.node.memory import MemoryGauge
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.tokens import belongs_to_folder, require_strong
+from graphtide.system.cores import allowed_cores
+from graphtide.system.locks import claim
+from graphtide.system.memory import MemoryGauge
+from graphtide.system.progress import Report, report_nothing
 
 
 def default_cores(access: Access, host: str, memory_limit_bytes: int | None) -> int:
@@ -75,7 +76,7 @@ def initialise(
         options.removals,
         may_be_loaded=True,
     )
-    patience = bootstrap.Patience(timeout_s, report)
+    patience = waiting.Patience(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)
     bootstrap.await_healthy(access, patience)
     bootstrap.require_room(access, patience, None, is_new=False)

@@ -30,7 +30,7 @@ from graphtide.node.sequencer.config import (
 from graphtide.node.store.config import StoreConfig
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.protocol.access import host_and_port, is_loopback
-from graphtide.protocol.files import write_private
+from graphtide.system.files import write_private
 
 LONGEST_TRIM_INTERVAL_S = 5.0
 

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from graphtide.cluster.bootstrap import Patience
+from graphtide.cluster.waiting import Patience
 from graphtide.log.connection import Log, connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description

@@ -19,11 +19,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from graphtide.cluster.layout import RunFolder
-from graphtide.cluster.locks import claim, exclusive
-from graphtide.node.linux import bound_to_this_process
 from graphtide.node.logs import log_as_json
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.files import fingerprint
+from graphtide.system.files import fingerprint
+from graphtide.system.linux import bound_to_this_process
+from graphtide.system.locks import claim, exclusive
 
 logger = logging.getLogger("graphtide.cluster.supervisor")
 

@@ -9,7 +9,6 @@ from itertools import accumulate, pairwise
 
 import numpy as np
 
-from graphtide.cluster.graph_files import FilePiece, conventions_of, read_piece
 from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.compatibility import require_same_tables
 from graphtide.protocol.conventions import (
@@ -22,6 +21,7 @@ from graphtide.protocol.conventions import (
     topic,
 )
 from graphtide.protocol.schema import Schema
+from graphtide.tables.graph_files import FilePiece, conventions_of, read_piece
 
 _REMEDY = (
     "Give the folder that save_graph wrote for this very model, or a backup with its own model. "

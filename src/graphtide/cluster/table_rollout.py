@@ -28,11 +28,8 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from graphtide.cluster import backup
 from graphtide.cluster.capture import OVERTAKEN, Capture, Captured, capturing
 from graphtide.cluster.chosen_rows import ChosenRows
-from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
-from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
 from graphtide.cluster.table_files import require_own_rows, tables_by_type, trained_columns
 from graphtide.cluster.unstored_categories import UnstoredCategories
@@ -66,11 +63,14 @@ from graphtide.protocol.conventions import (
     table_widths,
 )
 from graphtide.protocol.errors import ClusterError, InvalidInput
-from graphtide.protocol.files import draft_folder
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.updates import Batch, Op
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.system.files import draft_folder
+from graphtide.tables import backups
+from graphtide.tables.graph_files import FilePiece, find_pieces, read_piece
+from graphtide.tables.inventory import discrepancy, take_inventory
 
 _PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
@@ -119,7 +119,7 @@ class TableRows:
             raise InvalidInput("--graph gives the rows of embedding tables, and the model has none")
         self._are_retrained = set(of_tables(model.conventions)) != set(of_tables(held))
         pieces = find_pieces(folder, model)
-        require_own_rows(model, pieces, backup.conventions_of(folder))
+        require_own_rows(model, pieces, backups.conventions_of(folder))
         self._pieces = [each for each in pieces if each.table == "vertices" and each.type in types]
         if len({each.type for each in self._pieces}) < len(types):
             raise InvalidInput(f"{folder} lacks the vertices of a type that has a table")
@@ -152,8 +152,8 @@ class TableRows:
 
     def digest(self) -> str:
         """Of the rows, wherever the folder is and whatever else it has. Each backup has its own."""
-        is_backup = backup.is_backup(self._folder)
-        found = xxhash.xxh3_64((self._folder / backup.MANIFEST).read_bytes() if is_backup else b"")
+        is_backup = backups.is_backup(self._folder)
+        found = xxhash.xxh3_64((self._folder / backups.MANIFEST).read_bytes() if is_backup else b"")
         for piece in self._pieces:
             columns = self._columns[piece.type]
             for batch in read_piece(piece, self._schema):
@@ -287,8 +287,8 @@ class TableRows:
 def _require_all_vertices(folder: Path, pieces: list[FilePiece]) -> None:
     """Of a backup or a saved graph. Or a new vertex in a file that is missing would get no row."""
     paths = dict.fromkeys(each.path for each in pieces if each.table == "vertices")
-    found, lists = take_inventory(folder, paths, with_digests=backup.is_backup(folder)), []
-    if (listed := backup.files_listed_in(folder)) and listed.files:
+    found, lists = take_inventory(folder, paths, with_digests=backups.is_backup(folder)), []
+    if (listed := backups.files_listed_in(folder)) and listed.files:
         files = {name: each for name, each in listed.files.items() if name.startswith("vertices/")}
         lists.append(replace(listed, files=files))
     if reason := discrepancy(lists, found):

@@ -10,10 +10,10 @@ import pyarrow as pa
 from numpy.typing import ArrayLike
 
 from graphtide.connectors.change_markers import marker_columns, refuse_marked
-from graphtide.protocol.column_choices import our_names
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import OPS
 from graphtide.protocol.updates import Op
+from graphtide.tables.column_choices import our_names
+from graphtide.tables.json_updates import OPS
 
 
 def refuse_marked_rows(ops: ArrayLike, unused: pa.Table, folders: Mapping[str, str]) -> None:

@@ -30,12 +30,12 @@ from graphtide.connectors.ingest import Ingester, writer_name
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
 from graphtide.metadata.loaded_files import MOST_ROWS, Beginning
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.parquet import MAGIC
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.text_tables import open_bytes
 from graphtide.protocol.updates import Batch, Op, pack, slices_at, take
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.tables.parquet import MAGIC
+from graphtide.tables.text_tables import open_bytes
 
 _SAMPLE_ROWS = 2
 _OLD_SAMPLE_ROWS = 16  # in 0.6.0 and 0.7.0

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from graphtide.protocol.errors import Error
-from graphtide.protocol.files import sync
+from graphtide.system.files import sync
 
 
 class DeadLetterError(Error):

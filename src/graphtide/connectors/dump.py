@@ -28,11 +28,11 @@ from graphtide.metadata.topology import Replica, read_topology
 from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.dumps import Answer, Begin, Fetch, Piece, Release, subject
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.arrow import embedding_column
 from graphtide.protocol.errors import InvalidInput, Unavailable
-from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.type_names import embedding_width, vertex_type_number
+from graphtide.system.files import draft_folder, sync
+from graphtide.tables.arrow import embedding_column
 
 ATTEMPTS = 4
 ROW_GROUP_BYTES = 16 << 20

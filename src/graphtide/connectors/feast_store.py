@@ -24,7 +24,7 @@ from graphtide.client.blocking import Client, connect
 from graphtide.client.read.bundle import ReadResult
 from graphtide.protocol.columns import advice_on_strings
 from graphtide.protocol.errors import InvalidInput, Unavailable
-from graphtide.protocol.forks import Process, this_process
+from graphtide.system.forks import Process, this_process
 
 TYPE_TAG = "graphtide.type"
 FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {

@@ -22,18 +22,23 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from graphtide.cluster.graph_files import is_literal, require_conventions
-from graphtide.cluster.graph_folder import refuse_managed
 from graphtide.connectors.begun_files import has_foreign_op, refuse_marked_rows
 from graphtide.connectors.folder_columns import FolderColumns
-from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.arrow import updates_from_fields
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices, ColumnUse, our_names
 from graphtide.protocol.conventions import Conventions, lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.forks import cached_property
-from graphtide.protocol.json_updates import (
+from graphtide.protocol.properties import cached_property
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import as_times
+from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check, most_updates
+from graphtide.system.polling import readable
+from graphtide.tables import arrow, text_tables
+from graphtide.tables.arrow import updates_from_fields
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices, ColumnUse, our_names
+from graphtide.tables.files import ParquetTable, TableFile, TextTable
+from graphtide.tables.graph_files import is_literal, require_conventions
+from graphtide.tables.graph_folder import refuse_managed
+from graphtide.tables.json_updates import (
     EDGE_OPS,
     OPS,
     JsonTime,
@@ -41,17 +46,12 @@ from graphtide.protocol.json_updates import (
     own_fields,
     updates_from_objects,
 )
-from graphtide.protocol.parquet import (
+from graphtide.tables.parquet import (
     MAGIC,
     MAX_GROWTH_BYTES,
     capped_growth,
 )
-from graphtide.protocol.polling import readable
-from graphtide.protocol.recorded_conventions import recorded_tables, require_served_tables
-from graphtide.protocol.schema import Schema
-from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
-from graphtide.protocol.times import as_times
-from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check, most_updates
+from graphtide.tables.recorded_conventions import recorded_tables, require_served_tables
 
 STANDARD_INPUT = Path("-")
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
@@ -307,11 +307,11 @@ class _Table:
     @cached_property
     def _of_backup(self) -> Conventions:
         """Those of the model beside it. The files of the oldest backups record no tables."""
-        from graphtide.cluster import backup  # slow, and needed only where there are tables
+        from graphtide.tables import backups
 
         parents = Path(self.name).resolve().parents
         roots = [each.parent for each in parents if each.name == "vertices"]
-        return backup.conventions_of(roots[0]) if roots and self.name != _PIPE_NAME else ()
+        return backups.conventions_of(roots[0]) if roots and self.name != _PIPE_NAME else ()
 
     def drop(self, rows: int) -> None:
         self._held = self._held[rows:]

@@ -18,10 +18,8 @@ import numpy as np
 import pyarrow as pa
 
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.column_choices import FIELDS, ColumnChoices, ColumnUse, our_names
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.json_updates import EDGE_OPS, OPS, Update
 from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
 from graphtide.protocol.times import time_in
 from graphtide.protocol.type_names import (
@@ -32,6 +30,8 @@ from graphtide.protocol.type_names import (
     vertex_type_number,
 )
 from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges
+from graphtide.tables.column_choices import FIELDS, ColumnChoices, ColumnUse, our_names
+from graphtide.tables.json_updates import EDGE_OPS, OPS, Update
 
 Cell = int | str | None
 

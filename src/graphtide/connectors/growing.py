@@ -12,8 +12,8 @@ import signal
 from pathlib import Path
 from typing import NamedTuple
 
-from graphtide.protocol.parquet import MAGIC
-from graphtide.protocol.text_tables import ended_bytes
+from graphtide.tables.parquet import MAGIC
+from graphtide.tables.text_tables import ended_bytes
 
 # File systems on which only this kernel can write.
 LOCAL_DISKS = {

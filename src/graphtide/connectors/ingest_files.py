@@ -20,10 +20,10 @@ from graphtide.connectors.ingest import Differs, Ingester, writer_name
 from graphtide.connectors.listing import Listing, unjudged
 from graphtide.log.registry import Registry
 from graphtide.metadata.loaded_files import Beginning, read_loaded
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op
+from graphtide.tables.column_choices import ColumnChoices
 
 _WITH_SET = "\0set"  # after an input's name. A row that was sent without it was not set
 

@@ -13,13 +13,13 @@ from pathlib import Path
 
 import numpy as np
 
-from graphtide.cluster.loading import mirrors
 from graphtide.connectors.files import InputBuffer, open_input, read_batches
 from graphtide.connectors.growing import Extent
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op
+from graphtide.tables import undirected
+from graphtide.tables.column_choices import ColumnChoices
 
 _REMEDY = (
     "If each row is an edge of its own, say so with --listed-once, or give it an op. If each pair "
@@ -34,7 +34,7 @@ class Listing:
         self.is_judged = bool(schema.undirected_kinds) and not is_declared
         self.objection = ""  # to any bare edge, since one of the inputs is not known whole
         self._schema = schema
-        self._balances: mirrors.Balances = {}
+        self._balances: undirected.Balances = {}
 
     def add_file(self, path: Path, choices: ColumnChoices, extent: Extent) -> None:
         if not self.is_judged or extent.size_bytes == 0:
@@ -56,28 +56,28 @@ class Listing:
         if whole := source.whole():
             self.add(self._balances_of(whole))
 
-    def add(self, balances: mirrors.Balances) -> None:
+    def add(self, balances: undirected.Balances) -> None:
         """Of one input, which is judged by itself now, and with the others by `judge`."""
         self._refuse(balances)
-        self._balances = mirrors.total(self._balances, balances)
+        self._balances = undirected.total(self._balances, balances)
 
     def judge(self) -> None:
         self._refuse(self._balances)
 
-    def _balances_of(self, source: InputBuffer) -> mirrors.Balances:
-        balances: mirrors.Balances = {}
+    def _balances_of(self, source: InputBuffer) -> undirected.Balances:
+        balances: undirected.Balances = {}
         for batch in () if source.is_literal else read_batches(source, self._schema):
             if source.is_literal:
                 return {}
-            balances = mirrors.total(balances, mirrors.balances_of(batch, self._schema))
+            balances = undirected.total(balances, undirected.balances_of(batch, self._schema))
         return balances
 
-    def _refuse(self, balances: mirrors.Balances) -> None:
-        if reason := mirrors.doubt_about(balances, self._schema):
+    def _refuse(self, balances: undirected.Balances) -> None:
+        if reason := undirected.doubt_about(balances, self._schema):
             raise InvalidInput(reason)
-        for relation in mirrors.mirrored(balances):
+        for relation in undirected.mirrored(balances):
             raise InvalidInput(
-                f"all {mirrors.relation_name(relation, self._schema)} are listed both ways, but "
+                f"all {undirected.relation_name(relation, self._schema)} are listed both ways, but "
                 f"the model's are undirected, so each would count twice. {_REMEDY}, or load them "
                 "with `up --graph`"
             )

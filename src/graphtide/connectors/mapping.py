@@ -16,7 +16,6 @@ from graphtide.connectors.debezium_settings import (
     check_settings,
 )
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.json_updates import Kind
 from graphtide.protocol.schema import NO_KEEP, KeepRule, Schema
 from graphtide.protocol.times import Unit
 from graphtide.protocol.type_names import (
@@ -25,6 +24,7 @@ from graphtide.protocol.type_names import (
     edge_type_number,
     vertex_type_number,
 )
+from graphtide.tables.json_updates import Kind
 
 Format = Literal["json", "arrow", "debezium"]
 Columns = Annotated[list[str], msgspec.Meta(min_length=1)]

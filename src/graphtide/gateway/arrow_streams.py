@@ -6,9 +6,9 @@ dictionaries and views, by which a few bytes can stand for very many, are refuse
 
 import pyarrow as pa
 
-from graphtide.protocol.arrow_ipc import read_stream
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
+from graphtide.tables.arrow_ipc import read_stream
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
 
 
 def decode(body: bytes, max_rows: int, choices: ColumnChoices = NO_CHOICES) -> pa.Table:

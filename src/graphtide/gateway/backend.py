@@ -25,14 +25,14 @@ from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.read_room import Budgets, Rooms
 from graphtide.gateway.sharing import Shared
 from graphtide.log.wall_clocks import ask_clocks
-from graphtide.node.linux import boot_id
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.formats import NotUpgraded
 from graphtide.protocol.histogram import Histogram
 from graphtide.protocol.type_names import vertex_type_number
 from graphtide.protocol.updates import Updates, check_ids
+from graphtide.system.events import happens_within
+from graphtide.system.linux import boot_id
 
 RANGES = 64  # of the scrambled ids, in a token: it stays short, whatever the number of workers
 READY_WITHIN_S = 1.0

@@ -44,19 +44,19 @@ from graphtide.gateway.messages import (
 from graphtide.gateway.read_room import Reservation
 from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
-from graphtide.protocol.arrow import embedding_column, integers, written_updates
-from graphtide.protocol.column_choices import ColumnChoices
-from graphtide.protocol.column_refusals import how_to_ignore
 from graphtide.protocol.errors import InvalidInput, Overloaded
-from graphtide.protocol.json_updates import (
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import MAX_UPDATES, Updates, check
+from graphtide.tables.arrow import embedding_column, integers, written_updates
+from graphtide.tables.column_choices import ColumnChoices
+from graphtide.tables.column_refusals import how_to_ignore
+from graphtide.tables.json_updates import (
     Decimal,
     Update,
     id_column,
     own_fields,
     updates_from_objects,
 )
-from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
 ASSUMING_KEY = b"graphtide.assuming"  # likewise, with a list of updates as JSON

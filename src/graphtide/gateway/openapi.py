@@ -8,8 +8,8 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from graphtide.gateway.messages import ARROW, JSON, MAX_BODY_BYTES, Failure
-from graphtide.protocol.json_updates import Decimal
 from graphtide.protocol.tokens import Role
+from graphtide.tables.json_updates import Decimal
 
 _ABOUT = (
     "Writes and reads with the same promises as the Python client's. Ids, positions and sequences "

@@ -14,8 +14,8 @@ from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.worker.phases import WindowTime
 from graphtide.node.worker.status import WorkerStatus, warnings_of
-from graphtide.protocol.json_updates import Decimal
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.tables.json_updates import Decimal
 
 HUBS_SHOWN = 8
 SLOW_WINDOWS_SHOWN = 4

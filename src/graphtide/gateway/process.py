@@ -21,8 +21,8 @@ from graphtide.gateway.https import RenewableContext
 from graphtide.gateway.metrics import Activity
 from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.requests import Admission
-from graphtide.protocol import tls
 from graphtide.protocol.access import Access
+from graphtide.system import tls
 
 STOP_GRACE_S = 2
 

@@ -15,8 +15,8 @@ from typing import TypeVar
 from graphtide.gateway.channel import Hold, Offers
 from graphtide.gateway.messages import MAX_BODY_BYTES
 from graphtide.gateway.requests import BUSY, LARGE_BODIES, Deadline
-from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import Unavailable
+from graphtide.system.budget import ByteBudget
 
 SMALL_READ_BYTES = 9 << 10  # of ids and `seen`; only the bound on connections holds these
 MEDIUM_READ_BYTES = 128 << 10  # which any read of `MAX_JSON_IDS` fits in

@@ -24,13 +24,13 @@ from graphtide.gateway.positions import SharedPositions
 from graphtide.gateway.process import Process
 from graphtide.log.connection import Log
 from graphtide.metadata.description import end_with_cluster
-from graphtide.node.linux import die_with
 from graphtide.node.listener import Listener, raise_descriptor_limit
 from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import exempt_from_collection, keep_some_freed_memory
-from graphtide.protocol import tls
-from graphtide.protocol.certificates import host_identity
+from graphtide.system import tls
+from graphtide.system.certificates import host_identity
+from graphtide.system.linux import die_with
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 

@@ -21,8 +21,8 @@ from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.times import put_times
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Bytes, Int64s
-from graphtide.protocol.in_order import map_in_order
-from graphtide.protocol.updates import Batch, concatenated, slices_of, take
+from graphtide.protocol.updates import Batch, concatenated, slices_of, stamped, take
+from graphtide.system.in_order import map_in_order
 
 Chunk = Callable[[], Iterable[Batch]]
 """Gives the same checked updates whenever any thread calls it: some megabytes of them."""
@@ -200,3 +200,15 @@ def _keep_frequent(ordered: Int64s, counts: Bytes) -> int:
         kept += seen == _TIERS[-1]
         counts[kept - (seen >= _TIERS[-1])] = min(seen, _TIERS[0])
     return kept
+
+
+def without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:
+    """And how many it dropped. One that two partitions get counts at its source's."""
+    edges = stamped(edges, graph.clock)
+    lasts = edges.time + graph.lifetimes.take(edges.kind) > graph.clock
+    if lasts.all():
+        return edges, 0
+    src, dst = edges.src[~lasts], edges.dst[~lasts]
+    is_counted = graph.partitioner.owners(src, graph.workers) == graph.worker
+    count = np.count_nonzero(is_counted | graph.split_ranks.outranks(src, dst))
+    return take(edges, np.flatnonzero(lasts), graph.schema), int(count)

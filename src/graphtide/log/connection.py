@@ -41,9 +41,9 @@ from graphtide.protocol.errors import (
     InvalidInput,
     Unauthorized,
 )
-from graphtide.protocol.events import happens_within
-from graphtide.protocol.tls import client_context
 from graphtide.protocol.tokens import Role, password, role_claimed
+from graphtide.system.events import happens_within
+from graphtide.system.tls import client_context
 
 USERS = {Role.READ: "graphtide-read", Role.WRITE: "graphtide-write", Role.ADMIN: "graphtide"}
 SYSTEM_USER = "system"

@@ -26,7 +26,7 @@ from graphtide.log.nats.streams import (
 )
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.rollback import RolledBack
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 LOG_START_KEY = "horizon"
 

@@ -37,11 +37,11 @@ from graphtide.log.messages import Cut, Placement
 from graphtide.log.nats.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import fetch, unpack
 from graphtide.protocol.batches import Batches
-from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Op, decode, padding_bytes
+from graphtide.system.budget import ByteBudget
 
 MAX_HELD_BYTES = 64 << 20
 MAX_OFFERED_BYTES = 12 << 20  # a window may take less: see `graphtide.dataflow.exchange.intake`

@@ -13,8 +13,8 @@ import msgspec
 from graphtide.log.connection import address_of
 from graphtide.log.nats.proxy.wire import Greeter, parse_info
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.tls import client_context
 from graphtide.protocol.tokens import token_fingerprint
+from graphtide.system.tls import client_context
 
 _PATIENCE_S = 5.0
 

@@ -22,7 +22,7 @@ import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.nats.streams import COPIES
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
 OVERFLOW_SUFFIX = ".overflow"  # of an empty file beside a snapshot, if the next can go elsewhere

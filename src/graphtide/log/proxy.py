@@ -20,8 +20,8 @@ from graphtide.log.nats.proxy.parties import Parties
 from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.tls import server_context
 from graphtide.protocol.tokens import Role, password, role_granted, token_fingerprint
+from graphtide.system.tls import server_context
 
 _SHEDDING_INTERVAL_S = 0.05
 

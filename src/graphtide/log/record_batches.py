@@ -31,11 +31,11 @@ from graphtide.log.nats.streams import (
     as_record,
 )
 from graphtide.log.shared_requests import RequestGroup
-from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput, Overloaded
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import decode
+from graphtide.system.budget import ByteBudget
+from graphtide.system.events import happens_within
 
 MAX_WAIT_S = 5.0  # of one write, in the queue, held back and in answered requests, together
 FULL_RECORD_BATCH_BYTES = 256 << 10  # beyond this, sharing saves next to nothing

@@ -32,7 +32,7 @@ from graphtide.log.nats.streams import (
     Record,
     as_record,
 )
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 _ID_HEADER = "Nats-Msg-Id"
 _DELETED_KEY = "deleted"

@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager
 from typing import TypeVar
 
 from graphtide.log.connection import Log, Message, NoAnswer
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 _INBOX_PREFIX = "_INBOX."
 

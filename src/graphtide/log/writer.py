@@ -48,7 +48,6 @@ from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
 from graphtide.log.shared_requests import RequestGroup
-from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import (
     Error,
     InvalidInput,
@@ -56,10 +55,11 @@ from graphtide.protocol.errors import (
     Overloaded,
     Unconfirmed,
 )
-from graphtide.protocol.forks import cached_property
+from graphtide.protocol.properties import cached_property
 from graphtide.protocol.table_names import KnownTables, other_tables
 from graphtide.protocol.times import too_far_ahead
 from graphtide.protocol.updates import count_additions, most_additions, times_in
+from graphtide.system.budget import ByteBudget
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
 MAX_PENDING_BYTES = 256 << 20

@@ -21,7 +21,7 @@ from graphtide.metadata.topology import (
     as_topology,
     watch_topology,
 )
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 UNUSED_MODELS_KEPT = 3  # since a rollout stores its model before any replica names it
 STORE_ABSENCE_S = 600.0  # after which a retired store is taken to be gone for good

@@ -22,8 +22,8 @@ from dataclasses import dataclass
 from typing import Literal, Self
 
 from graphtide.node.stalled_clients import Stalls
-from graphtide.protocol.connecting import family_of
-from graphtide.protocol.tls import as_server
+from graphtide.system.connecting import family_of
+from graphtide.system.tls import as_server
 
 MAX_CLIENTS = 4096  # or half of the descriptors that the process may have
 MAX_STRANGERS = 1024  # or a sixteenth of them, since each may take two and a worker has three ports

@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.forks import cached_property
+from graphtide.protocol.properties import cached_property
 
 HALF = np.uint64(32)
 

@@ -9,7 +9,6 @@ from typing import NamedTuple, Unpack
 import numpy as np
 import torch
 
-from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.in_process import embed
 from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.model.cost import cost_of
@@ -27,6 +26,7 @@ from graphtide.pyg.layout import batches_of, remember
 from graphtide.pyg.reference import Graph
 from graphtide.pyg.subject import require_equal
 from graphtide.pyg.translation import Options, Translation, translate
+from graphtide.system.cores import allowed_cores
 
 
 class Exported(NamedTuple):

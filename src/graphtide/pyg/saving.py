@@ -8,15 +8,15 @@ from typing import Unpack
 import msgspec
 import torch
 
-from graphtide.cluster.graph_files import TABLES, write_batch
-from graphtide.cluster.inventory import SAVED_LIST, list_files, new_list_id
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.local_paths import require_local
 from graphtide.protocol.schema import Schema, VertexType
 from graphtide.pyg import conventions
 from graphtide.pyg.exporter import only_invalid_input
 from graphtide.pyg.layout import Layout, batches_of, remembered
 from graphtide.pyg.translation import Options, translate
+from graphtide.system.local_paths import require_local
+from graphtide.tables.graph_files import TABLES, write_batch
+from graphtide.tables.inventory import SAVED_LIST, list_files, new_list_id
 
 _FILES = "saved-"
 

@@ -20,9 +20,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster import backup
-from graphtide.cluster.graph_files import find_pieces, fingerprint, write_batch
-from graphtide.cluster.inventory import list_files
 from graphtide.cluster.loading import builder, coordinator, loader, report, shuffle
 from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.cluster.loading.load import Load
@@ -50,6 +47,9 @@ from graphtide.protocol.tokens import Role, narrow, token_fingerprint
 from graphtide.protocol.updates import Batch, Updates, check
 from graphtide.snapshots.migration import FlatImage
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.tables import backups
+from graphtide.tables.graph_files import find_pieces, fingerprint, write_batch
+from graphtide.tables.inventory import list_files
 from tests.graph.images import flat, restored
 from tests.keys import PARTITIONER
 from tests.log.rig import LogCluster
@@ -425,11 +425,11 @@ def write_backup(
     """Its files have no marks, like those of `7adf3aaf`."""
     expected, model = write_graph(folder, seed=4), model or stand_in()
     files = list_files(folder, "", may_change=False).files
-    manifest = backup.BackupManifest(
+    manifest = backups.BackupManifest(
         position=1, model=model_name(model), feature_limit=9, files=files, **origin
     )
-    (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
-    (folder / backup.MODEL).write_bytes(model)
+    (folder / backups.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    (folder / backups.MODEL).write_bytes(model)
     return expected
 
 
@@ -456,13 +456,13 @@ def test_a_backup_is_restored_only_with_all_its_files_and_no_others(cluster, tmp
     for source, name, reason in [
         (folder / "edges/a.parquet", "edges/c.parquet", r"twice, as edges/a\.parquet and edges/c"),
         (other / "edges/a.parquet", "edges/c.parquet", r"edges/c\.parquet is damaged, or does not"),
-        (other / "model", backup.MODEL, "is not the backup's own model"),
+        (other / "model", backups.MODEL, "is not the backup's own model"),
     ]:
         shutil.copy(source, folder / name)
         with pytest.raises(InvalidInput, match=reason):
             restore()
         (folder / name).unlink()
-    (folder / backup.MODEL).write_bytes(stand_in())
+    (folder / backups.MODEL).write_bytes(stand_in())
     moved = {path: path.rename(tmp_path / path.parent.name) for path in folder.glob("*/b.parquet")}
     with pytest.raises(InvalidInput, match=r"lacks 2 of its files, such as edges/b\.parquet"):
         restore()
@@ -479,16 +479,16 @@ def test_a_backup_with_none_of_its_files_is_not_an_empty_graph(cluster, tmp_path
         path.unlink()
     with pytest.raises(InvalidInput, match="lacks 4 of its files"):
         cluster[-1].from_folder(folder, tmp_path)
-    (folder / backup.MANIFEST).unlink()
+    (folder / backups.MANIFEST).unlink()
     with pytest.raises(InvalidInput, match="has no rows"):
         cluster[-1].from_folder(folder, tmp_path)
 
 
 def test_a_backup_that_has_no_list_of_its_files_is_not_restored_without_one(cluster, tmp_path):
     write_backup(folder := tmp_path / "backup")
-    manifest = msgspec.json.decode((folder / backup.MANIFEST).read_bytes())
+    manifest = msgspec.json.decode((folder / backups.MANIFEST).read_bytes())
     del manifest["files"]  # as earlier releases wrote it
-    (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    (folder / backups.MANIFEST).write_bytes(msgspec.json.encode(manifest))
     (folder / "edges/b.parquet").unlink()
     with pytest.raises(InvalidInput, match="--unchecked"):
         cluster[-1].from_folder(folder, tmp_path)

@@ -6,7 +6,6 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from graphtide.cluster.loading import mirrors
 from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.vertex_cut import Ranks
@@ -14,6 +13,7 @@ from graphtide.graph.widths import Widths
 from graphtide.protocol.conventions import EDGES, ONCE, SELF_LOOPS, TWICE, UNDIRECTED
 from graphtide.protocol.schema import KINDS, EdgeType, KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Updates, check, concatenated
+from graphtide.tables import undirected
 from tests.keys import PARTITIONER
 
 PLAIN = Schema(2, attribute_width=2, conventions=((EDGES, UNDIRECTED),))
@@ -28,8 +28,8 @@ def batch_of(edges: list[Edge], schema: Schema = PLAIN) -> Batch:
 
 
 def mirrored(edges: list[Edge], schema: Schema = PLAIN) -> list[int]:
-    parts = (mirrors.balances_of(batch_of([each], schema), schema) for each in edges)
-    return mirrors.mirrored(mirrors.total(*parts))
+    parts = (undirected.balances_of(batch_of([each], schema), schema) for each in edges)
+    return undirected.mirrored(undirected.total(*parts))
 
 
 def records(batch: Batch, schema: Schema, relations: list[int]) -> Counter[tuple[int, ...]]:
@@ -39,8 +39,8 @@ def records(batch: Batch, schema: Schema, relations: list[int]) -> Counter[tuple
         _, edges, loops = (
             list(rows.read(0, table, (0, 1), Ranks(batch.src[:0]))) for table in Table
         )
-    kept = [mirrors.folded(each, relations, schema) for each in edges]
-    kept += mirrors.halved(loops, relations, schema)
+    kept = [undirected.folded(each, relations, schema) for each in edges]
+    kept += undirected.halved(loops, relations, schema)
     [routed] = route(concatenated(kept), 1, widths=Widths.of(schema))
     return Counter(map(tuple, routed.records.tolist()))
 
@@ -65,7 +65,7 @@ def test_every_edge_needs_its_exact_reverse(more: list[Edge], is_mirrored: bool)
 def test_and_at_the_same_time(time: str, relations: list[int]) -> None:
     schema = PLAIN._replace(attribute_width=0, keep=(KeepRule(1000),))
     batch = check(Updates(0, [1, 2], [2, 1], time=["2026-01-01", time]), schema)
-    assert mirrors.mirrored(mirrors.balances_of(batch, schema)) == relations
+    assert undirected.mirrored(undirected.balances_of(batch, schema)) == relations
 
 
 def test_messages_both_ways_do_not_make_a_pair_one_edge() -> None:
@@ -90,8 +90,8 @@ def test_a_list_with_most_pairs_both_ways_is_refused(
     forth = random.integers(vertices, size=(5000, 2))
     rows = random.permutation(np.concatenate([forth, forth[:reversed_rows, ::-1]]))
     parts = ([(src, dst, 0, [1.0, 2.0]) for src, dst in each] for each in np.array_split(rows, 7))
-    balances = mirrors.total(*(mirrors.balances_of(batch_of(each), PLAIN) for each in parts))
-    assert bool(mirrors.doubt_about(balances, PLAIN)) == is_refused
+    balances = undirected.total(*(undirected.balances_of(batch_of(each), PLAIN) for each in parts))
+    assert bool(undirected.doubt_about(balances, PLAIN)) == is_refused
 
 
 @pytest.mark.parametrize(("loops", "kept"), [(ONCE, 4), (TWICE, 2)])

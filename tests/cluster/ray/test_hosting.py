@@ -7,10 +7,10 @@ import pytest
 from graphtide.cluster import programs
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.locks import claimant
 from graphtide.cluster.ray.hosting import HostedNode, stop_unwanted
 from graphtide.cluster.settings import NodeRole, NodeSettings
 from graphtide.protocol.access import Access
+from graphtide.system.locks import claimant
 from tests.cluster.waiting import eventually
 
 WORKER = NodeSettings(role=NodeRole.WORKER, name="w", access=Access([], "token"))

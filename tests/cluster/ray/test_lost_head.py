@@ -5,8 +5,8 @@ import sys
 from pathlib import Path
 
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.locks import claimant
 from graphtide.protocol.tokens import new_token
+from graphtide.system.locks import claimant
 from tests.cluster.ray.test_cluster import HEAD, MACHINES, PATIENCE_S, running_ray
 from tests.cluster.waiting import eventually, processes_naming
 from tests.log.rig import free_ports

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from graphtide import InvalidInput, Op
-from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.model.checking import schema_of
 from graphtide.protocol.updates import check
+from graphtide.tables.graph_files import find_pieces, read_piece
 from graphtide_lab.checkers import sampling_oracle
 from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle

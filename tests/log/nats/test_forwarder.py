@@ -16,10 +16,10 @@ from graphtide.log.connection import USERS, address_of, connect, endpoint_of
 from graphtide.log.nats.link import Link
 from graphtide.log.registry import Registry
 from graphtide.node.listener import raise_descriptor_limit
-from graphtide.protocol.certificates import new_admin_token, with_authority
 from graphtide.protocol.errors import Unauthorized
-from graphtide.protocol.tls import client_context
 from graphtide.protocol.tokens import Role, narrow, password
+from graphtide.system.certificates import new_admin_token, with_authority
+from graphtide.system.tls import client_context
 from tests.log.rig import NODES, LogCluster
 from tests.protocol.test_addresses import newest_loopback
 

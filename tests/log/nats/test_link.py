@@ -5,7 +5,7 @@ import socket
 
 from graphtide.log import connection
 from graphtide.log.nats.link import HANDSHAKE_S, MAX_UNSENT_BYTES, Link
-from graphtide.protocol.certificates import new_admin_token
+from graphtide.system.certificates import new_admin_token
 from tests.client.fakes import on_loop
 
 

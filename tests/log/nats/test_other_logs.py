@@ -33,10 +33,10 @@ from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import AnotherCluster, Unauthorized
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.snapshots.copies import HOLDINGS_SUBJECT
+from graphtide.system.events import happens_within
 from graphtide_lab.faults import disks
 from tests.log import rig
 from tests.log.failures import run

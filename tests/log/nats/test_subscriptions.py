@@ -6,8 +6,8 @@ import json
 from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import SYSTEM_USER, USERS, Log
 from graphtide.log.inner_hosts import inner_host
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role, password
+from graphtide.system.events import happens_within
 from tests.log.rig import LogCluster
 
 SUBSCRIPTIONS = range(20_000)  # which take the server a while to end

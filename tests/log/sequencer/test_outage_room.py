@@ -6,10 +6,10 @@ import pytest
 from graphtide.log.messages import Progress
 from graphtide.log.sequencer.admission import REPORT_LIFE_S, Admission
 from graphtide.model.files import load_model, stand_in
-from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
 from graphtide.node.worker.status import refusing_at
 from graphtide.protocol.updates import Op, encode
+from graphtide.system.memory import Memory
 from tests.dataflow.test_reserve import batch
 from tests.node.worker.test_capacity import MIB, reserve_of
 

@@ -19,7 +19,6 @@ from numba.core.registry import cpu_target
 from numba.core.sigutils import normalize_signature
 from numba.core.typed_passes import NopythonTypeInference
 
-from graphtide.cluster.cores import allowed_cores
 from graphtide.dataflow.in_process import embed
 from graphtide.dataflow.warmup import _batch, compile_kernels
 from graphtide.kernels.caching import KernelCache
@@ -37,6 +36,7 @@ from graphtide.node.compiler.signatures import (
 from graphtide.node.worker.warmup import compile_all
 from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.updates import Op
+from graphtide.system.cores import allowed_cores
 from tests.programs import FAMILIES
 
 # One for each type of rows, and one that mixes two.

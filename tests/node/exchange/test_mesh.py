@@ -21,7 +21,7 @@ from graphtide.node.exchange.mesh import REACH_CHECK_S, Mesh, Traffic
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.reads import openssl
 from graphtide.protocol.arrays import Bytes
-from graphtide.protocol.certificates import new_admin_token
+from graphtide.system.certificates import new_admin_token
 
 HOST = "127.0.0.1"
 # Under another name for its host, a worker is not recognised as local.

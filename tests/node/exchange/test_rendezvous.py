@@ -10,8 +10,8 @@ import pytest
 
 from graphtide.node.exchange.rendezvous import Rendezvous, _local_name
 from graphtide.node.worker.stragglers.links import probe
-from graphtide.protocol import certificates, tls
-from graphtide.protocol.certificates import new_admin_token
+from graphtide.system import certificates, tls
+from graphtide.system.certificates import new_admin_token
 from tests.client.fakes import on_loop, until
 
 HOST, ELSEWHERE = "127.0.0.1", "localhost"  # under the second name, a worker has no Unix socket

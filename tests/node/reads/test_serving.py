@@ -12,10 +12,10 @@ import pytest
 from graphtide.node import listener
 from graphtide.node.worker.threads import cpu_s
 from graphtide.protocol import reads
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.reads import BUSY, BUSY_AFTER_S, MAX_IDS, REQUEST, Answer
-from graphtide.protocol.tls import client_context
+from graphtide.system.certificates import new_admin_token
+from graphtide.system.tls import client_context
 from tests.client.fakes import TOKEN, FakeWorker, RawClient, ids_of, on_loop, until
 from tests.keys import PARTITIONER
 

@@ -23,7 +23,7 @@ from graphtide.node.worker.view import ServedView
 from graphtide.protocol import reads
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.reads import MAX_IDS, REQUEST, STALE, UNPUBLISHED, Answer
-from graphtide.protocol.tls import client_context
+from graphtide.system.tls import client_context
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import churn
 from tests.client.fakes import TOKEN, RawClient, on_loop, until

@@ -18,12 +18,12 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import Streamed, queue_bytes, saving_bytes, take_image
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
-from graphtide.node.memory import Memory
 from graphtide.node.worker import capacity as capacity_module
 from graphtide.node.worker.assignments.ownership import StartOver
 from graphtide.node.worker.capacity import Capacity, keep_measuring
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check
+from graphtide.system.memory import Memory
 from graphtide_lab.runners.simulator.replica import Replica
 
 MIB = 1 << 20

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.worker import warm_pages
 from graphtide.node.worker.warm_pages import WarmPages
+from graphtide.system.memory import MemoryGauge, resident_bytes
 
 
 @pytest.mark.parametrize(("workers", "size_bytes"), [(16, 0), (17, 96 << 20)])

@@ -7,7 +7,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from graphtide import InvalidInput
-from graphtide.cluster.cores import LOG_CORES, allowed_cores, divide_cores
+from graphtide.cluster.cores import LOG_CORES, divide_cores
+from graphtide.system.cores import allowed_cores
 from graphtide_lab.workloads.scenario import Scenario
 
 FEWEST_LOAD_CORES = 2

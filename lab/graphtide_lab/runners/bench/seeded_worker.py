@@ -18,7 +18,7 @@ from graphtide.cluster.supervisor import SupervisorPlan
 from graphtide.dataflow.worker import Start
 from graphtide.node.worker import process
 from graphtide.node.worker.restore import fetch_start
-from graphtide.protocol.files import write_private
+from graphtide.system.files import write_private
 from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.marketplace import Marketplace
 

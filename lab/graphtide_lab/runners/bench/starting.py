@@ -11,13 +11,13 @@ from pathlib import Path
 from threading import Event
 from typing import NamedTuple
 
-from graphtide.cluster.bootstrap import Report
 from graphtide.cluster.config import load_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.settings import LOOPBACK
+from graphtide.system.progress import Report
 from graphtide_lab.faults.network import Network
 from graphtide_lab.runners.bench.discarding import DiscardingStore, as_recorded, discarding_store
 from graphtide_lab.runners.bench.rig import Rig, pinned

@@ -35,15 +35,15 @@ from graphtide.node.reads.threads import OwnedIds, ReadThreads
 from graphtide.node.relay.server import RelayServer
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.protocol import reads, updates
-from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.datagrams import SignedDatagrams
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.json_updates import Update, updates_from_objects
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.schema import MAX_TIME, Schema
 from graphtide.protocol.tokens import Role, narrow, password, role_granted
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob, StorageError
+from graphtide.tables.arrow import updates_from_table
+from graphtide.tables.json_updates import Update, updates_from_objects
 from graphtide_lab.runners.fuzz import samples
 from graphtide_lab.runners.fuzz.mutation import Target
 from graphtide_lab.runners.fuzz.samples import SCHEMA, TOKEN, TYPED

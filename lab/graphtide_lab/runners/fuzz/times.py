@@ -18,16 +18,16 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.node.reads.desk import QuestionDesk
 from graphtide.node.worker.answers import Answerer
 from graphtide.protocol import questions, updates
-from graphtide.protocol.arrow import updates_from_table
-from graphtide.protocol.column_choices import NO_CHOICES
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.formats import UnknownFormat
-from graphtide.protocol.json_updates import Update, updates_from_objects
 from graphtide.protocol.keep import Keep
 from graphtide.protocol.questions import Question, Topic
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Batch, Updates
 from graphtide.snapshots import codec
+from graphtide.tables.arrow import updates_from_table
+from graphtide.tables.column_choices import NO_CHOICES
+from graphtide.tables.json_updates import Update, updates_from_objects
 from graphtide_lab.runners.fuzz import samples
 from graphtide_lab.runners.fuzz.clients import is_a_batch
 from graphtide_lab.runners.fuzz.mutation import Target

@@ -16,8 +16,6 @@ from graphtide.client.read.frozen_clocks import FrozenClockDetector
 from graphtide.client.read.overload import BUSY_FOR_S, ConnectionBacklog
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address, host_and_port
-from graphtide.protocol.connecting import open_tcp
-from graphtide.protocol.forks import hide_from_children
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import (
     ANSWER,
@@ -32,7 +30,9 @@ from graphtide.protocol.reads import (
     read_checksum,
 )
 from graphtide.protocol.times import NO_TIME
-from graphtide.protocol.tls import client_context
+from graphtide.system.connecting import open_tcp
+from graphtide.system.forks import hide_from_children
+from graphtide.system.tls import client_context
 
 CHECK_INTERVAL_S = 0.01
 # Silence is counted in checks, not seconds, so that a pause of the client is not blamed on servers.

@@ -9,8 +9,8 @@ import numpy as np
 from graphtide.client.read.slices import Slices, slices_for
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.conventions import Conventions
-from graphtide.protocol.forks import cached_property
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.properties import cached_property
 from graphtide.protocol.schema import KeepRule
 
 MISSING = -1  # the position of a row that has not come

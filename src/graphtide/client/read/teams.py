@@ -22,7 +22,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from graphtide.protocol.access import Address
-from graphtide.protocol.forks import NO_FORK
+from graphtide.system.forks import NO_FORK
 
 LAST_RESORTS = 2
 # With more, a stretch has counterparts enough, and last resorts would link relays to all workers.

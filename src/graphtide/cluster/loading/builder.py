@@ -9,16 +9,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.cluster.loading import mirrors, shuffle
+from graphtide.cluster.loading import shuffle
 from graphtide.cluster.loading.checked_rows import Table
 from graphtide.cluster.loading.messages import Orders, Sources
 from graphtide.graph.changes import Changes
 from graphtide.graph.features import NoEncoder
-from graphtide.graph.loading import Chunk, Source, load
+from graphtide.graph.loading import Chunk, Source, load, without_expired
 from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import LANES
 from graphtide.kernels.threads import Pool
-from graphtide.protocol.updates import Batch, stamped, take
+from graphtide.protocol.updates import Batch
+from graphtide.tables import undirected
 
 _CHUNK_BYTES = 8 << 20
 _FETCHES_AT_ONCE = 12  # from different loaders, so that a few that are slow hold up no others
@@ -48,7 +49,7 @@ class Builder(NamedTuple):
 
         def halved_loops() -> list[Batch]:
             batches = [batch for chunk in loops for batch in chunk()]
-            return mirrors.halved(batches, self.sources.mirrored, schema)
+            return undirected.halved(batches, self.sources.mirrored, schema)
 
         readers = max(pool.cores, min(_FETCHES_AT_ONCE, self.orders.loaders))
         if self.orders.loaders > readers and workers > readers:
@@ -78,7 +79,7 @@ class Builder(NamedTuple):
                 request, self.sources.addresses[part], schema, self.stop_if_over
             )
         relations = self.sources.mirrored if request.table is Table.EDGES else []
-        batches = [mirrors.folded(batch, relations, schema) for batch in batches]
+        batches = [undirected.folded(batch, relations, schema) for batch in batches]
         if request.table is Table.VERTICES or not schema.has_times:
             return batches
         sifted = [without_expired(batch, graph) for batch in batches]
@@ -93,15 +94,3 @@ def _fetched_in_any_order(chunks: list[Chunk], chance: random.Random, readers: i
     with ThreadPoolExecutor(readers, "loading") as threads:
         fetched = dict(threads.map(lambda at: (at, list(chunks[at]())), order))
     return [partial(fetched.pop, at) for at in range(len(chunks))]
-
-
-def without_expired(edges: Batch, graph: Partition) -> tuple[Batch, int]:
-    """And how many it dropped. One that two partitions get counts at its source's."""
-    edges = stamped(edges, graph.clock)
-    lasts = edges.time + graph.lifetimes.take(edges.kind) > graph.clock
-    if lasts.all():
-        return edges, 0
-    src, dst = edges.src[~lasts], edges.dst[~lasts]
-    is_counted = graph.partitioner.owners(src, graph.workers) == graph.worker
-    count = np.count_nonzero(is_counted | graph.split_ranks.outranks(src, dst))
-    return take(edges, np.flatnonzero(lasts), graph.schema), int(count)

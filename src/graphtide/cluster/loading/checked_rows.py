@@ -14,13 +14,13 @@ from typing import IO
 
 import numpy as np
 
-from graphtide.cluster.loading.mirrors import are_halvable_loops
 from graphtide.cluster.loading.spill import joined
 from graphtide.graph.loading import Chunk
 from graphtide.graph.vertex_cut import Ranks
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, decode, pack, slices_at, take
+from graphtide.tables.undirected import are_halvable_loops
 
 
 class Table(IntEnum):

@@ -13,8 +13,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from graphtide.cluster.inventory import FileList, FoundFile, discrepancy
-from graphtide.cluster.loading import mirrors
 from graphtide.cluster.loading.messages import (
     LOAD_SUBJECT,
     SAMPLES_OF_A_GIANT,
@@ -35,6 +33,8 @@ from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, of_tables
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.tables import undirected
+from graphtide.tables.inventory import FileList, FoundFile, discrepancy
 
 _TICK_S = 0.05
 _FAREWELL_S = 5.0  # for which a failure waits for loaders that are busy, or still starting
@@ -138,15 +138,15 @@ class LoaderStates:
         is_leap = goes_on and wanted.start_clock - max(of_backups) >= least_leap_ms(wanted.schema)
         return max(of_backups) if is_leap else wanted.start_clock
 
-    def _balances(self) -> mirrors.Balances:
+    def _balances(self) -> undirected.Balances:
         """An older backup's files do not say that they are ours."""
         bulletins = self._bulletins.values()
         if any(each.is_backup for each in bulletins):
             return {}
-        return mirrors.total(*(each.balances for each in bulletins))
+        return undirected.total(*(each.balances for each in bulletins))
 
     def _mirrored(self) -> list[int]:
-        return mirrors.mirrored(self._balances())
+        return undirected.mirrored(self._balances())
 
     def _loaded(self) -> Loaded:
         bulletins, schema = self._bulletins.values(), self._orders.description.schema
@@ -155,7 +155,7 @@ class LoaderStates:
             vertex_rows=sum(each.rows for each in bulletins) - edge_rows,
             edge_rows=edge_rows,
             too_old=sum(each.too_old for each in bulletins) if schema.has_times else None,
-            mirrored=tuple(mirrors.relation_name(each, schema) for each in self._mirrored()),
+            mirrored=tuple(undirected.relation_name(each, schema) for each in self._mirrored()),
             other_data=tuple(sorted({name for each in bulletins for name in each.other_data})[:10]),
         )
 
@@ -174,7 +174,7 @@ class LoaderStates:
 
     def _refuse_mixed_lists(self) -> None:
         literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))
-        if reason := mirrors.objection_to(
+        if reason := undirected.objection_to(
             self._balances(), literal, self._orders.description.schema
         ):
             self.failure = self.failure or Failure(reason, is_invalid_input=True)

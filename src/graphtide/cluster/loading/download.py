@@ -11,22 +11,22 @@ from typing import TYPE_CHECKING, TypeVar
 
 from obstore.exceptions import PreconditionError
 
-from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import WRITERS
-from graphtide.cluster.graph_files import listing_of, share_of
-from graphtide.cluster.graph_folder import COLUMNS_FILE, TABLES, other_data, table_files
-from graphtide.cluster.inventory import SAVED_LIST
-from graphtide.cluster.listed_files import CHANGED
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.stores.bucket import insist_on, open_objects, talking_to_bucket
 from graphtide.snapshots.stores.patience import Lasting, Patience
+from graphtide.tables import backups
+from graphtide.tables.graph_files import listing_of, share_of
+from graphtide.tables.graph_folder import COLUMNS_FILE, TABLES, other_data, table_files
+from graphtide.tables.inventory import SAVED_LIST
+from graphtide.tables.listed_files import CHANGED
 
 if TYPE_CHECKING:
     from obstore import GetOptions, ObjectMeta
 
-_BESIDE = (SAVED_LIST, backup.MANIFEST, backup.MODEL, WRITERS)
+_BESIDE = (SAVED_LIST, backups.MANIFEST, backups.MODEL, WRITERS)
 _RANGE_BYTES = 16 << 20  # so that no request outlasts its timeout
 # Loaders that start together are throttled, and one that gives up ends the work of all.
 _LEAST_OUTAGE_S, _LONGEST_OUTAGE_S = 30.0, 600.0

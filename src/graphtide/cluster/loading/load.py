@@ -13,9 +13,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from graphtide.cluster.backup_writers import drop_earlier_writers
-from graphtide.cluster.cores import allowed_cores
-from graphtide.cluster.graph_files import find_pieces
-from graphtide.cluster.inventory import find_list
 from graphtide.cluster.loading.coordinator import LoaderStates, coordinate
 from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.messages import SILENCE_S, Orders
@@ -35,6 +32,9 @@ from graphtide.protocol.removals import RemovalOrder
 from graphtide.snapshots.content import Stored
 from graphtide.snapshots.saving import Snapshots, open_storage, sweep_dropped_layouts
 from graphtide.snapshots.stores.blobs import StorageError
+from graphtide.system.cores import allowed_cores
+from graphtide.tables.graph_files import find_pieces
+from graphtide.tables.inventory import find_list
 
 _MOST_LOCAL_LOADERS = 8  # each costs a second to start, and may take the memory of a partition
 

@@ -26,20 +26,7 @@ import xxhash
 
 from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import read_writers, restore_writers
-from graphtide.cluster.cores import allowed_cores
-from graphtide.cluster.graph_files import (
-    FilePiece,
-    conventions_of,
-    find_pieces,
-    fingerprints,
-    listing_of,
-    read_piece,
-    share_of,
-)
-from graphtide.cluster.graph_folder import children_on_disk, other_data
-from graphtide.cluster.inventory import take_inventory
-from graphtide.cluster.listed_files import CHANGED, ListedFiles
-from graphtide.cluster.loading import mirrors, shuffle
+from graphtide.cluster.loading import shuffle
 from graphtide.cluster.loading.builder import Builder
 from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.cluster.loading.chunks import Chunks
@@ -71,16 +58,30 @@ from graphtide.node.tuning import return_freed_memory
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.compatibility import require_same_tables
-from graphtide.protocol.connecting import family_of
 from graphtide.protocol.conventions import merged, of_tables, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
-from graphtide.protocol.files import draft_folder
-from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import MOST_AHEAD_MS, too_far_ahead
 from graphtide.protocol.updates import Batch, Op, encoded_size
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
+from graphtide.system.connecting import family_of
+from graphtide.system.cores import allowed_cores
+from graphtide.system.files import draft_folder
+from graphtide.tables import backups, undirected
+from graphtide.tables.graph_files import (
+    FilePiece,
+    conventions_of,
+    find_pieces,
+    fingerprints,
+    listing_of,
+    read_piece,
+    share_of,
+)
+from graphtide.tables.graph_folder import children_on_disk, other_data
+from graphtide.tables.inventory import take_inventory
+from graphtide.tables.listed_files import CHANGED, ListedFiles
+from graphtide.tables.parquet import MAX_GROWTH_BYTES, capped_growth
 
 _ANSWER_PATIENCE_S = 2.0
 _RETRY_PAUSE_S = 0.2
@@ -88,7 +89,7 @@ _LARGEST_READ_AGAIN = 96 << 20  # bytes of a piece, since a builder's threads ea
 _MOST_NAMES = 10  # of files that are reported as not loaded
 _ROUTING_FRACTION = 0.2  # of the progress bar
 _BUILDING_FRACTION = 0.55  # saving gets the rest
-_OWN_MODEL = f"It is a backup: give its {backup.MODEL} as --model"
+_OWN_MODEL = f"It is a backup: give its {backups.MODEL} as --model"
 
 
 class Part(NamedTuple):
@@ -161,7 +162,9 @@ def _can_be_read_again(piece: FilePiece, schema: Schema) -> bool:
     return (
         piece.path.suffix == ".parquet"
         and encoded_size(piece.rows, numbers, has_times=schema.has_times) <= _LARGEST_READ_AGAIN
-        and (piece.is_literal or not (is_edges and mirrors.counts_loops_twice(piece.type, schema)))
+        and (
+            piece.is_literal or not (is_edges and undirected.counts_loops_twice(piece.type, schema))
+        )
     )
 
 
@@ -323,18 +326,20 @@ class _Loader:
 
     def _heed_backup(self, folder: Path, orders: Orders) -> None:
         """Whoever runs `init` need not see the graph, and so cannot know that it is a backup."""
-        if not orders.is_model_chosen and backup.trained_model_in(folder):
+        if not orders.is_model_chosen and backups.trained_model_in(folder):
             raise InvalidInput(f"the graph would be served by the untrained stand-in. {_OWN_MODEL}")
-        self._bulletin.conventions = of_backup = backup.conventions_of(folder)
+        self._bulletin.conventions = of_backup = backups.conventions_of(folder)
         require_agreement(orders.description.schema.conventions, of_backup, _OWN_MODEL)
-        self._bulletin.is_backup = backup.is_backup(folder)
-        self._bulletin.backup_clock = backup.clock_in(folder, is_mode_chosen=orders.is_clock_chosen)
-        self._bulletin.is_backup_clock_real = backup.has_real_clock(folder)
+        self._bulletin.is_backup = backups.is_backup(folder)
+        self._bulletin.backup_clock = backups.clock_in(
+            folder, is_mode_chosen=orders.is_clock_chosen
+        )
+        self._bulletin.is_backup_clock_real = backups.has_real_clock(folder)
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
-            self._loaded_before = backup.loaded_before(folder)
+            self._loaded_before = backups.loaded_before(folder)
         self._bulletin.used_tokens = backup.used_tokens(folder, self._token, self._log.urls)
-        self._bulletin.first_tables = backup.first_tables(folder)
+        self._bulletin.first_tables = backups.first_tables(folder)
 
     def _require_own_rows(self, pieces: list[FilePiece], orders: Orders) -> None:
         """Another loader may have a backup's model for its files, so the coordinator judges."""
@@ -446,15 +451,17 @@ class _Loader:
         if piece.is_literal:
             bulletin.literal_relations = bulletin.literal_relations | {piece.type}
         else:
-            bulletin.balances = mirrors.total(bulletin.balances, mirrors.balances_of(batch, schema))
+            bulletin.balances = undirected.total(
+                bulletin.balances, undirected.balances_of(batch, schema)
+            )
 
     def _take_inventory(self, folder: Path, pieces: list[FilePiece]) -> None:
         """Unless it sees the whole graph, it cannot know that no other has a backup's list."""
         sees_all = self._part.is_shared and not isinstance(self._part.graph, Bucket)
         paths = [piece.path for piece in pieces if piece.first_row == 0]
-        self._bulletin.file_list = backup.files_listed_in(folder)
+        self._bulletin.file_list = backups.files_listed_in(folder)
         self._bulletin.files = take_inventory(
-            folder, paths, with_digests=backup.is_backup(folder) or not sees_all
+            folder, paths, with_digests=backups.is_backup(folder) or not sees_all
         )
 
     async def _build(self, orders: Orders, sources: Sources, own: shuffle.ShuffleSource) -> None:

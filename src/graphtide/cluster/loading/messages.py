@@ -6,8 +6,6 @@ repeated, so they say how things stand, and not what has happened.
 
 import msgspec
 
-from graphtide.cluster.inventory import FileList, FoundFile
-from graphtide.cluster.loading.mirrors import Balances
 from graphtide.metadata.description import Description
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.access import Address
@@ -15,6 +13,8 @@ from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.formats import LOG_FORMAT
 from graphtide.protocol.removals import RemovalOrder
+from graphtide.tables.inventory import FileList, FoundFile
+from graphtide.tables.undirected import Balances
 
 LOAD_SUBJECT = f"loading.v{LOG_FORMAT}"
 SILENCE_S = 90.0  # after which the other side is taken for dead

@@ -3,14 +3,15 @@
 import asyncio
 from pathlib import Path
 
-from graphtide.cluster.bootstrap import Patience, report_nothing
-from graphtide.cluster.graph_files import find_pieces, fingerprint
+from graphtide.cluster.waiting import Patience
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Loaded, wait_for_description
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.system.progress import report_nothing
+from graphtide.tables.graph_files import find_pieces, fingerprint
 
 _REMEDY = (
     "A graph is loaded only into a new cluster. Leave --graph out to start this one as it is, "

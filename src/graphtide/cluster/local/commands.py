@@ -18,8 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from graphtide.cluster import bootstrap
-from graphtide.cluster.bootstrap import Report, report_nothing
+from graphtide.cluster import bootstrap, waiting
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
 from graphtide.cluster.copy_identity import separate_from_original
 from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder
@@ -39,7 +38,6 @@ from graphtide.cluster.local.ports import (
     keep_ports,
     reserve_ports,
 )
-from graphtide.cluster.locks import exclusive, is_held, taking_turns
 from graphtide.cluster.ray import launch
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.replacement import Wish, replace_replicas
@@ -47,14 +45,16 @@ from graphtide.cluster.settings import GATEWAY, LOOPBACK
 from graphtide.cluster.status import ClusterStatus, NodeStatus, Roster, survey
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.topology import STAND_IN_MODEL, Replica
-from graphtide.protocol import tls
 from graphtide.protocol.access import ACCESS_FILE
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.files import write_private
 from graphtide.protocol.formats import FOLDER_FORMAT, NotUpgraded
 from graphtide.protocol.removals import RemovalOrder
-from graphtide.protocol.stamp import Stamp, is_copy, new_stamp, refuse_copy
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.system import tls
+from graphtide.system.files import write_private
+from graphtide.system.folder_identity import Stamp, is_copy, new_stamp, refuse_copy
+from graphtide.system.locks import exclusive, is_held, taking_turns
+from graphtide.system.progress import Report, report_nothing
 
 __all__ = [
     "Arrival",
@@ -132,7 +132,7 @@ def status(path: Path | str) -> ClusterStatus:
 def is_untrained(path: Path | str, timeout_s: float = 300) -> bool:
     """Whether a running cluster serves the stand-in model."""
     access = load_config(_own_folder(path).config_file).access
-    topology = bootstrap.ask_topology(access, bootstrap.Patience(timeout_s, report_nothing))
+    topology = bootstrap.ask_topology(access, waiting.Patience(timeout_s, report_nothing))
     return topology.serving[0].model == STAND_IN_MODEL
 
 
@@ -157,7 +157,7 @@ def replace(
     folder = _own_folder(path)
     access = load_config(folder.config_file).access
     nodes = LocalNodes(folder, timeout_s)
-    patience = bootstrap.Patience(timeout_s, report, nodes.require_up)
+    patience = waiting.Patience(timeout_s, report, nodes.require_up)
     return replace_replicas(access, wish, nodes, patience)
 
 
@@ -228,7 +228,7 @@ def _up(
     arrival: Arrival | None = None,
 ) -> None:
     _refuse_older_nodes(folder)
-    origin, patience = _read_origin(folder), bootstrap.Patience(timeout_s, report)
+    origin, patience = _read_origin(folder), waiting.Patience(timeout_s, report)
     if arrival and origin is None:
         raise ClusterError(f"--{arrival} needs a cluster's folder, and {folder.path} is none")
     if arrival is Arrival.COPY:
@@ -294,7 +294,7 @@ def _settle_in(
     origin: Origin,
     arrival: Arrival | None,
     options: Options,
-    patience: bootstrap.Patience,
+    patience: waiting.Patience,
 ) -> Origin:
     """Make the cluster this folder's own. The stamp comes last, so a failure leaves it refused."""
     if arrival is Arrival.COPY:
@@ -314,7 +314,7 @@ def _settle_in(
 
 
 def _separate(
-    folder: ClusterFolder, patience: bootstrap.Patience, removals: RemovalOrder | None
+    folder: ClusterFolder, patience: waiting.Patience, removals: RemovalOrder | None
 ) -> None:
     _stop_all(folder)  # what an attempt that was killed has left running
     leave_original_its_address(folder)
@@ -354,7 +354,7 @@ def _refuse_older_nodes(folder: ClusterFolder) -> None:
 def _withdraw_joining(
     folder: ClusterFolder,
     config: ClusterConfig,
-    patience: bootstrap.Patience,
+    patience: waiting.Patience,
     removals: RemovalOrder | None,
 ) -> ClusterConfig:
     """Before the workers start, since the new ones may not fit beside the old.
@@ -377,7 +377,7 @@ def _withdraw_joining(
 def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:
     """Leave only the serving replicas, and their nodes."""
     config = load_config(folder.config_file)
-    topology = bootstrap.ask_topology(config.access, bootstrap.Patience(timeout_s, report))
+    topology = bootstrap.ask_topology(config.access, waiting.Patience(timeout_s, report))
     replicas = {replica.number for replica in topology.replicas}
     replicas |= {node.assignment[0] for node in config.worker_nodes if node.assignment}
     if replicas != {replica.number for replica in topology.serving}:
@@ -445,7 +445,7 @@ def _start(
     origin: Origin,
     expected_model: bytes | None,
     chosen: Options,
-    patience: bootstrap.Patience,
+    patience: waiting.Patience,
 ) -> None:
     options = Options(unchecked=chosen.unchecked, removals=chosen.removals)
     options = options.over(_existing_options(folder, origin))
@@ -487,7 +487,7 @@ async def _listening(node: Node) -> None:
         try:
             _, connection = await asyncio.open_connection(node.placement.host, node.port)
         except ConnectionError:
-            await asyncio.sleep(bootstrap.CHECK_INTERVAL_S)
+            await asyncio.sleep(waiting.CHECK_INTERVAL_S)
         else:
             connection.close()
             return

@@ -13,7 +13,7 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.ports import PORTS, check_free, reserve_ports
 from graphtide.protocol.access import ACCESS_FILE
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.stamp import is_copy
+from graphtide.system.folder_identity import is_copy
 
 
 class Arrival(StrEnum):

@@ -15,10 +15,10 @@ from graphtide.cluster.config import ClusterConfig, Node, load_config, save_conf
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import processes
 from graphtide.cluster.local.ports import keep_ports, reserve_ports
-from graphtide.cluster.locks import taking_turns
 from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.topology import Design, Topology
 from graphtide.protocol.errors import ClusterError
+from graphtide.system.locks import taking_turns
 
 
 class LocalNodes:

@@ -11,12 +11,12 @@ from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.topology import MAX_MODEL_BYTES
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.removals import RemovalOrder
 from graphtide.protocol.schema import ClockMode
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system.certificates import new_admin_token
+from graphtide.system.tls import is_encrypted
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -14,9 +14,9 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from graphtide.cluster.locks import exclusive
 from graphtide.cluster.settings import PORTS_PER_NODE
 from graphtide.protocol.errors import ClusterError
+from graphtide.system.locks import exclusive
 
 # The first of each block. They start above the well-known ports of databases and web servers.
 PORTS = range(10_000, 16_384, PORTS_PER_NODE)

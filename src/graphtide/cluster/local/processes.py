@@ -14,9 +14,9 @@ from graphtide.cluster import programs
 from graphtide.cluster.config import ClusterConfig
 from graphtide.cluster.cores import cores_of, cpus_of
 from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder, RunFolder
-from graphtide.cluster.locks import claimant, is_held, shared
 from graphtide.node.compiler.child import SERVER_VARIABLES
 from graphtide.protocol.errors import ClusterError
+from graphtide.system.locks import claimant, is_held, shared
 
 POLL_S = 0.02
 LAUNCH_TIMEOUT_S = 60.0

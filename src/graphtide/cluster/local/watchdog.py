@@ -12,10 +12,10 @@ from contextlib import suppress
 from graphtide.cluster.config import load_config
 from graphtide.cluster.layout import WATCHDOG, ClusterFolder
 from graphtide.cluster.local.processes import is_running, launch
-from graphtide.cluster.locks import claim
 from graphtide.cluster.supervisor import StopRequest
 from graphtide.protocol.errors import ClusterError
-from graphtide.protocol.files import fingerprint
+from graphtide.system.files import fingerprint
+from graphtide.system.locks import claim
 
 logger = logging.getLogger(__name__)
 

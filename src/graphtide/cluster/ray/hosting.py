@@ -13,9 +13,9 @@ import msgspec
 from graphtide.cluster import programs
 from graphtide.cluster.layout import ClusterFolder, RunFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.locks import exclusive
 from graphtide.cluster.settings import NodeSettings
-from graphtide.protocol.files import write_private
+from graphtide.system.files import write_private
+from graphtide.system.locks import exclusive
 
 _DETACHED = "sh", "-c", '"$@" &', "sh"  # Ray kills the children of an actor that ends
 

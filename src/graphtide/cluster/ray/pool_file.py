@@ -4,7 +4,7 @@ import msgspec
 
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.ray.placement import WorkerPool
-from graphtide.protocol.files import write_private
+from graphtide.system.files import write_private
 
 
 def load_pool(folder: ClusterFolder) -> WorkerPool:

@@ -11,11 +11,7 @@ import pyarrow.compute as pc
 from graphtide.connectors.change_markers import marker_columns, refuse_marked
 from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
-from graphtide.protocol.arrow import updates_from_table
-from graphtide.protocol.arrow_ipc import read_stream
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list
 from graphtide.protocol.times import NO_TIME, time_in
 from graphtide.protocol.updates import (
     MAX_UPDATES,
@@ -26,6 +22,10 @@ from graphtide.protocol.updates import (
     most_padded_updates,
     most_updates,
 )
+from graphtide.tables.arrow import updates_from_table
+from graphtide.tables.arrow_ipc import read_stream
+from graphtide.tables.column_choices import ColumnChoices
+from graphtide.tables.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list
 
 T = TypeVar("T")
 

@@ -15,7 +15,7 @@ from graphtide.connectors.postgres.pgoutput import Change, Decoder, lsn_number, 
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
-from graphtide.protocol.polling import readable
+from graphtide.system.polling import readable
 
 DATA, KEEPALIVE = b"wk"
 DATA_HEADER_BYTES = 25

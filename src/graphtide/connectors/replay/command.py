@@ -14,7 +14,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphtide.cluster.bootstrap import Report
 from graphtide.connectors.files import settled_choices
 from graphtide.connectors.growing import Extent, extent_of, unended
 from graphtide.connectors.listing import Listing
@@ -25,10 +24,11 @@ from graphtide.connectors.replay.queries import OUTPUT_KEY, read_queries, widths
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.schema import Schema
+from graphtide.system.files import draft_folder, sync
+from graphtide.system.progress import Report
+from graphtide.tables.column_choices import ColumnChoices
 
 
 class Inputs(NamedTuple):

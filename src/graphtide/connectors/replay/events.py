@@ -11,18 +11,18 @@ from pathlib import Path
 
 import numpy as np
 
-from graphtide.cluster.loading import mirrors
 from graphtide.connectors.files import InputBuffer, choices_after, open_input
 from graphtide.connectors.growing import Extent
 from graphtide.connectors.listing import Listing
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.batches import Batches
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import MIN_TIME, NO_TIME, time_text
 from graphtide.protocol.updates import MAX_ID, Op, most_updates, take
+from graphtide.tables import undirected
+from graphtide.tables.column_choices import ColumnChoices
 
 _ROWS_AT_ONCE = 1 << 15
 
@@ -72,7 +72,7 @@ class _File:
 
     def __init__(self, path: Path, extent: Extent, schema: Schema, shared: _SharedChoices) -> None:
         self.held: Batches | None = None
-        self.balances: mirrors.Balances = {}  # once it has ended
+        self.balances: undirected.Balances = {}  # once it has ended
         self.horizon, self.is_ended = MIN_TIME, False
         self._unread = _runs(path, extent, schema, shared, min(_ROWS_AT_ONCE, most_updates(schema)))
         if path.is_file():
@@ -96,8 +96,8 @@ class _File:
 
 def _runs(
     path: Path, extent: Extent, schema: Schema, shared: _SharedChoices, size: int
-) -> Generator[Batches, None, mirrors.Balances]:
-    balances: mirrors.Balances = {}
+) -> Generator[Batches, None, undirected.Balances]:
+    balances: undirected.Balances = {}
     with open_input(path, shared.choices, extent.size_bytes) as source:
         last = MIN_TIME
         while (rows := min(source.fill(size), size)) or not source.is_ended:
@@ -113,7 +113,7 @@ def _runs(
                 yield Batches.singly(batch, 1, at, schema)
                 last = int(at[-1])
                 if schema.undirected_kinds and not source.is_literal:
-                    balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+                    balances = undirected.total(balances, undirected.balances_of(batch, schema))
             source.drop(rows)
         return {} if source.is_literal else balances
 

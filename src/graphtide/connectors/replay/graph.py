@@ -6,19 +6,17 @@ from pathlib import Path
 
 import numpy as np
 
-from graphtide.cluster import backup
-from graphtide.cluster.graph_files import FilePiece, read_piece
-from graphtide.cluster.inventory import discrepancy, take_inventory
-from graphtide.cluster.listed_files import ListedFiles
-from graphtide.cluster.loading import mirrors
-from graphtide.cluster.loading.builder import without_expired
 from graphtide.dataflow.worker import Start
-from graphtide.graph.loading import Chunk, Source, load
+from graphtide.graph.loading import Chunk, Source, load, without_expired
 from graphtide.graph.partition import Partition
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import MIN_TIME
 from graphtide.protocol.updates import Batch, take
+from graphtide.tables import backups, undirected
+from graphtide.tables.graph_files import FilePiece, read_piece
+from graphtide.tables.inventory import discrepancy, take_inventory
+from graphtide.tables.listed_files import ListedFiles
 
 
 def starting_graph(
@@ -26,37 +24,37 @@ def starting_graph(
 ) -> tuple[Start, int]:
     """With the time at which a manual clock would start. Raises `InvalidInput`."""
     files = ListedFiles(folder, schema)
-    pieces, is_backup = files.pieces, backup.is_backup(folder)
+    pieces, is_backup = files.pieces, backups.is_backup(folder)
     paths, listed = (
         [each.path for each in pieces if not each.first_row],
-        backup.files_listed_in(folder),
+        backups.files_listed_in(folder),
     )
     found = take_inventory(folder, paths, with_digests=is_backup)
     if reason := discrepancy([] if listed is None else [listed], found):
         raise InvalidInput(reason)
     edges = [each for each in pieces if each.table == "edges"]
-    balances: mirrors.Balances = {}
+    balances: undirected.Balances = {}
     latest, loops = first_clock(schema), list[Batch]()
     for piece in edges:
         for batch in read_piece(piece, schema):
             latest = int(batch.time.max(initial=latest))
             loops.append(
-                take(batch, np.flatnonzero(mirrors.are_halvable_loops(batch, schema)), schema)
+                take(batch, np.flatnonzero(undirected.are_halvable_loops(batch, schema)), schema)
             )
             if not (piece.is_literal or is_backup):
-                balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+                balances = undirected.total(balances, undirected.balances_of(batch, schema))
     literal = {piece.type for piece in edges if piece.is_literal}
-    if reason := mirrors.objection_to(balances, literal, schema):
+    if reason := undirected.objection_to(balances, literal, schema):
         raise InvalidInput(reason)
-    mirrored = mirrors.mirrored(balances)
+    mirrored = undirected.mirrored(balances)
 
-    of_backup = backup.clock_in(folder, is_mode_chosen=True) if schema.has_times else None
+    of_backup = backups.clock_in(folder, is_mode_chosen=True) if schema.has_times else None
     clock = latest if of_backup is None else of_backup
 
     def edges_of(piece: FilePiece) -> Iterator[Batch]:
         for batch in read_piece(piece, schema):
-            others = np.flatnonzero(~mirrors.are_halvable_loops(batch, schema))
-            yield mirrors.folded(take(batch, others, schema), mirrored, schema)
+            others = np.flatnonzero(~undirected.are_halvable_loops(batch, schema))
+            yield undirected.folded(take(batch, others, schema), mirrored, schema)
 
     def fill(graph: Partition, _: object) -> None:
         def lasting(chunk: Chunk) -> Iterator[Batch]:
@@ -66,7 +64,7 @@ def starting_graph(
             return (each for each in kept if len(each.op))
 
         chunks: list[Chunk] = [partial(edges_of, each) for each in edges]
-        chunks.append(partial(mirrors.halved, loops, mirrored, schema))
+        chunks.append(partial(undirected.halved, loops, mirrored, schema))
         vertices = [
             partial(read_piece, each, schema) for each in pieces if each.table == "vertices"
         ]

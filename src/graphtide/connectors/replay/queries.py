@@ -17,17 +17,17 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide.connectors.files import is_json
-from graphtide.protocol import arrow, text_tables
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.column_choices import NO_CHOICES, our_names
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import index_ranges, refuse_ranges
-from graphtide.protocol.parquet import MAGIC, open_parquet
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.times import NO_TIME, time_text
 from graphtide.protocol.type_names import embedding_width
 from graphtide.protocol.updates import Op, Updates, check
+from graphtide.tables import arrow, text_tables
+from graphtide.tables.column_choices import NO_CHOICES, our_names
+from graphtide.tables.frames import index_ranges, refuse_ranges
+from graphtide.tables.parquet import MAGIC, open_parquet
 
 EMBEDDING = "embedding"
 OUTPUT_KEY = b"graphtide.replay"  # in the footer, and not in the schema, which tools copy

@@ -18,9 +18,9 @@ from typing import NamedTuple, cast
 
 import msgspec
 
-from graphtide.protocol.connecting import open_tcp
 from graphtide.protocol.errors import Unauthorized
-from graphtide.protocol.forks import hide_from_children
+from graphtide.system.connecting import open_tcp
+from graphtide.system.forks import hide_from_children
 
 MAX_PAYLOAD_BYTES = 8 << 20  # of a message, as servers and proxies are told
 MAX_UNSENT_BYTES = 64 << 20

@@ -7,7 +7,7 @@ import msgspec
 
 from graphtide.node import tuning
 from graphtide.node.compiler.child import Request
-from graphtide.node.linux import PROC, die_with
+from graphtide.system.linux import PROC, die_with
 
 _KILLED_FIRST = "1000"  # the highest score that a process can have with the OOM killer
 

@@ -26,8 +26,8 @@ from graphtide.kernels.caching import cache_folder
 from graphtide.kernels.compiling import c_function, typed_kernel
 from graphtide.kernels.fingerprints import reached_from
 from graphtide.node.compiler.signatures import Signature, Signatures
-from graphtide.node.linux import die_with
-from graphtide.node.memory import MemoryGauge
+from graphtide.system.linux import die_with
+from graphtide.system.memory import MemoryGauge
 
 MOST_PROCESSES = 16  # with more, the longest chain of calls decides anyway
 PROCESS_BYTES = 512 << 20  # of free memory for each, which leaves some for whatever else starts

@@ -37,9 +37,9 @@ from graphtide.node.exchange.secure_socket import (
 from graphtide.node.listener import BACKLOG, Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.protocol.access import Address
-from graphtide.protocol.connecting import open_socket
 from graphtide.protocol.formats import PEER_FORMAT
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system.connecting import open_socket
+from graphtide.system.tls import is_encrypted
 
 logger = logging.getLogger(__name__)
 

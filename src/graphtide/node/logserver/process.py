@@ -9,10 +9,10 @@ import uvloop
 
 from graphtide.log.config import ServerConfig
 from graphtide.log.server import Forwarder, forwarders, serving
-from graphtide.node.linux import bound_to_this_process, place_of
 from graphtide.node.listener import Listener, descriptor_limit, raise_descriptor_limit
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
+from graphtide.system.linux import bound_to_this_process, place_of
 
 _STOP_S = 2.0  # to stop in order; a supervisor waits longer
 

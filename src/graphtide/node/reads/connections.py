@@ -17,7 +17,7 @@ from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
 from graphtide.protocol import reads
 from graphtide.protocol.questions import ASKS
 from graphtide.protocol.reads import GREETING, ID_BYTES, MAX_IDS, REQUEST, Answer
-from graphtide.protocol.tls import server_context
+from graphtide.system.tls import server_context
 
 BEAT_S = 0.2
 MAX_UNSERVED_BYTES = 2 * MAX_IDS * ID_BYTES

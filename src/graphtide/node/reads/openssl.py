@@ -1,6 +1,6 @@
 """A worker's ends of TLS as OpenSSL's own objects, which a kernel can use and Python's cannot.
 
-It has the settings of the contexts in `protocol.tls`, and calls only OpenSSL's public functions.
+It has the settings of the contexts in `system.tls`, and calls only OpenSSL's public functions.
 """
 
 import ctypes
@@ -16,7 +16,7 @@ import numpy as np
 
 from graphtide.kernels.compiling import inline
 from graphtide.node.reads import system_calls as libc
-from graphtide.protocol import tls
+from graphtide.system import tls
 
 WANT_READ, WANT_WRITE = int(ssl.SSL_ERROR_WANT_READ), int(ssl.SSL_ERROR_WANT_WRITE)
 

@@ -31,7 +31,7 @@ from graphtide.protocol import reads
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.questions import ASKS, Outcome, Question, Reply, Topic
 from graphtide.protocol.reads import GREETING, MAX_IDS, MAX_SILENCE_S
-from graphtide.protocol.tls import is_encrypted
+from graphtide.system.tls import is_encrypted
 
 TURN_INTERVAL_S = 0.003
 LONGEST_TURN_INTERVAL_S = 0.01

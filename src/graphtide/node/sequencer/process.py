@@ -69,19 +69,19 @@ from graphtide.metadata.description import end_with_cluster, upgrade_format, wai
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import Topology, read_topology, watch_topology
-from graphtide.node.linux import boot_id
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.sequencer.replacements import ReplacementWatch, abandon
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.removals import RemovalOrderUnknown
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.updates import times_in
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
+from graphtide.system.events import happens_within
+from graphtide.system.linux import boot_id
 
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind

@@ -20,7 +20,6 @@ from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import check_format, end_with_cluster
 from graphtide.metadata.stores import Store
-from graphtide.node.linux import boot_id
 from graphtide.node.listener import CONNECTIONS, Listener
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash, read_config
@@ -31,6 +30,7 @@ from graphtide.node.store.upkeep import Superseded, Upkeep, scrub
 from graphtide.protocol.access import host_and_port
 from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
+from graphtide.system.linux import boot_id
 
 _HOLD_INTERVAL_S = 0.5
 

@@ -30,11 +30,11 @@ from graphtide.log.messages import EdgePrice, Room
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.node import tuning
-from graphtide.node.memory import Memory, MemoryGauge, resident_heap_bytes
 from graphtide.node.worker.assignments.ownership import StartOver
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.status import MEMORY, describe_fullness, is_near, refusing_at
 from graphtide.node.worker.view import ServedView
+from graphtide.system.memory import Memory, MemoryGauge, resident_heap_bytes
 
 SHORTEST_INTERVAL_S, LONGEST_INTERVAL_S = 0.25, 1.0  # between measurements
 MEASURING_SHARE = 0.01  # of a core

@@ -43,10 +43,8 @@ from graphtide.model.files import as_accepted, load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
-from graphtide.node.linux import boot_id
 from graphtide.node.listener import CONNECTIONS
 from graphtide.node.logs import exit_at_once, log_as_json
-from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.source import ViewSource
 from graphtide.node.startup import crash, crash_on_failed_callbacks, read_config
@@ -83,6 +81,8 @@ from graphtide.protocol.errors import AnotherCluster
 from graphtide.snapshots.holds import Hold, holding_log, replica_reader
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import Storage, StorageError
+from graphtide.system.linux import boot_id
+from graphtide.system.memory import MemoryGauge, resident_bytes
 
 logger = logging.getLogger(__name__)
 

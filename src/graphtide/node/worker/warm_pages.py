@@ -14,7 +14,7 @@ import numpy as np
 from graphtide.dataflow.exchange.grid import MOST_DIRECT
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
-from graphtide.node.memory import MemoryGauge
+from graphtide.system.memory import MemoryGauge
 
 WAIT_S = 10.0  # a worker that is starting is a spare for less
 MOST_BYTES = 2 << 30  # a restore uses little more before the host takes freed pages back

@@ -27,11 +27,11 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple, Self
 
 from graphtide.log.health import HELD_ROOM, LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, held_bytes
-from graphtide.protocol.files import sync
 from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
 from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
 from graphtide.snapshots.stores.parts import Checker, count_parts, new_buffer, span_of
 from graphtide.snapshots.stores.wire import CHUNK_BYTES, Busy
+from graphtide.system.files import sync
 
 _PARTIAL = ".partial"
 _DELETED = ".deleted"  # while its room is freed, so that the log can count on getting that back

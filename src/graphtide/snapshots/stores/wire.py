@@ -22,9 +22,9 @@ import msgspec
 
 from graphtide.protocol.access import Address
 from graphtide.protocol.formats import PEER_FORMAT
-from graphtide.protocol.tls import as_client
 from graphtide.snapshots.stores.blobs import Blob, Natural, StorageError
 from graphtide.snapshots.stores.parts import PART_BYTES
+from graphtide.system.tls import as_client
 
 Verb = Literal["has", "room", "get", "put"]
 

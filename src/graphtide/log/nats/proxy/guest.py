@@ -22,8 +22,8 @@ from graphtide.log.nats.proxy.connection import Connection
 from graphtide.log.nats.proxy.parties import Lane, Party
 from graphtide.log.nats.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role
+from graphtide.system.events import happens_within
 
 MAX_SUBSCRIPTIONS = 32
 

@@ -16,9 +16,9 @@ from graphtide.log.nats.link import LONGEST_HANDSHAKE_S, Endpoint
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend
 from graphtide.log.nats.server.settings import has_tls_routes, route_password, server_identity
-from graphtide.protocol.certificates import with_authority
-from graphtide.protocol.tls import identity_contexts, is_encrypted
 from graphtide.protocol.tokens import password
+from graphtide.system.certificates import with_authority
+from graphtide.system.tls import identity_contexts, is_encrypted
 
 
 class Forwarder:

@@ -13,9 +13,9 @@ from graphtide.log.inner_hosts import dialled_host, inner_host
 from graphtide.log.nats.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
 from graphtide.log.nats.server.accounts import ACCOUNT, streams_account
 from graphtide.protocol.access import host_and_port
-from graphtide.protocol.certificates import host_identity
-from graphtide.protocol.tls import is_encrypted
 from graphtide.protocol.tokens import password
+from graphtide.system.certificates import host_identity
+from graphtide.system.tls import is_encrypted
 
 SYSTEM_ACCOUNT = "SYSTEM"
 VOTE_REQUESTS = "$NRG.V"  # followed by a Raft group

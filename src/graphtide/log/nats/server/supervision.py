@@ -71,9 +71,9 @@ from graphtide.log.nats.server.votes import VoteRelay
 from graphtide.log.nats.streams import STREAMS
 from graphtide.log.places import answering_place
 from graphtide.log.rpc import if_answered
-from graphtide.protocol import tls
 from graphtide.protocol.access import host_and_port
-from graphtide.protocol.certificates import timeless_authority
+from graphtide.system import tls
+from graphtide.system.certificates import timeless_authority
 
 TICK_S = 0.1
 

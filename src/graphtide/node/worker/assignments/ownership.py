@@ -18,7 +18,7 @@ from graphtide.metadata.membership import (
 )
 from graphtide.node.worker.config import Assignment
 from graphtide.protocol.access import Address
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 # When a link breaks, all workers notice at once. Each waits a little longer than the one before
 # it, so that as a rule only one of them writes, or none if the cause was a restart.

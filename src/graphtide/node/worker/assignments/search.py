@@ -51,7 +51,7 @@ from graphtide.node.worker.stragglers.messages import (
 )
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.protocol.access import is_loopback
-from graphtide.protocol.events import happens_within
+from graphtide.system.events import happens_within
 
 RECONSIDER_S = 4.0  # in which another spare that has reserved the assignment can take it
 

@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 from graphtide.node.exchange.rendezvous import loses_large_packets
 from graphtide.node.worker.stragglers.diagnosis import LinkTrouble, are_most
 from graphtide.protocol.access import Address
-from graphtide.protocol.connecting import open_socket
+from graphtide.system.connecting import open_socket
 
 SLOW_ROUND_TRIP_S = 0.15  # an acknowledgement may be held back for 0.04
 LOSSY_FRACTION = 0.02

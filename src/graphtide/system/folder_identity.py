@@ -16,7 +16,7 @@ from typing import Self
 import msgspec
 
 from graphtide.protocol.errors import CopiedFolder
-from graphtide.protocol.places import attachment_of, mounting_of
+from graphtide.system.places import attachment_of, mounting_of
 
 ORIGIN_FILE = "origin.json"
 STAMPED_FILE = "stamp"

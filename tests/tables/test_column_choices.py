@@ -18,14 +18,14 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.client.inputs import as_updates
-from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.queries import read_queries
 from graphtide.gateway.arrow_streams import encode
 from graphtide.gateway.data import _updates
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.schema import MIN_TIME, Schema
 from graphtide.protocol.updates import Batch, check
+from graphtide.tables.column_choices import ColumnChoices
+from graphtide.tables.graph_files import find_pieces, read_piece
 from tests.connectors.test_files import read
 from tests.protocol.schemas import RATES, TYPED
 

@@ -12,13 +12,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.protocol.column_choices import OF_A_RECORD, ColumnChoices, our_names
-from graphtide.protocol.column_refusals import refuse_types_of_edges
 from graphtide.protocol.columns import Ragged, as_coded, refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import NEEDS_KIND, NO_EDGE_TYPES
 from graphtide.protocol.updates import MAX_ID, Op, Updates, are_edges
+from graphtide.tables.column_choices import OF_A_RECORD, ColumnChoices, our_names
+from graphtide.tables.column_refusals import refuse_types_of_edges
 
 Decimal = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}$")]
 Int64 = Decimal | Annotated[int, msgspec.Meta(ge=0, le=MAX_ID)]

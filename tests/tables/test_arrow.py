@@ -11,9 +11,9 @@ import pytest
 
 from graphtide import InvalidInput, Updates
 from graphtide.client.inputs import as_updates
-from graphtide.protocol.json_updates import Update, updates_from_objects
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_ID, check, encode
+from graphtide.tables.json_updates import Update, updates_from_objects
 from tests.connectors.forms import as_lines, as_table
 from tests.protocol.schemas import FOLLOWS, RATES, TYPED
 

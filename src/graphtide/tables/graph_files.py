@@ -22,19 +22,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from graphtide.cluster.graph_copies import find_copy
-from graphtide.cluster.graph_folder import TABLES as TABLES
-from graphtide.cluster.graph_folder import (
-    children_on_disk,
-    column_choices,
-    refuse_managed,
-    table_files,
-)
-from graphtide.cluster.inventory import MARK_KEY, mark_of
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
-from graphtide.protocol.arrow import embedding_column, ops, updates_from_fields
-from graphtide.protocol.casts import not_integers, not_numbers
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import (
     Conventions,
@@ -42,9 +30,7 @@ from graphtide.protocol.conventions import (
     require_agreement,
 )
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.recorded_conventions import CONVENTIONS_KEY, recorded_in
 from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
-from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.type_names import type_folders
 from graphtide.protocol.updates import (
     MAX_ID,
@@ -55,6 +41,20 @@ from graphtide.protocol.updates import (
     feature_widths,
     type_tables,
 )
+from graphtide.tables.arrow import embedding_column, ops, updates_from_fields
+from graphtide.tables.casts import not_integers, not_numbers
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.tables.files import ParquetTable, TableFile, TextTable
+from graphtide.tables.graph_copies import find_copy
+from graphtide.tables.graph_folder import TABLES as TABLES
+from graphtide.tables.graph_folder import (
+    children_on_disk,
+    column_choices,
+    refuse_managed,
+    table_files,
+)
+from graphtide.tables.inventory import MARK_KEY, mark_of
+from graphtide.tables.recorded_conventions import CONVENTIONS_KEY, recorded_in
 
 _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "

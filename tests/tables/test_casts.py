@@ -8,11 +8,11 @@ import pyarrow as pa
 import pytest
 
 from graphtide.client.inputs import as_updates
-from graphtide.protocol.arrow import updates_from_table
-from graphtide.protocol.casts import as_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, check
+from graphtide.tables.arrow import updates_from_table
+from graphtide.tables.casts import as_rows
 
 SCHEMA = Schema(2)
 ROWS = [[1.0, 0.0], [0.0, 1.0]]

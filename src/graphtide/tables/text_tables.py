@@ -17,9 +17,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from graphtide.protocol.column_choices import ColumnChoices
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.text_layout import (
+from graphtide.tables.column_choices import ColumnChoices
+from graphtide.tables.text_layout import (
     FAILED_FORMULA,
     HEAD_BYTES,
     SPACES,

@@ -21,8 +21,8 @@ from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
-from graphtide.protocol.flatbuffers import FlatbufferTable, root
 from graphtide.protocol.schema import Schema
+from graphtide.tables.flatbuffers import FlatbufferTable, root
 
 ROWS, LONG = 20_000, "x" * 200_000
 UPDATES = MappingEntry(topic="t", format="arrow", ignore=["note"])

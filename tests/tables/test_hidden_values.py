@@ -6,10 +6,10 @@ import pyarrow as pa
 import pytest
 
 from graphtide import InvalidInput, Op, Updates
-from graphtide.protocol.column_choices import NO_CHOICES
-from graphtide.protocol.frames import as_table
 from graphtide.protocol.schema import NO_TIME, KeepRule, Schema
 from graphtide.protocol.updates import check, check_ids
+from graphtide.tables.column_choices import NO_CHOICES
+from graphtide.tables.frames import as_table
 
 SCHEMA = Schema(2)
 SECOND = np.ma.array([5, 0], mask=[False, True])

@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
-from graphtide.protocol.places import BOOT_ID, SYS, disk_count, unless_hidden
+from graphtide.system.places import BOOT_ID, SYS, disk_count, unless_hidden
 
 PROC = Path("/proc")
 

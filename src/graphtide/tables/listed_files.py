@@ -6,10 +6,10 @@ If it is replaced in between, the rows that were read are those of no version of
 
 from pathlib import Path
 
-from graphtide.cluster.graph_files import find_pieces
-from graphtide.cluster.graph_folder import children_on_disk, table_files
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.tables.graph_files import find_pieces
+from graphtide.tables.graph_folder import children_on_disk, table_files
 
 CHANGED = "the graph changed while it was being loaded"
 

@@ -9,9 +9,9 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
-from graphtide.protocol.column_refusals import THE_REST, Syntax, listed, refuse_unused
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import NO_KEEP, Schema
+from graphtide.tables.column_refusals import THE_REST, Syntax, listed, refuse_unused
 
 FIELDS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type", "time")
 ROW_NUMBER = "#"  # as the name of a column

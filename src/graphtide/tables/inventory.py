@@ -16,8 +16,8 @@ import msgspec
 import pyarrow.parquet as pq
 import xxhash
 
-from graphtide.cluster.graph_folder import TABLES
 from graphtide.protocol.errors import InvalidInput
+from graphtide.tables.graph_folder import TABLES
 
 BACKUP_LIST, SAVED_LIST = "backup.json", "saved.json"
 BACKUP_MODEL = "model.safetensors"

@@ -15,10 +15,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from graphtide.protocol.casts import is_time
-from graphtide.protocol.column_choices import is_unnamed_index
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.flatbuffers import FlatbufferTable, root
+from graphtide.tables.casts import is_time
+from graphtide.tables.column_choices import is_unnamed_index
+from graphtide.tables.flatbuffers import FlatbufferTable, root
 
 MAX_SCHEMA_BYTES = 4_000_000  # of names and other metadata, counted each time that they are used
 MAX_DECODED_BYTES = 128_000_000

@@ -11,12 +11,9 @@ import contextlib
 import ctypes
 import os
 import threading
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Generic, TypeVar
 
 Process = tuple[int, int]
-Value = TypeVar("Value")
 
 _CAN_FORK = hasattr(os, "register_at_fork")  # not on Windows, where sockets are not files
 
@@ -26,19 +23,6 @@ NO_FORK = threading.Lock()
 
 _sockets: dict[int, os.stat_result] = {}  # by descriptor, which may since have been reused
 _forks = 0  # between the first process and this one
-
-
-class cached_property(Generic[Value]):
-    """Python 3.11's own takes a lock that all instances share, which a child may inherit held."""
-
-    def __init__(self, compute: Callable[[Any], Value]) -> None:
-        self._compute, self.__doc__ = compute, compute.__doc__
-
-    def __get__(self, instance: object, owner: type | None = None) -> Value:
-        if instance is None:
-            return self  # type: ignore[return-value]
-        value = vars(instance)[self._compute.__name__] = self._compute(instance)
-        return value
 
 
 def this_process() -> Process:

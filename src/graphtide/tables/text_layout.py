@@ -14,9 +14,9 @@ from functools import partial
 from itertools import accumulate, islice, pairwise, takewhile
 from typing import NamedTuple
 
-from graphtide.protocol.column_choices import UNNAMED, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.time_texts import LIKE_A_DATE
+from graphtide.tables.column_choices import UNNAMED, ColumnChoices
 
 HEAD_BYTES = 1 << 20  # in which the header must be
 SPACES = " \t"  # as a separator, any run of those, with no quoting

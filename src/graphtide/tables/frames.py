@@ -12,11 +12,11 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from graphtide.protocol.casts import is_time
-from graphtide.protocol.column_choices import ColumnChoices, is_unnamed_index
-from graphtide.protocol.column_refusals import how_to_ignore
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.times import NO_TIME, as_times, time_in, time_text
+from graphtide.tables.casts import is_time
+from graphtide.tables.column_choices import ColumnChoices, is_unnamed_index
+from graphtide.tables.column_refusals import how_to_ignore
 
 _UNCONVERTIBLE = (pa.ArrowException, OverflowError, ValueError, TypeError)
 

@@ -3,12 +3,12 @@
 import subprocess
 import sys
 
-from graphtide.protocol import files
-from graphtide.protocol.files import draft_folder
+from graphtide.system import files
+from graphtide.system.files import draft_folder
 
 DIE_WHILE_WRITING = """
 import os, sys, pathlib
-from graphtide.protocol.files import draft_folder
+from graphtide.system.files import draft_folder
 with draft_folder(pathlib.Path(sys.argv[1])) as draft:
     (draft / "half").touch()
     os._exit(0)

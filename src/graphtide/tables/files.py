@@ -13,24 +13,24 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphtide.protocol import text_tables
-from graphtide.protocol.casts import as_numbers, plain
-from graphtide.protocol.column_choices import (
+from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.tables import text_tables
+from graphtide.tables.casts import as_numbers, plain
+from graphtide.tables.column_choices import (
     ROW_NUMBER,
     UNNAMED,
     ColumnChoices,
     ColumnUse,
     our_names,
 )
-from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.frames import (
+from graphtide.tables.frames import (
     hidden_indexes,
     index_ranges,
     refuse_index_of_times,
     refuse_ranges,
     require_same_as_indexes,
 )
-from graphtide.protocol.parquet import open_parquet, read_rows
+from graphtide.tables.parquet import open_parquet, read_rows
 
 _TEXT_ROW_BYTES = 16  # a guess, for sharing out files whose rows have not been counted
 _DECIMAL_COMMAS = r"^\s*([-+]?\d+\s+)*[-+]?\d+,\d+(\s+[-+]?\d+(,\d+)?)*\s*$"

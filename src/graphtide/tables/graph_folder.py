@@ -14,11 +14,11 @@ from pathlib import Path
 
 import msgspec
 
-from graphtide.protocol import text_tables
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import no_such_folder, type_folders
+from graphtide.tables import text_tables
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
 
 TABLES = ("vertices", "edges")
 COLUMNS_FILE = "columns.toml"

@@ -10,8 +10,8 @@ import pyarrow.parquet as pq
 import xxhash
 
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.parquet import open_parquet, read_rows
-from graphtide.protocol.text_tables import open_bytes
+from graphtide.tables.parquet import open_parquet, read_rows
+from graphtide.tables.text_tables import open_bytes
 
 _BLOCK_BYTES = 1 << 16
 _FIRST_ROWS = 10  # which Arrow prints in full

@@ -16,12 +16,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.gateway import arrow_streams
-from graphtide.protocol.arrow import updates_from_table
-from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.schema import MAX_TIME, MIN_TIME, NO_TIME
 from graphtide.protocol.updates import check
+from graphtide.tables.arrow import updates_from_table
+from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.tables.graph_files import find_pieces, read_piece
 from tests.connectors.test_files import read
 from tests.protocol.test_times import NOON, TIMED, times_of
 

@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 from cryptography import x509
 
-from graphtide.protocol import certificates, tls
-from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.system import certificates, tls
+from graphtide.system.certificates import new_admin_token
 
 ADMIN = new_admin_token(is_encrypted=True)
 READ = narrow(ADMIN, Role.READ)

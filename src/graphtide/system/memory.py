@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
-from graphtide.node.linux import PROC, Cgroup, cgroup_of, own_cgroups
+from graphtide.system.linux import PROC, Cgroup, cgroup_of, own_cgroups
 
 RECOUNT_S = 10.0
 

@@ -14,21 +14,21 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s
-from graphtide.protocol.casts import LISTS, TEXT, as_integers, as_rows, plain
-from graphtide.protocol.column_choices import NO_CHOICES, OF_A_RECORD, ColumnChoices, our_names
-from graphtide.protocol.column_refusals import (
-    Syntax,
-    how_to_ignore,
-    refuse_types_of_edges,
-)
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.frames import as_table, refuse_index_of_times
-from graphtide.protocol.recorded_conventions import require_served_tables
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR
 from graphtide.protocol.updates import Op, Updates, are_edges
+from graphtide.tables.casts import LISTS, TEXT, as_integers, as_rows, plain
+from graphtide.tables.column_choices import NO_CHOICES, OF_A_RECORD, ColumnChoices, our_names
+from graphtide.tables.column_refusals import (
+    Syntax,
+    how_to_ignore,
+    refuse_types_of_edges,
+)
+from graphtide.tables.frames import as_table, refuse_index_of_times
+from graphtide.tables.recorded_conventions import require_served_tables
 
 _OP_NAMES = [op.name.lower() for op in Op]
 

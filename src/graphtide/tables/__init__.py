@@ -1,0 +1,1 @@
+"""Files and frames in, updates out: Parquet, text and Arrow, and the folders of graphs."""
