@@ -36,7 +36,7 @@ A time [is now](expiry-by-blocks.md) two more words of payload, only in graphs t
 
 Blocks come in steps of 16 bytes up to 256, and then of an eighth at most. The first sketch had one free list for each size. That is fine under steady churn, but not when a graph is streamed in from nothing:
 all lists pass through each size together, and leave its blocks behind. On paper, lists that grow together to 200 arcs would leave 3.7 times their size. So blocks lie in pages of 16 KiB, each of one size, and an empty page goes to any size.
-`tests/graph/test_lists.py` grows lists together to 24, 200 and 2,000 arcs, and holds them to 6 bytes an arc.
+`tests/graph/adjacency/test_lists.py` grows lists together to 24, 200 and 2,000 arcs, and holds them to 6 bytes an arc.
 
 ## Hubs
 
@@ -55,7 +55,7 @@ These are seconds for 1M vertices with 20M arcs, on 5 cores of a busy machine, i
 
 ## Views
 
-`graph/cells.py` has the one way to read a list: its blocks, and their cells as entries. `graph/views.py` has tuples of arrays for hubs, neighbours, ids and what is published. `graph/footprint.py` prices the containers for the reserve.
+`graph/adjacency/cells.py` has the one way to read a list: its blocks, and their cells as entries. `graph/views.py` has tuples of arrays for hubs, neighbours, ids and what is published. `graph/footprint.py` prices the containers for the reserve.
 `tests/test_layers.py` fails if anything above `graph/` imports a container or names its field. `Partition` still has those fields in public, because tests plant faults in them.
 
 ## Numbers

@@ -31,7 +31,7 @@ A deadline may be too early, and new memory is zero, which is due. So loading, r
 Leaves of a hub split and merge inside the kernel that changes lists, which a model without `keep` also runs. So that kernel knows nothing of deadlines.
 Afterwards another compares each changed hub's directory and count of leaves with those that it last saw, and makes due the leaves that may have gained arcs.
 
-Arcs expire at the end of a window's changes, in slices of 32,768 for each core. `tests/graph/test_expiry.py` lets a million edges expire at once, and holds that to 6.3 MiB of temporary arrays.
+Arcs expire at the end of a window's changes, in slices of 32,768 for each core. `tests/graph/retention/test_expiry.py` lets a million edges expire at once, and holds that to 6.3 MiB of temporary arrays.
 
 ## Exact within a window
 

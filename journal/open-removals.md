@@ -14,7 +14,7 @@ They must also take effect strictly in order, among additions and exact removals
 | End the slice at each such removal | The steady workload has 44% of them. Not built |
 | **Resolve them first** | Chosen. The kernel that changes lists, and all that follows it, sees only exact arcs |
 
-`graph/matching.py` puts the edges that are sought in a hash table, and finds the slice's other records of those edges. It reads the shorter of each edge's two lists, each list once.
+`graph/resolve_removals.py` puts the edges that are sought in a hash table, and finds the slice's other records of those edges. It reads the shorter of each edge's two lists, each list once.
 It sorts the stored copies and the records by edge, attributes and time, and replays the records on counts. Counts of runs of 64 and 4,096 places let it skip what is gone, so removing the oldest of 100,000 copies 99,998 times is not quadratic.
 Additions are never cancelled, even if the same slice removes them, since a vertex that is introduced to a peer must count as touched.
 

@@ -37,7 +37,7 @@ and takes a third off the newcomer on a grid. The seconds came from elsewhere.
 
 | change | effect |
 |---|---|
-| Lists are restored at their final size, in two passes (`graph/restoring.py`) | 2.4 s of user CPU became 1.2 to 1.9, on a busy Xeon |
+| Lists are restored at their final size, in two passes (`graph/snapshot/restoring.py`) | 2.4 s of user CPU became 1.2 to 1.9, on a busy Xeon |
 | A snapshot after 1.5M records, or 4.5M if the lag is high, instead of 96 MB of log | about 25 s of log to replay at 250,000 updates/s, not 60 |
 | Fresh memory is touched before the replay, and the last replay step is topped up | the first view is younger when it is published |
 | Numba is kept from importing SciPy | about 0.2 s, where it is installed |

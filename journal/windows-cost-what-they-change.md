@@ -21,7 +21,7 @@ are often cached. That is about 18M lines, or 1.2 GB. The arithmetic is small be
 | | |
 |---|---|
 | `kernels/queues.py` | A sender sorts up to 16,384 items by owner in its cache, and writes them as one run. An owner reads its part of each run. |
-| `graph/walks.py` | Short lists are claimed by the list, and hashed ones by the block, in a second pass that is skipped when there are none. |
+| `graph/adjacency/walks.py` | Short lists are claimed by the list, and hashed ones by the block, in a second pass that is skipped when there are none. |
 | `operators/deltas.py` | One walk queues the deltas. At 2^18 for each core the owners apply them, and the walk goes on. There are up to 256 owners, which threads claim. |
 | `operators/hub_marks.py` | A stamp for each hub only removes repeats. The lists of due and lost hubs are made as deltas arrive. |
 | `operators/hub_outputs.py` | Two rows and a version for each hub. Publishing raises a number. |

@@ -14,9 +14,10 @@ import pytest
 from numpy.lib import _arraysetops_impl as set_operations
 
 from graphtide.dataflow.worker import Tuning
-from graphtide.graph import buckets, cells
-from graphtide.graph.arcs import Arcs
-from graphtide.graph.entries import TAG_BITS, Arc
+from graphtide.graph import buckets
+from graphtide.graph.adjacency import cells
+from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.entries import TAG_BITS, Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.kernels.compiling import uncompiled

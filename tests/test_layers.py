@@ -96,7 +96,7 @@ def test_the_core_has_no_sockets_or_clocks(layer: str) -> None:
 
 @pytest.mark.parametrize("layer", LAYERS[: LAYERS.index("graph")])
 def test_only_the_graph_knows_how_it_is_stored(layer: str) -> None:
-    """Others go through `graphtide.graph.views`, and the functions of `graphtide.graph.cells`."""
+    """Others go through `graphtide.graph.views`, and the functions of `graphtide.graph.adjacency.cells`."""
     imported = [
         where
         for where, parts in imports(layer)

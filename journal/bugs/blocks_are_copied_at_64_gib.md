@@ -10,6 +10,6 @@ With 1,024 attributes a page has 16 MiB, and 32 cores begin about 10 GiB of them
 
 **Fix.** The blocks reserve twice the machine's memory, and twice the pages that can be spare or only begun.
 
-**Test.** `test_blocks_are_never_copied_however_much_of_the_machine_they_fill`, in `tests/graph/test_lists.py`.
+**Test.** `test_blocks_are_never_copied_however_much_of_the_machine_they_fill`, in `tests/graph/adjacency/test_lists.py`.
 
 **Cost.** None in memory. Other columns keep their 64 GiB, which is a billion rows of 16 floats, or 134M of 128.

@@ -8,7 +8,7 @@
 
 **Fix.** The rule is that an addition is priced, and all else works in slices of a fixed size, besides one copy of the longest list, which is reserved.
 
-If too many cells match, `graph/matching.py` replays the records on one slice of them at a time. A copy that no single removal takes among some copies is not taken among more. So only those that are taken are kept for the next slice, and those that are cleared go at once.
+If too many cells match, `graph/resolve_removals.py` replays the records on one slice of them at a time. A copy that no single removal takes among some copies is not taken among more. So only those that are taken are kept for the next slice, and those that are cleared go at once.
 
 | work | what bounds it |
 |---|---|
@@ -20,7 +20,7 @@ If too many cells match, `graph/matching.py` replays the records on one slice of
 | the old lists that readers keep | the reserve, or giving up the view between slices, which clearing now does too |
 | all these changes during a save | The queue took any amount for 2 s. Now the window waits while it holds over 32 MiB for each core, and gives the save up after 2 s |
 
-**Test.** In `tests/graph/test_expiry.py`: `test_an_open_removal_takes_no_memory_for_each_copy_that_it_matches`, and the comparison with the oracle, which also runs with slices of nine cells. `tests/node/worker/test_outflow.py` has the queue.
+**Test.** In `tests/graph/retention/test_expiry.py`: `test_an_open_removal_takes_no_memory_for_each_copy_that_it_matches`, and the comparison with the oracle, which also runs with slices of nine cells. `tests/node/worker/test_outflow.py` has the queue.
 
 **Cost.** Where over 32,768 cells for each core match, the lists are read twice. Storage that stalls during a flood of changes can hold up a window for 2 s.
 

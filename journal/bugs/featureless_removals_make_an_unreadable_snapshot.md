@@ -12,7 +12,7 @@
 - Whatever makes a piece reads it back with the loader's decoder: names, changes, gathered edges and the summary, in a save, a rollout or a migration.
 - A save adds up the checksums of all that its pieces hold, changes included. It compares that with the graph's running checksums as it goes, and just before the summary. Without a summary nothing is committed, and the snapshot before stays. The worker then restarts from that one.
 
-**Test.** `tests/graph/test_snapshots.py` has both ops, and bytes that 0.4.0 wrote. `test_saved_states.py` saves and loads random schemas and histories, and fails on the old code. `test_checksums.py` flips bits in pieces of changes, and hides a change from a save.
+**Test.** `tests/graph/snapshot/test_snapshots.py` has both ops, and bytes that 0.4.0 wrote. `test_saved_states.py` saves and loads random schemas and histories, and fails on the old code. `test_checksums.py` flips bits in pieces of changes, and hides a change from a save.
 
 **Cost.** Only while a save runs: changed edges are decoded twice, and old features are read once more. On a busy machine, applying an update during a save took 280 and 390 ns in two runs, against 340 and 240 before.
 

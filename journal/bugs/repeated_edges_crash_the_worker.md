@@ -8,7 +8,7 @@
 
 **Fix.** A join that would leave a crowded leaf merges its copies. So no leaf has many more cells than a short list, unless they are distinct, and the hash spreads those. A batch that is already in a log now applies.
 
-**Test.** `test_leaves_that_were_crowded_with_copies_take_more_once_they_are_joined` in `tests/graph/test_lists.py`.
+**Test.** `test_leaves_that_were_crowded_with_copies_take_more_once_they_are_joined` in `tests/graph/adjacency/test_lists.py`.
 
 **Cost.** One merge for each such join. Not timed.
 

@@ -9,4 +9,4 @@ If the epoch ended between the two, the shortlist missed the updates that came n
 
 **Fix.** A shortlist follows every change from when it is made.
 
-**Test.** `test_a_part_that_was_offered_before_its_first_choice_follows_later_changes`, in `tests/graph/test_latest.py`. The failing schedule then passed, and so did 197 new trials with up to 30 crashes each.
+**Test.** `test_a_part_that_was_offered_before_its_first_choice_follows_later_changes`, in `tests/graph/retention/test_latest.py`. The failing schedule then passed, and so did 197 new trials with up to 30 crashes each.

@@ -6,4 +6,4 @@
 
 **Cause.** Such a removal searches the shorter of the two lists, and so needs them to agree. After the first record's slice, they did not.
 
-**Fix.** `slice_bounds` keeps the two together, and only one is resolved, for both. `tests/graph/test_expiry.py` runs with slices of about 70 records.
+**Fix.** `slice_bounds` keeps the two together, and only one is resolved, for both. `tests/graph/retention/test_expiry.py` runs with slices of about 70 records.

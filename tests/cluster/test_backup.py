@@ -13,7 +13,7 @@ from graphtide.cluster.backup import back_up
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import Streamed
+from graphtide.graph.snapshot.writing import Streamed
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.named_writers import current_state
 from graphtide.log.registry import Registry

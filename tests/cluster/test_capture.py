@@ -10,9 +10,9 @@ import pytest
 
 from graphtide.cluster import capture
 from graphtide.cluster.loading.spill import Spill
-from graphtide.graph.contents import Edges
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.contents import Edges
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.schema import KeepRule, Schema

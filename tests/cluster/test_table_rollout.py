@@ -21,9 +21,9 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.cluster.table_rollout import NewTables, TableRows
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph.contents import Features, contents_of
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.contents import Features, contents_of
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Founding, read_description

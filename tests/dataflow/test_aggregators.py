@@ -11,7 +11,7 @@ from graphtide import InvalidInput
 from graphtide.dataflow.operators import aggregators
 from graphtide.dataflow.operators.aggregators import TotalsTable, runners_up
 from graphtide.dataflow.operators.aggregators.messages import RUN, Inbox, Message
-from graphtide.graph.entries import COPY_BITS
+from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.kernels.lanes import LANES, aligned_zeros
 from graphtide.model.aggregation import LIMB, AggregationPlan, fit_together
 from graphtide.model.program import Aggregate, Attend, Features, Program, Relation, Select, Source

@@ -14,7 +14,7 @@ from graphtide_lab.runners.simulator.replica import ImageInSteps
 from tests.dataflow.test_state import ALWAYS_DELTAS, audit, marketplace, write
 from tests.dataflow.test_vertex_cuts import IDS, split
 from tests.graph.images import restored
-from tests.graph.test_snapshots import held
+from tests.graph.snapshot.test_snapshots import held
 
 
 def upheavals(replica):

@@ -10,7 +10,7 @@ import pytest
 from graphtide import Keep, Op, Updates
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.worker import hub_order_for
-from graphtide.graph.latest import Latest
+from graphtide.graph.retention.latest import Latest
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.updates import check

@@ -27,15 +27,15 @@ from graphtide.dataflow.serving import reader
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph import unsplit
-from graphtide.graph.arcs import NO_ARCS
+from graphtide.graph.adjacency.arcs import NO_ARCS
+from graphtide.graph.adjacency.cells import count_segments
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
+from graphtide.graph.adjacency.lists import Lists
 from graphtide.graph.buckets import HEADER
-from graphtide.graph.cells import count_segments
 from graphtide.graph.changes import Changes
-from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.features import PlainFeatures
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import Index
-from graphtide.graph.lists import Lists
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.kernels.compiling import uncompiled
@@ -330,7 +330,7 @@ def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, se
     right = getattr(owner, method)
     monkeypatch.setattr(owner, method, lambda *given, **named: bug(right, *given, **named))
     # A snapshot's own check could end the trial before the simulator has judged anything.
-    monkeypatch.setattr("graphtide.graph.snapshots._require_intact", bool)
+    monkeypatch.setattr("graphtide.graph.snapshot.writing._require_intact", bool)
     with pytest.raises(Violation):
         for seed in SEEDS:
             Trial(seed, setup).run()

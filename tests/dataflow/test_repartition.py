@@ -13,7 +13,7 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.repartition import Patchwork, Repartition
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.protocol.partition import UNKEYED, Partitioner, overlapping
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check

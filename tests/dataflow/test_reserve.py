@@ -12,8 +12,9 @@ from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.recovery import introduce_to_newcomers
 from graphtide.dataflow.reserve import reserve_for
 from graphtide.dataflow.worker import Tuning, Worker, hub_order_for
-from graphtide.graph import features, footprint, lists
-from graphtide.graph.arcs import NO_ARCS
+from graphtide.graph import features, footprint
+from graphtide.graph.adjacency import lists
+from graphtide.graph.adjacency.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.model.files import load_model, save_program, stand_in

@@ -12,8 +12,8 @@ from graphtide.dataflow.exchange import large_batches
 from graphtide.dataflow.exchange.checksums import ChecksumMismatch
 from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.worker import Budget
-from graphtide.graph.expiry import Expiry
 from graphtide.graph.records import CLOCK, TIME
+from graphtide.graph.retention.expiry import Expiry
 from graphtide.protocol.schema import KeepRule
 from graphtide_lab.runners.simulator.times import WITHIN_MS
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation, run_trial

@@ -8,7 +8,7 @@ import pytest
 from graphtide.dataflow import reserve
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Budget
-from graphtide.graph import lists
+from graphtide.graph.adjacency import lists
 from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.reads import UNPUBLISHED
 from graphtide.protocol.updates import Op, Updates, check

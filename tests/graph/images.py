@@ -4,10 +4,10 @@ import struct
 
 import numpy as np
 
-from graphtide.graph.entries import COPY_BITS
-from graphtide.graph.image import Image
+from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.graph.partition import Partition
-from graphtide.graph.restoring import restore
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.snapshots.migration import FlatImage
 
 

@@ -1,8 +1,8 @@
-"""Lists, read in plain Python by the layout that `graphtide.graph.cells` documents."""
+"""Lists, read in plain Python by the layout that `graphtide.graph.adjacency.cells` documents."""
 
 import numpy as np
 
-from graphtide.graph.cells import Adjacency
+from graphtide.graph.adjacency.cells import Adjacency
 
 
 def blocks_of(lists: Adjacency, head: int) -> list[int]:

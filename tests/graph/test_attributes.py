@@ -7,11 +7,11 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import features
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
-from graphtide.graph.restoring import restore
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.widths import Widths
 from graphtide.kernels.lanes import LANES
 from graphtide.model.program import Program

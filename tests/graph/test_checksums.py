@@ -6,19 +6,20 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph import pieces, snapshots
 from graphtide.graph.buckets import HEADER
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import Kind
 from graphtide.graph.records import LOOP_SHIFT, with_attributes
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot import pieces, writing
+from graphtide.graph.snapshot.pieces import Kind
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.views import OWNED
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
 from graphtide.snapshots.migration import upgrade
 from tests.graph import layout
 from tests.graph.images import flat, restored
+from tests.graph.snapshot.test_snapshots import save_during
 from tests.graph.test_attributes import (
     TIMED,
     batches_for,
@@ -28,7 +29,6 @@ from tests.graph.test_attributes import (
     through_a_snapshot,
     write,
 )
-from tests.graph.test_snapshots import save_during
 
 
 def churned(schema):
@@ -100,7 +100,7 @@ def test_a_fault_is_found_in_any_run_though_it_is_overwritten_during_the_save():
         graph = Partition(4)
         graph.apply(*routed)
         graph.features.array[number, 3] = 2
-        save = snapshots.Save(graph, bool, 1 << 12)
+        save = writing.Save(graph, bool, 1 << 12)
         graph.apply(*routed)
         with pytest.raises(Spoiled):
             any(map(save.advance, count()))
@@ -186,7 +186,7 @@ def test_a_save_that_has_missed_a_change_gives_no_image(monkeypatch, schema, tol
     graph, ids = partition(schema), np.arange(2 * NUMBERS_IN_A_RUN)
     attributes = np.ones((len(ids), schema.attribute_width))
     write(graph, schema, Op.ADD_EDGE, ids, ids, 0, attributes=attributes)
-    save = snapshots.Save(graph, bool, 1 << 12)
+    save = writing.Save(graph, bool, 1 << 12)
     while save._listed_to <= NUMBERS_IN_A_RUN:  # so the first run has passed its check
         save.advance(0)
     monkeypatch.setattr(save, told, lambda _: None)

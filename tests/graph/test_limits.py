@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from graphtide.graph import building
+from graphtide.graph.adjacency import building
 from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.protocol.schema import Schema

@@ -6,7 +6,7 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.protocol.updates import Op, Updates, check, count_additions, pack
 from tests.graph.images import flat, restored
 from tests.graph.test_attributes import TIMED, contents, partition

@@ -23,8 +23,8 @@ from graphtide.cluster.ray.placement import WorkerPool
 from graphtide.connectors import ingest
 from graphtide.connectors.postgres.memo import SlotMemo
 from graphtide.connectors.streams import OffsetBookmark
-from graphtide.graph import entries
-from graphtide.graph.pieces import Summary
+from graphtide.graph.adjacency import entries
+from graphtide.graph.snapshot.pieces import Summary
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log import cuts, graph_outline, health, messages, registry
@@ -288,7 +288,7 @@ def _snapshots() -> Format:
     stored = {
         "sample": [content[:6] + content[8:]],  # all but the format's number
         "typed-sample": [of_typed[8:]],
-        # Other pieces take kernels to make. `tests/graph/test_snapshots.py` has a sample.
+        # Other pieces take kernels to make. `tests/graph/snapshot/test_snapshots.py` has a sample.
         "summary": [b"GTsnap\6\0" + summary.piece()[8:]],  # numbered as when it was first recorded
         "timed-summary": [bytes(timed.piece()[8:])],
         "entry": [f"{entries.TAG_BITS} bits of tag, {entries.COPY_BITS} of copies"],

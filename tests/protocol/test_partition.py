@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import names_piece
-from graphtide.graph.restoring import restore
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.pieces import names_piece
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.protocol.partition import HALF, UNKEYED, Partitioner
 
 KEYS = [Partitioner.seeded(seed) for seed in range(200)]

@@ -17,7 +17,7 @@ from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.chosen_rows import ChosenRows
 from graphtide.cluster.table_rollout import TableRows
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph.contents import Features
+from graphtide.graph.snapshot.contents import Features
 from graphtide.graph.widths import Widths
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph

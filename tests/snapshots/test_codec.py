@@ -4,15 +4,15 @@ import pytest
 
 from graphtide.graph.changes import Changes
 from graphtide.graph.checksums import Spoiled
-from graphtide.graph.image import InMemory
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.snapshot import InMemory
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.snapshots.codec import SNAPSHOT_FORMAT, decode
 from tests.graph.images import encode_flat, flat, restored
+from tests.graph.snapshot.test_snapshots import held, random_graph
 from tests.graph.test_attributes import TIMED, contents, each_schema
 from tests.graph.test_checksums import churned
-from tests.graph.test_snapshots import held, random_graph
 
 
 def opened(content, listed=None):

@@ -13,8 +13,8 @@ import numpy as np
 from graphtide import Op
 from graphtide.dataflow.exchange.packing import deal, pack
 from graphtide.dataflow.worker import Worker
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.columns import distinct
-from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import OP_SHIFT
 from graphtide.graph.rows import Versions

@@ -28,8 +28,8 @@ from graphtide.dataflow.reserve import reserve_for
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.changes import Changes
-from graphtide.graph.image import Image
-from graphtide.graph.restoring import restore
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.kernels.threads import Pool
 from graphtide.log.feed import log_readers
 from graphtide.model.files import load_model, stand_in

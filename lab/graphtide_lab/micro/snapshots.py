@@ -18,12 +18,12 @@ from pathlib import Path
 import numpy as np
 
 from graphtide.dataflow.exchange.routing import Routed, route
-from graphtide.graph.contents import contents_of
-from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import Kind
-from graphtide.graph.restoring import restore
-from graphtide.graph.snapshots import Save, snapshot_bytes
+from graphtide.graph.snapshot.contents import contents_of
+from graphtide.graph.snapshot.pieces import Kind
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.writing import Save, snapshot_bytes
 from graphtide.kernels.threads import Pool
 from graphtide.node import tuning
 from graphtide.protocol.schema import Schema

@@ -17,9 +17,9 @@ import numpy as np
 
 from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
-from graphtide.graph.contents import Edges, Features
-from graphtide.graph.image import in_groups
-from graphtide.graph.times import times_in
+from graphtide.graph.retention.times import times_in
+from graphtide.graph.snapshot.contents import Edges, Features
+from graphtide.graph.snapshot.snapshot import in_groups
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log

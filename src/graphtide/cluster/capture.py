@@ -17,11 +17,11 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from graphtide.cluster.loading.spill import Spill
-from graphtide.graph.contents import Edges, Features, contents_of, pieces_of
-from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import kind_in
-from graphtide.graph.times import times_in
+from graphtide.graph.retention.times import times_in
+from graphtide.graph.snapshot.contents import Edges, Features, contents_of, pieces_of
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import uncompiled

@@ -35,11 +35,11 @@ from graphtide.cluster.table_files import require_own_rows, tables_by_type, trai
 from graphtide.cluster.unstored_categories import UnstoredCategories
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
-from graphtide.graph.contents import Edges, Features, pieces_of
-from graphtide.graph.image import has_all_for
 from graphtide.graph.index import Index
-from graphtide.graph.pieces import Summary
 from graphtide.graph.records import featured_ids
+from graphtide.graph.snapshot.contents import Edges, Features, pieces_of
+from graphtide.graph.snapshot.pieces import Summary
+from graphtide.graph.snapshot.snapshot import has_all_for
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log

@@ -14,11 +14,11 @@ import numpy as np
 
 from graphtide.dataflow.exchange.routing import Routed, split_at
 from graphtide.graph.changes import Changes
-from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
-from graphtide.graph.patches import sparing
 from graphtide.graph.records import VERTEX, featured_ids, ops_of, positions_of
-from graphtide.graph.restoring import Patch, restore_patches
+from graphtide.graph.snapshot.patches import sparing
+from graphtide.graph.snapshot.restoring import Patch, restore_patches
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op

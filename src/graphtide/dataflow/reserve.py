@@ -24,7 +24,7 @@ from graphtide.dataflow.exchange.rounds import HELD_BYTES
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.columns import unreserved_bytes
 from graphtide.graph.footprint import Doublings, Footprint, HubPrices
-from graphtide.graph.snapshots import saving_bytes
+from graphtide.graph.snapshot.writing import saving_bytes
 from graphtide.protocol.arrays import Int64s
 
 _FREED_BYTES = 8  # for each vertex that gives up the place of its features

@@ -16,10 +16,10 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import Garbled
 from graphtide.graph.columns import distinct, places_in
-from graphtide.graph.latest import Latest
 from graphtide.graph.partition import Partition
-from graphtide.graph.recency import count_latest
 from graphtide.graph.records import TAG_MASK, attributes_of, with_attributes
+from graphtide.graph.retention.latest import Latest
+from graphtide.graph.retention.recency import count_latest
 from graphtide.graph.vertex_cut import are_among
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.protocol.arrays import Int64s

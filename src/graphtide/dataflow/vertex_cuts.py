@@ -17,9 +17,9 @@ from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.tables import Broadcast, Table, scatter
 from graphtide.dataflow.ports import Garbled
+from graphtide.graph.adjacency.entries import MAX_COPIES
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
-from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, VERTEX, attributes_of, ops_of
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered

@@ -14,17 +14,17 @@ from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_rem
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
-from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
-from graphtide.graph.edge_pieces import sum_of_edges
 from graphtide.graph.loading import Source, load
-from graphtide.graph.matching import compile_sifting
-from graphtide.graph.packing import Chunk
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import Kind, edges_piece, words_of
-from graphtide.graph.restoring import restore
-from graphtide.graph.snapshots import Save
-from graphtide.graph.times import FOR_EVER
+from graphtide.graph.resolve_removals import compile_sifting
+from graphtide.graph.retention.times import FOR_EVER
+from graphtide.graph.snapshot.edge_pieces import sum_of_edges
+from graphtide.graph.snapshot.packing import Chunk
+from graphtide.graph.snapshot.pieces import Kind, edges_piece, words_of
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.writing import Save
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in

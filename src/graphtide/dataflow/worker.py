@@ -41,11 +41,11 @@ from graphtide.dataflow.split_latest import SplitLatest
 from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
 from graphtide.graph.changes import Changes
-from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
-from graphtide.graph.restoring import restore
 from graphtide.graph.rows import Rows
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.graph.widths import Widths
 from graphtide.kernels.threads import Pool

@@ -12,7 +12,7 @@ The layer chooses who is cached: see `graphtide.dataflow.operators.cache`.
 
 import numpy as np
 
-from graphtide.graph.arcs import Arcs, Filter
+from graphtide.graph.adjacency.arcs import Arcs, Filter
 from graphtide.graph.changes import Changes
 from graphtide.graph.index import FREE, Index
 from graphtide.graph.number_sets import NumberSet

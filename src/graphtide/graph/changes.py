@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.columns import distinct
 from graphtide.protocol.arrays import Int64s
 

@@ -11,11 +11,11 @@ on changing. Each thread adds to its own row of sums, modulo 2^64.
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     Adjacency,
     identity_bits,
 )
-from graphtide.graph.entries import Arc
+from graphtide.graph.adjacency.entries import Arc
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.graph.adjacency.pages import MOST_DENSE_PAGE_BYTES
 from graphtide.graph.hubs import LINKS_ORDER
-from graphtide.graph.pages import MOST_DENSE_PAGE_BYTES
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Float64s, Int64s
 

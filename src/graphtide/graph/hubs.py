@@ -12,15 +12,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from graphtide.graph.arcs import NO_ARCS, Arcs, Filter
-from graphtide.graph.cells import entry_at, length_of
+from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs, Filter
+from graphtide.graph.adjacency.cells import entry_at, length_of
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
+from graphtide.graph.adjacency.lists import Lists
+from graphtide.graph.adjacency.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.graph.columns import Column, places_in
-from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
-from graphtide.graph.lists import Lists
 from graphtide.graph.number_sets import Members, NumberSet, include, is_member, prefetch_member
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.views import HUB, OWNED, SPLIT
-from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Pool, Work, claims

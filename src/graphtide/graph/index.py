@@ -14,6 +14,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphtide.graph import buckets
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.buckets import (
     AHEAD,
     CELLS,
@@ -32,7 +33,6 @@ from graphtide.graph.buckets import (
     number_in,
 )
 from graphtide.graph.columns import Column, give_back, room_for
-from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import LANES, prefetch
 from graphtide.kernels.threads import Pool, Work, claims

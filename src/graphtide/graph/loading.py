@@ -12,13 +12,13 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from graphtide.graph.arcs import NO_ATTRIBUTES, Arcs
-from graphtide.graph.building import ListBuilder
+from graphtide.graph.adjacency.arcs import NO_ATTRIBUTES, Arcs
+from graphtide.graph.adjacency.building import ListBuilder
+from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.columns import Column, distinct
-from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
-from graphtide.graph.times import put_times
+from graphtide.graph.retention.times import put_times
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Bytes, Int64s
 from graphtide.protocol.updates import Batch, concatenated, slices_of, stamped, take

@@ -10,7 +10,7 @@ vertices.
 
 Features and arcs are a pure function of the clock and of the records, however those were grouped.
 
-With `latest`, only some of a list's arcs count: see `graphtide.graph.latest`.
+With `latest`, only some of a list's arcs count: see `graphtide.graph.retention.latest`.
 
 `lists`, `hubs`, `index` and `raw_features` are for this package. Others use the `views`.
 """
@@ -23,19 +23,15 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.arcs import NO_ARCS, Arcs, Filter, removals_of
-from graphtide.graph.cells import Adjacency, length_of
+from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs, Filter, removals_of
+from graphtide.graph.adjacency.cells import Adjacency, length_of
+from graphtide.graph.adjacency.lists import ARCS_IN_A_SLICE, Lists
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, distinct, places_in
-from graphtide.graph.counted_hubs import CountedHubs
-from graphtide.graph.expiry import Expiry
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
-from graphtide.graph.latest import Latest
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
-from graphtide.graph.lists import ARCS_IN_A_SLICE, Lists
-from graphtide.graph.matching import resolve
 from graphtide.graph.number_sets import Members, NumberSet
 from graphtide.graph.placing import (
     RECORDS_AT_ONCE,
@@ -52,8 +48,12 @@ from graphtide.graph.records import (
     ops_of,
     slice_bounds,
 )
+from graphtide.graph.resolve_removals import resolve
+from graphtide.graph.retention.counted_hubs import CountedHubs
+from graphtide.graph.retention.expiry import Expiry
+from graphtide.graph.retention.latest import Latest
+from graphtide.graph.retention.times import FOR_EVER, lifetimes_of
 from graphtide.graph.rows import Rows
-from graphtide.graph.times import FOR_EVER, lifetimes_of
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
 from graphtide.graph.views import (
     OWNED,
@@ -87,7 +87,7 @@ _SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more tha
 
 
 class Recorder(Protocol):
-    """Is told of each change once it has been made. See `graphtide.graph.snapshots`."""
+    """Is told of each change once it has been made. See `graphtide.graph.snapshot.writing`."""
 
     def arcs_changed(self, arcs: Arcs) -> None: ...
 

@@ -2,11 +2,10 @@
 
 import numpy as np
 
-from graphtide.graph.arcs import EITHER_SIDE, Arcs
+from graphtide.graph.adjacency.arcs import EITHER_SIDE, Arcs
+from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.buckets import IdTable, look_up
 from graphtide.graph.changes import WORKER_BITS
-from graphtide.graph.entries import TAG_BITS
-from graphtide.graph.matching import EVERY, EXACT, OLDEST, Placed
 from graphtide.graph.records import (
     CLOCK,
     DETAIL,
@@ -22,7 +21,8 @@ from graphtide.graph.records import (
     kind_in,
     takes_either_side,
 )
-from graphtide.graph.times import lifetimes_of, put_time
+from graphtide.graph.resolve_removals import EVERY, EXACT, OLDEST, Placed
+from graphtide.graph.retention.times import lifetimes_of, put_time
 from graphtide.graph.views import (
     OWNED,
     Vertices,

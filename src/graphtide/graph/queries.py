@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from graphtide.graph.cells import Adjacency, entry_at, length_of
-from graphtide.graph.directories import has_arc
-from graphtide.graph.entries import MAX_COPIES, Arc
+from graphtide.graph.adjacency.cells import Adjacency, entry_at, length_of
+from graphtide.graph.adjacency.directories import has_arc
+from graphtide.graph.adjacency.entries import MAX_COPIES, Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import HUB
 from graphtide.kernels.compiling import inline, kernel

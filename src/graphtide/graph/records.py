@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.entries import TAG_BITS
+from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.index import Index
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import inline

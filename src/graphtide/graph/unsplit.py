@@ -8,9 +8,9 @@ from functools import partial
 
 import numpy as np
 
-from graphtide.graph.arcs import Arcs
+from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.changes import Changes
-from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, attributes_of, with_attributes
 from graphtide.graph.vertex_cut import LONGEST_LIST, Outdated, Ranks, SplitList, are_among

@@ -1,8 +1,8 @@
 """A partition as operators see it. They use these, and none of the containers behind them.
 
 A *view* is a tuple of arrays, so a kernel pays nothing for taking one. It is for reading, and holds
-until the partition next changes. Lists have a view of their own, `graphtide.graph.cells.Adjacency`,
-and so have rows, `graphtide.graph.rows.Versions`.
+until the partition next changes. Lists have a view of their own,
+`graphtide.graph.adjacency.cells.Adjacency`, and so have rows, `graphtide.graph.rows.Versions`.
 """
 
 from typing import NamedTuple
@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.buckets import IdTable
-from graphtide.graph.cells import Adjacency
 from graphtide.graph.number_sets import Members
 from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 

@@ -2,7 +2,7 @@
 
 The arcs into a vertex fall into *groups*, and the latest k of each group count. A plain graph has
 one group. A typed one has a group for each type of edge, and another for that type's reverse if the
-model has one. `graphtide.graph.recency` has the order within a group.
+model has one. `graphtide.graph.retention.recency` has the order within a group.
 """
 
 from typing import NamedTuple

@@ -1,10 +1,10 @@
-"""Opening a snapshot of any format. `graphtide.graph.pieces` has today's."""
+"""Opening a snapshot of any format. `graphtide.graph.snapshot.pieces` has today's."""
 
 import struct
 from collections.abc import Callable
 
-from graphtide.graph.image import Content, Image
-from graphtide.graph.pieces import MAGIC, OLDEST_FORMAT_OF_PIECES, SNAPSHOT_FORMAT
+from graphtide.graph.snapshot.pieces import MAGIC, OLDEST_FORMAT_OF_PIECES, SNAPSHOT_FORMAT
+from graphtide.graph.snapshot.snapshot import Content, Image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.protocol.formats import UnknownFormat, require_format
 from graphtide.snapshots.migration import decode_flat, upgrade

@@ -12,7 +12,7 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.image import Image
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.parts import CHECK_BYTES, CONTENT_BYTES, PART_BYTES, count_parts
 from graphtide.snapshots.stores.patience import in_thread

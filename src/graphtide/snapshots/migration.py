@@ -9,11 +9,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.graph.arcs import NO_ATTRIBUTES, Arcs
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
-from graphtide.graph.image import Image
+from graphtide.graph.adjacency.arcs import NO_ATTRIBUTES, Arcs
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
 from graphtide.graph.index import FREE
-from graphtide.graph.pieces import (
+from graphtide.graph.records import TAG_MASK
+from graphtide.graph.snapshot.pieces import (
     Kind,
     Summary,
     edges_piece,
@@ -21,7 +21,7 @@ from graphtide.graph.pieces import (
     names_piece,
     require_sound,
 )
-from graphtide.graph.records import TAG_MASK
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.graph.vertex_cut import Outdated, Ranks, SplitList, are_among
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -44,7 +44,7 @@ class FlatImage(NamedTuple):
     features: Float32s  # of each in turn, as in `graphtide.graph.widths`
     lengths: Int64s  # [vertices], how many of `entries` belong to each
     neighbour_ids: Int64s  # [neighbours], which `entries` refer to by index
-    entries: Int64s  # [sum of lengths], packed as in `graphtide.graph.entries`
+    entries: Int64s  # [sum of lengths], packed as in `graphtide.graph.adjacency.entries`
     split_ids: Int64s = np.zeros(0, np.int64)  # the split list as it was known, packed
     attributes: Float32s = NO_ATTRIBUTES  # [entries, width]
     type_widths: tuple[int, ...] = ()  # of features

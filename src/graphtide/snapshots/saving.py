@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from graphtide.graph.image import Content, Image, InMemory
+from graphtide.graph.snapshot.snapshot import Content, Image, InMemory
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import is_own_log

@@ -27,13 +27,13 @@ from graphtide.cluster.loading.messages import Failure
 from graphtide.cluster.loading.pool import processes
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import loading as graph_loading
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
-from graphtide.graph.image import Image
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import Kind, edges_in, kind_of, words_of
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.restoring import restore
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshot.pieces import Kind, edges_in, kind_of, words_of
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.writing import take_image
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Founding, Loaded, read_description
 from graphtide.metadata.split_list import extend_split_list, read_split_list

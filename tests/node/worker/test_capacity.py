@@ -12,10 +12,11 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.reserve import Reserve
 from graphtide.dataflow.worker import Tuning
-from graphtide.graph import cells, partition
+from graphtide.graph import partition
+from graphtide.graph.adjacency import cells
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import Streamed, queue_bytes, saving_bytes, take_image
+from graphtide.graph.snapshot.writing import Streamed, queue_bytes, saving_bytes, take_image
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.node.worker import capacity as capacity_module

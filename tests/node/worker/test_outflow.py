@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from graphtide.graph.checksums import Spoiled
-from graphtide.graph.pieces import Kind, seal
+from graphtide.graph.snapshot.pieces import Kind, seal
 from graphtide.node.worker import outflow as outflow_module
 from graphtide.node.worker.outflow import Outflow
 from graphtide.snapshots.stores.blobs import StorageError

@@ -14,13 +14,19 @@ from graphtide.dataflow.exchange.rounds import END, Chunk
 from graphtide.dataflow.exchange.routing import merge
 from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
-from graphtide.graph.image import InMemory
 from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
-from graphtide.graph.pieces import HEADER as PIECE
-from graphtide.graph.pieces import MAGIC, OLDEST_FORMAT_OF_PIECES, SNAPSHOT_FORMAT, Kind, seal
-from graphtide.graph.restoring import restore
-from graphtide.graph.snapshots import Save, take_image
+from graphtide.graph.snapshot.pieces import HEADER as PIECE
+from graphtide.graph.snapshot.pieces import (
+    MAGIC,
+    OLDEST_FORMAT_OF_PIECES,
+    SNAPSHOT_FORMAT,
+    Kind,
+    seal,
+)
+from graphtide.graph.snapshot.restoring import restore
+from graphtide.graph.snapshot.snapshot import InMemory
+from graphtide.graph.snapshot.writing import Save, take_image
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log import messages

@@ -12,7 +12,7 @@ import pyarrow as pa
 from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.gateway import arrow_streams, requests
-from graphtide.graph.image import Image, InMemory
+from graphtide.graph.snapshot.snapshot import Image, InMemory
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.reads.desk import QuestionDesk

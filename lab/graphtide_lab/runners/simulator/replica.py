@@ -10,8 +10,8 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.worker import Tuning, Worker
-from graphtide.graph.image import Image
-from graphtide.graph.snapshots import Save
+from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.writing import Save
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.batches import Batches

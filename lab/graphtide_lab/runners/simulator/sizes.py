@@ -16,9 +16,9 @@ _TINY = {
     "graphtide.dataflow.operators.layer._VERTICES_IN_A_SLICE": 30,
     "graphtide.dataflow.serving.dump._VERTICES_IN_A_SLICE": 30,
     "graphtide.dataflow.worker._RELEASED_AT_ONCE": 30,
-    "graphtide.graph.expiry.ARCS_IN_A_SLICE": 30,
-    "graphtide.graph.latest._VERTICES_IN_A_SLICE": 30,
-    "graphtide.graph.matching.CELLS_IN_A_SLICE": 9,
+    "graphtide.graph.retention.expiry.ARCS_IN_A_SLICE": 30,
+    "graphtide.graph.retention.latest._VERTICES_IN_A_SLICE": 30,
+    "graphtide.graph.resolve_removals.CELLS_IN_A_SLICE": 9,
     "graphtide.graph.partition.ARCS_IN_A_SLICE": 7,
     "graphtide.graph.partition.RECORDS_IN_A_SLICE": 50,
     "graphtide.graph.partition._SWEEP_SLACK": 0,
@@ -47,8 +47,8 @@ def small_pieces(slice_bytes: int) -> dict[str, int]:
         "graphtide.dataflow.operators.layer.FLOODED_LENGTH": 200,
         "graphtide.dataflow.serving.reader._IDS_AT_ONCE": 7,
         "graphtide.graph.index._LEAST_CELLS_COPIED": 1,
-        "graphtide.graph.lists.ARCS_IN_A_SLICE": 7,
-        "graphtide.graph.snapshots.FEATURES_IN_A_PIECE": 400,
+        "graphtide.graph.adjacency.lists.ARCS_IN_A_SLICE": 7,
+        "graphtide.graph.snapshot.writing.FEATURES_IN_A_PIECE": 400,
     }
 
 

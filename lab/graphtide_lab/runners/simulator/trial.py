@@ -14,7 +14,7 @@ from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.serving.dump import Dump, Gathered
 from graphtide.dataflow.worker import Tuning, Worker
-from graphtide.graph.image import Image
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, save_program, stand_in

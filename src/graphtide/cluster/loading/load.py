@@ -18,8 +18,8 @@ from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.messages import SILENCE_S, Orders
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.settings import LOOPBACK
-from graphtide.graph.image import Image
-from graphtide.graph.pieces import Summary
+from graphtide.graph.snapshot.pieces import Summary
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry

@@ -42,10 +42,10 @@ from graphtide.cluster.loading.messages import (
     bulletin_interval_s,
 )
 from graphtide.cluster.table_files import require_own_rows
-from graphtide.graph.building import Unsound
+from graphtide.graph.adjacency.building import Unsound
 from graphtide.graph.loading import Chunk
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import Streamed
+from graphtide.graph.snapshot.writing import Streamed
 from graphtide.graph.vertex_cut import Ranks, giant_length
 from graphtide.kernels.threads import Pool
 from graphtide.log.connection import Log, NoAnswer, connect

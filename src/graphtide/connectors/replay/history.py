@@ -21,9 +21,9 @@ from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
 from graphtide.dataflow.worker import Start, Tuning, Worker, hub_order_for
-from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.records import Undirected
-from graphtide.graph.times import times_in
+from graphtide.graph.retention.times import times_in
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Floats, Int64s

@@ -24,7 +24,7 @@ from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.packing import Packed, deal, largest_bytes, pack, parse, unpack
 from graphtide.dataflow.exchange.rounds import WORTH_TAKING_BYTES, Addressed, Channel, Job, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     Adjacency,
     block_at,
     count_blocks,
@@ -32,8 +32,8 @@ from graphtide.graph.cells import (
     length_of,
     prefetch_list,
 )
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.changes import WORKER_BITS
-from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.index import MAX_VERTICES
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows

@@ -24,11 +24,11 @@ from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs, HubRows
 from graphtide.dataflow.operators.nominees import NOBODY, Nominees
 from graphtide.dataflow.operators.scan import Inputs
+from graphtide.graph.adjacency.cells import Adjacency, entry_at, length_of, prefetch_block
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.buckets import IdTable
 from graphtide.graph.cached import CachedVertices
-from graphtide.graph.cells import Adjacency, entry_at, length_of, prefetch_block
 from graphtide.graph.columns import Column, distinct, places_in
-from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.index import FREE
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
 from graphtide.graph.partition import Partition

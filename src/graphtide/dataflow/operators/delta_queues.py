@@ -13,18 +13,18 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.scan import copy_narrow_cells
-from graphtide.graph.arcs import Arcs
-from graphtide.graph.buckets import IdTable, look_up_present
-from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of, stride_of
-from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT
-from graphtide.graph.number_sets import Members, exclude, is_member, prefetch_member
-from graphtide.graph.rows import Versions
-from graphtide.graph.views import HubSet
-from graphtide.graph.walks import (
+from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.cells import Adjacency, attributes_at, entry_at, length_of, stride_of
+from graphtide.graph.adjacency.entries import COPY_BITS, NUMBER_SHIFT
+from graphtide.graph.adjacency.walks import (
     LISTS_AT_ONCE,
     Walk,
     find_blocks,
 )
+from graphtide.graph.buckets import IdTable, look_up_present
+from graphtide.graph.number_sets import Members, exclude, is_member, prefetch_member
+from graphtide.graph.rows import Versions
+from graphtide.graph.views import HubSet
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (

@@ -25,13 +25,9 @@ from graphtide.dataflow.operators.delta_queues import (
     queue_pushes,
 )
 from graphtide.dataflow.operators.receivers import Receivers, apply_queued
-from graphtide.graph.arcs import Arcs
-from graphtide.graph.buckets import IdTable
-from graphtide.graph.cells import MOST_CELLS_IN_A_BLOCK, Adjacency
-from graphtide.graph.columns import Column, Reservation
-from graphtide.graph.number_sets import Members
-from graphtide.graph.partition import Partition
-from graphtide.graph.walks import (
+from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.cells import MOST_CELLS_IN_A_BLOCK, Adjacency
+from graphtide.graph.adjacency.walks import (
     EVERY_LIST,
     LISTS_AT_ONCE,
     Walk,
@@ -39,6 +35,10 @@ from graphtide.graph.walks import (
     walk_blocks,
     walk_short_lists,
 )
+from graphtide.graph.buckets import IdTable
+from graphtide.graph.columns import Column, Reservation
+from graphtide.graph.number_sets import Members
+from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import (
     LANES,
 )

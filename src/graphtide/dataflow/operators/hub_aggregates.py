@@ -26,10 +26,10 @@ from graphtide.dataflow.operators.hub_state import (
     region_order,
 )
 from graphtide.dataflow.operators.scan import Inputs
+from graphtide.graph.adjacency.cells import Adjacency, count_segments, segment_of
+from graphtide.graph.adjacency.entries import Arc
 from graphtide.graph.cached import CachedVertices
-from graphtide.graph.cells import Adjacency, count_segments, segment_of
 from graphtide.graph.columns import Column
-from graphtide.graph.entries import Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline, uncompiled

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from graphtide.dataflow.operators.aggregators import Totals
 from graphtide.dataflow.operators.aggregators.runners_up import Rankings
-from graphtide.graph.cells import Adjacency, count_segments, first_segment
+from graphtide.graph.adjacency.cells import Adjacency, count_segments, first_segment
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Bools, Floats, Int64s
 

@@ -23,7 +23,7 @@ from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
 from graphtide.dataflow.operators.receivers import Receivers
 from graphtide.dataflow.operators.scan import Inputs
-from graphtide.graph.arcs import NO_ARCS
+from graphtide.graph.adjacency.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
 from graphtide.graph.number_sets import Members, is_member
 from graphtide.graph.partition import Partition

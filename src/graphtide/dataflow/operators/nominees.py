@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.hub_marks import extend_list
-from graphtide.graph.cells import Adjacency, length_of
+from graphtide.graph.adjacency.cells import Adjacency, length_of
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Int64s
 

@@ -4,14 +4,26 @@ from functools import partial
 
 import numpy as np
 
-from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of, prefetch_list
-from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT, TAG_BITS, Arc
+from graphtide.graph.adjacency.cells import (
+    Adjacency,
+    attributes_at,
+    entry_at,
+    length_of,
+    prefetch_list,
+)
+from graphtide.graph.adjacency.entries import COPY_BITS, NUMBER_SHIFT, TAG_BITS, Arc
+from graphtide.graph.adjacency.walks import (
+    EVERY_LIST,
+    Walk,
+    find_blocks,
+    walk_blocks,
+    walk_short_lists,
+)
 from graphtide.graph.number_sets import Members, NumberSet, include, is_member, prefetch_member
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import is_listed
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.views import OWNED
-from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks, walk_short_lists
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Work, claims

@@ -21,8 +21,8 @@ from graphtide.dataflow.operators.hub_aggregates import (
 )
 from graphtide.dataflow.operators.hub_marks import DUE, LOST, SCANNED, Marks, extend_list
 from graphtide.dataflow.operators.hub_state import HubState
-from graphtide.graph.cells import Adjacency
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
+from graphtide.graph.adjacency.cells import Adjacency
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
 from graphtide.graph.rows import Versions, address_in
 from graphtide.graph.views import HubSet
 from graphtide.kernels.compiling import inline, kernel

@@ -24,7 +24,7 @@ from graphtide.dataflow.operators.aggregators.messages import (
 )
 from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
 from graphtide.dataflow.operators.nominees import Nominees, nominate
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     NARROW_TAG_BITS,
     NARROW_TAG_MASK,
     Adjacency,
@@ -35,7 +35,7 @@ from graphtide.graph.cells import (
     start_of,
     stride_of,
 )
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
 from graphtide.graph.views import OWNED

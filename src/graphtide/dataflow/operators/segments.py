@@ -36,7 +36,7 @@ from graphtide.dataflow.operators.scan import (
     prefetch_first,
     reduce,
 )
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     Adjacency,
     count_segments,
     half_of,
@@ -44,7 +44,7 @@ from graphtide.graph.cells import (
     prefetch_block,
     prefetch_list,
 )
-from graphtide.graph.entries import MAX_COPIES
+from graphtide.graph.adjacency.entries import MAX_COPIES
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (

@@ -10,7 +10,7 @@ from graphtide.dataflow.overlays.events import EventEncoder, Events
 from graphtide.dataflow.overlays.overlay import Overlay, add_events, empty_overlay, spread
 from graphtide.dataflow.overlays.planning import Reads
 from graphtide.dataflow.overlays.publication import Base, BaseGraph
-from graphtide.graph.cells import length_of
+from graphtide.graph.adjacency.cells import length_of
 from graphtide.kernels.compiling import brief_kernel, kernel, uncompiled
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s

@@ -22,7 +22,7 @@ from graphtide.dataflow.overlays.planning import (
 )
 from graphtide.dataflow.overlays.publication import Base, BaseGraph, BaseLayer
 from graphtide.dataflow.overlays.space import sparse_zeros
-from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.rows import Versions, has_undo, published_address
 from graphtide.kernels.atomics import fence
 from graphtide.kernels.compiling import brief_kernel, inline, kernel, unchecked

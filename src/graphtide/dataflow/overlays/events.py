@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.dataflow.overlays.overlay import EVENT, NEVER
-from graphtide.graph.times import lifetimes_of, put_times
+from graphtide.graph.retention.times import lifetimes_of, put_times
 from graphtide.graph.widths import Widths
 from graphtide.kernels.lanes import LANES, padded
 from graphtide.kernels.threads import Pool

@@ -24,8 +24,7 @@ from graphtide.dataflow.overlays.numbering import (
 )
 from graphtide.dataflow.overlays.publication import BaseGraph
 from graphtide.dataflow.overlays.space import sparse_zeros
-from graphtide.graph.buckets import look_up
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     Adjacency,
     attributes_at,
     block_at,
@@ -34,7 +33,8 @@ from graphtide.graph.cells import (
     is_hashed,
     length_of,
 )
-from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import COPY_BITS, NUMBER_SHIFT
+from graphtide.graph.buckets import look_up
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of

@@ -34,7 +34,7 @@ from graphtide.dataflow.overlays.overlay import (
 )
 from graphtide.dataflow.overlays.publication import BaseGraph
 from graphtide.dataflow.overlays.space import sparse_zeros
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     Adjacency,
     attributes_at,
     block_at,
@@ -43,10 +43,10 @@ from graphtide.graph.cells import (
     is_hashed,
     length_of,
 )
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.number_sets import is_member
-from graphtide.graph.recency import TIME_WORDS, Rank, compare
-from graphtide.graph.times import time_in_payload
+from graphtide.graph.retention.recency import TIME_WORDS, Rank, compare
+from graphtide.graph.retention.times import time_in_payload
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import number_at
 from graphtide.model.latest import Limits

@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 from graphtide.dataflow.operators.aggregators import Totals
 from graphtide.dataflow.operators.aggregators.runners_up import Rankings
 from graphtide.dataflow.operators.layer import Layer
+from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.buckets import IdTable
-from graphtide.graph.cells import Adjacency
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import Members
 from graphtide.graph.partition import Partition

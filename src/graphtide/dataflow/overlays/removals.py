@@ -1,8 +1,8 @@
 """Patches for the edges that events remove, and for those that expire.
 
 Each removal is matched with its copies in the order of the events, by the rules of
-`graphtide.graph.matching`. That gives only a window's net effect, and here every moment counts.
-A stored copy gets a `REMOVED` patch at each end. One that an event added just stops sooner.
+`graphtide.graph.resolve_removals`. That gives only a window's net effect, and here every moment
+counts. A stored copy gets a `REMOVED` patch at each end. One that an event added just stops sooner.
 
 Some removals cannot be described cheaply. The overlay then holds only up to their moment.
 """
@@ -28,8 +28,8 @@ from graphtide.dataflow.overlays.overlay import (
 )
 from graphtide.dataflow.overlays.planning import is_limited, is_same_arc
 from graphtide.dataflow.overlays.publication import BaseGraph
-from graphtide.graph.arcs import Arcs
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.cells import (
     Adjacency,
     attributes_at,
     block_at,
@@ -37,8 +37,8 @@ from graphtide.graph.cells import (
     entry_at,
     length_of,
 )
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
-from graphtide.graph.times import time_in_payload
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.retention.times import time_in_payload
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, number_at
 from graphtide.model.latest import Limits

@@ -52,7 +52,7 @@ Dumps, audits and streamed snapshots run on the dataflow's own thread, between w
                       released meanwhile (`dump`).
     an audit          Ends the quiet, and writes only as a window does.
     a snapshot        Reads the graph itself, and is told of every later change. No number that it
-                      has named is released (`graph.snapshots`).
+                      has named is released (`graph.snapshot.writing`).
 
 A window that has no memory for old values first withdraws the view, and ends any dump.
 """

@@ -3,8 +3,7 @@
 import numpy as np
 
 from graphtide.dataflow.overlays.publication import Base
-from graphtide.graph.buckets import look_up
-from graphtide.graph.cells import (
+from graphtide.graph.adjacency.cells import (
     MOST_CELLS_IN_A_BLOCK,
     WIDE,
     Adjacency,
@@ -14,10 +13,11 @@ from graphtide.graph.cells import (
     entry_at,
     length_of,
 )
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, copy_attributes
+from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, copy_attributes
+from graphtide.graph.buckets import look_up
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
-from graphtide.graph.times import time_at, times_in
+from graphtide.graph.retention.times import time_at, times_in
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.compiling import kernel, uncompiled
 from graphtide.protocol.arrays import Float32s, Int64s

@@ -18,7 +18,7 @@ from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.edge_count import EdgeCounter
-from graphtide.graph.snapshots import Save
+from graphtide.graph.snapshot.writing import Save
 from graphtide.log.feed import LogFeed
 from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
 from graphtide.node import tuning

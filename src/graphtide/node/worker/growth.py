@@ -10,7 +10,7 @@ from collections import deque
 from typing import NoReturn
 
 from graphtide.dataflow.worker import Worker
-from graphtide.graph.snapshots import snapshot_bytes
+from graphtide.graph.snapshot.writing import snapshot_bytes
 from graphtide.log.connection import Log
 from graphtide.log.health import Growth, publish_growth
 from graphtide.node.worker.copy_watch import CopyWatch

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from graphtide.graph.checksums import Spoiled
-from graphtide.graph.pieces import Kind, Summary, is_sealed, kind_of, words_of
+from graphtide.graph.snapshot.pieces import Kind, Summary, is_sealed, kind_of, words_of
 from graphtide.snapshots.stores.blobs import StorageError
 
 PATIENCE_S = 2.0  # for which a piece may wait in a full queue, since one window may fill that

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from graphtide.dataflow.repartition import Repartition
-from graphtide.graph.image import Image
+from graphtide.graph.snapshot.snapshot import Image
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Layout, read_topology

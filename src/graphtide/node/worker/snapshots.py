@@ -22,8 +22,8 @@ from contextlib import closing, contextmanager, suppress
 from functools import partial
 from typing import NamedTuple, Self
 
-from graphtide.graph.image import has_all_for
-from graphtide.graph.snapshots import most_queued_bytes, queue_bytes, snapshot_bytes
+from graphtide.graph.snapshot.snapshot import has_all_for
+from graphtide.graph.snapshot.writing import most_queued_bytes, queue_bytes, snapshot_bytes
 from graphtide.log.registry import Registry
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.config import Assignment, WorkerConfig

@@ -4,7 +4,7 @@ import numpy as np
 
 from graphtide.dataflow.operators.delta_queues import FIELD_MASK, PUSHED, SLOT_SHIFT
 from graphtide.dataflow.operators.hub_marks import SCANNED
-from graphtide.graph.entries import NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 
 RUN = 1000
 

@@ -39,8 +39,8 @@ from graphtide.dataflow.operators.aggregators.messages import (
     prefetch_rows,
     tag_of,
 )
+from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.graph.columns import Column
-from graphtide.graph.entries import COPY_BITS
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
     BIAS,

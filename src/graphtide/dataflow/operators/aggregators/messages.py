@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.graph.entries import COPY_BITS
+from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (

@@ -1,0 +1,1 @@
+"""How lists of arcs lie in memory, and how they are changed."""

@@ -1,0 +1,1 @@
+"""A partition's snapshot: its format, writing it, and restoring from it."""

@@ -1,0 +1,127 @@
+"""The counted lists against a plain sort of the stored ones, and what keeping them costs."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.entries import TAG_BITS
+from graphtide.graph.changes import Changes
+from graphtide.graph.partition import Partition
+from graphtide.graph.records import TAG_MASK
+from graphtide.graph.retention import recency
+from graphtide.graph.retention.shortlists import Shortlists
+from graphtide.graph.retention.times import put_times, times_in
+from graphtide.kernels.threads import Pool
+from graphtide.model.latest import UNLIMITED, UNUSED, Limits
+from graphtide.protocol.schema import KeepRule, Schema
+
+
+class Graph:
+    """Arcs are rows of (vertex, sender, tag, time, attribute), by number. Each kind is a group."""
+
+    def __init__(self, groups, most, vertices, cores=1):
+        self.groups, self.most = groups, most
+        limits = Limits(
+            np.resize(np.repeat(groups, 2), 1 << TAG_BITS).astype(np.int32), np.array(most)
+        )
+        schema = Schema(1, attribute_width=1, keep=(KeepRule(latest=1),))
+        pool = Pool(cores, largest_grain=2)
+        self.graph = Partition(schema, pool=pool, hub_order=3, limits=limits)
+        self.graph.add_vertices(np.random.default_rng(0).integers(2**63, size=vertices))
+
+    def change(self, rows, copies):
+        vertices, senders, tags, times, attributes = np.array(rows, np.int64).reshape(-1, 5).T
+        payloads = np.repeat(attributes[:, np.newaxis], 3, axis=1).astype(np.float32)
+        put_times(payloads, times)
+        arcs = Arcs(vertices.copy(), senders << TAG_BITS | tags, 0 * tags + copies, payloads)
+        self.graph.change_arcs(arcs, Changes())
+
+    def publish(self):
+        changes = Changes()
+        changes.forget_arcs()
+        self.graph.classify(changes, from_scratch=False)
+        self.graph.publish()
+        self.graph.settle(changes)
+        return changes.touched
+
+    def rows(self, lists):
+        arcs = lists.arcs(np.arange(len(self.graph.ids)))
+        payload = times_in(arcs.attributes), arcs.attributes[:, 0].astype(int)
+        rows = np.column_stack([arcs.vertices, arcs.neighbours, arcs.keys & TAG_MASK, *payload])
+        return [*map(tuple, rows.repeat(arcs.copies, axis=0).tolist())]
+
+    def newest_first(self):
+        ids, rows = self.graph.ids, self.rows(self.graph.lists)
+        return sorted(rows, key=lambda x: (x[3], ids[x[1]], x[2] >> 1, x[4], -x[2]), reverse=True)
+
+    def check(self):
+        seen, expected = Counter(), []
+        for row in self.newest_first():
+            seen[row[0], group := self.groups[row[2] >> 1]] += 1
+            if group == UNLIMITED or (group >= 0 and seen[row[0], group] <= self.most[group]):
+                expected.append(row)
+        assert sorted(self.rows(self.graph.latest.counted)) == sorted(expected)
+
+
+@pytest.mark.parametrize(
+    ("groups", "most", "cores"),
+    [
+        ([0, 0, 0, 0, 0], [1], 1),
+        ([0, 0, 0, 0, 0], [5], 2),
+        ([0, 0, 0, 0, 0], [150], 1),
+        ([0, UNLIMITED, 1, UNUSED, 2], [2, 12, 2**31 - 1], 2),
+    ],
+)
+def test_the_latest_count_amid_ties_late_arcs_and_purges(groups, most, cores, monkeypatch):
+    monkeypatch.setattr(recency, "CHANGES_IN_A_SLICE", 40)
+    graph, random = Graph(groups, most, 20, cores), np.random.default_rng(most)
+    for step in range(120):
+        count, spread = random.choice([1, 10, 300]), random.choice([1, 3, 200])
+        vertices = 1 + (20 * random.random(count) ** 4).astype(int)
+        others = random.integers([1, 0, step // 9 - spread, -1], [21, 10, step // 9, 2], (count, 4))
+        graph.change(np.column_stack([vertices, others]), random.choice([1, 1, 1, 7]))
+        stored = graph.newest_first()
+        if step % 3:
+            share = random.choice([0.02, 0.3, 0.9, 1])
+            victims = stored if step % 2 else random.permutation(stored)
+            graph.change(victims[: int(share * len(stored))], -1)
+        graph.publish()
+        graph.check()
+
+
+def test_an_arc_that_does_not_count_touches_nothing():
+    graph = Graph([0], [2], 4)
+    graph.change([(1, 2, 0, 10, 0), (1, 3, 0, 20, 0)], 1)
+    graph.publish()
+    graph.change([(1, 4, 0, 5, 0), (2, 4, 0, 5, 0), (1, 4, 0, 30, 0)], 1)
+    graph.change([(1, 4, 0, 30, 0)], -1)
+    assert graph.publish().tolist() == [2]
+
+
+def test_a_giant_that_keeps_losing_its_latest_arc_is_seldom_scanned(monkeypatch):
+    def noting(self, ranking, vertices, sources, sizes, replace=Shortlists._replace):
+        scans.append(sources[0] is graph.graph.lists)
+        replace(self, ranking, vertices, sources, sizes)
+
+    graph, scans = Graph([0], [20], 2), []
+    arcs = [(1, 2, 0, time, 0) for time in range(40_000)]
+    graph.change(arcs, 1)
+    graph.publish()
+    monkeypatch.setattr(Shortlists, "_replace", noting)
+    for _ in range(100):
+        graph.change([arcs.pop() for _ in range(10)], -1)
+        graph.publish()
+    graph.check()
+    assert sum(scans) == 2
+
+
+def test_a_part_that_was_offered_before_its_first_choice_follows_later_changes():
+    """As when a new worker is interrupted between the two rounds."""
+    graph = Graph([0], [2], 2)
+    graph.change([(1, 2, 0, time, 0) for time in range(50)], 1)
+    assert sorted(times_in(graph.graph.latest.offers(np.array([1])).attributes)) == [48, 49]
+    graph.change([(1, 2, 0, 50, 0)], 1)
+    graph.publish()
+    graph.check()
