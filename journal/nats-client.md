@@ -1,6 +1,6 @@
 # Our own NATS client
 
-The plan was `nats-py`. We use about 150 lines of `log/nats/link.py` instead, and should say why.
+The plan was `nats-py`. We use about 150 lines of `log/nats/client/link.py` instead, and should say why.
 
 Reading its source against what the log needs, under faults:
 

@@ -11,9 +11,9 @@ from graphtide.cli.main import app
 from graphtide.cluster.capacity import planning
 from graphtide.cluster.capacity.planning import MachineSize, plan
 from graphtide.cluster.capacity.work import Demand, work
+from graphtide.metadata.worker_status import MEMORY, refusing_at
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program, stand_in
-from graphtide.node.worker.status import MEMORY, refusing_at
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.workloads.marketplace import Marketplace
 from tests.programs import FAMILIES

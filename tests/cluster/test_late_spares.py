@@ -9,10 +9,9 @@ from unittest.mock import AsyncMock
 from graphtide.cluster import replacement
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
-from graphtide.metadata.membership import Member, set_member
+from graphtide.metadata.membership import Assignment, Member, set_member
 from graphtide.metadata.topology import Design, change_topology
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
+from graphtide.metadata.worker_status import STATUS_SUBJECT, WorkerStatus, encode_status
 from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster
 

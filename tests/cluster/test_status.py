@@ -10,11 +10,10 @@ from graphtide.cluster import status
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.dataflow.counters import Counters
 from graphtide.log.copies import StreamHealth
-from graphtide.metadata.membership import Member
+from graphtide.metadata.membership import Assignment, Member
 from graphtide.metadata.topology import STAND_IN_MODEL, Design, Topology, model_name
+from graphtide.metadata.worker_status import MEMORY, WorkerStatus, too_small
 from graphtide.model.files import stand_in
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import MEMORY, WorkerStatus, too_small
 from graphtide.protocol.access import Access
 from graphtide.snapshots.copies import SnapshotStatus
 

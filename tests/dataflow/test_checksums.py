@@ -16,7 +16,7 @@ from graphtide.dataflow.exchange.routing import Routed, Router
 from graphtide.dataflow.exchange.tables import Table
 from graphtide.dataflow.ports import UNLIMITED
 from graphtide.dataflow.worker import Tuning, Worker
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide_lab.runners.simulator.trial import Trial, Violation
 from tests.dataflow.test_repartition import resize
 from tests.dataflow.test_simulated import DELTAS_ONLY, unsplitting

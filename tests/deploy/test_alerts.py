@@ -22,10 +22,10 @@ from graphtide.gateway.metrics import ReplicaTotals, cluster_metrics, connection
 from graphtide.gateway.monitor import Sample
 from graphtide.log.health import DiskSpace, HealthReport
 from graphtide.log.messages import Usage
-from graphtide.node.listener import Connections
+from graphtide.metadata.worker_faults import Fault
+from graphtide.metadata.worker_status import WorkerStatus
+from graphtide.metadata.worker_totals import Connections
 from graphtide.node.relay.status import RelayStatus
-from graphtide.node.worker.status import WorkerStatus
-from graphtide.node.worker.stragglers.diagnosis import Fault
 from tests.cluster.waiting import eventually
 from tests.conda_programs import conda_program
 from tests.e2e.rig import open_rig

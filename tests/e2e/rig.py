@@ -20,9 +20,9 @@ from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.status import NodeStatus
 from graphtide.log.connection import connect
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.model.files import stand_in
 from graphtide.node.verify import Verification, verify
-from graphtide.node.worker.status import WorkerStatus
 from graphtide_lab.checkers.oracle import Oracle
 from tests.cluster.waiting import eventually
 from tests.keys import PARTITIONER

@@ -7,7 +7,7 @@ import pytest
 
 import graphtide
 from graphtide.cluster.local import commands as local
-from graphtide.node.worker.config import Assignment
+from graphtide.metadata.membership import Assignment
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import Rig, open_rig
 

@@ -6,12 +6,12 @@ from graphtide.client.read.lookup import LookupCounters
 from graphtide.gateway.monitor import Sample
 from graphtide.log.copies import StreamHealth
 from graphtide.log.messages import Usage
-from graphtide.log.nats.streams import STREAMS
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.sequencer_client import SequencerStatus
+from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Design, Topology
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.node.relay.status import RelayStatus
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import WorkerStatus
 
 
 def healthy_sample(workers: int, replicas: int, taken_s: float) -> Sample:

@@ -13,8 +13,8 @@ from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import overview
 from graphtide.log.health import DiskSpace
 from graphtide.metadata.topology import Design, Topology
+from graphtide.metadata.worker_totals import PhaseTime, WindowTime
 from graphtide.node.relay.status import RelayStatus
-from graphtide.node.worker.phases import PhaseTime, WindowTime
 from graphtide.snapshots.copies import SnapshotStatus
 from tests.gateway.samples import healthy_sample
 from tests.protocol.schemas import MOVIE, RATES, TYPED

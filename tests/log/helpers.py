@@ -9,7 +9,7 @@ import numpy as np
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.copies import stream_health
 from graphtide.log.feed import LogFeed
-from graphtide.log.nats.streams import COPIES
+from graphtide.log.nats.client.streams import COPIES
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import probe, sequencer_status
 from graphtide.metadata.description import Description, describe

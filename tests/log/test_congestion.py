@@ -19,7 +19,7 @@ from graphtide.log.flow_control import (
     stretched_hold_s,
 )
 from graphtide.log.messages import Answer, Enquiry, Mark, Outcome, Verdict
-from graphtide.log.nats.streams import PATIENCE_S
+from graphtide.log.nats.client.streams import PATIENCE_S
 from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, Wait, unpack
 from graphtide.protocol.errors import Overloaded
 from tests.log.crowd import JumpingLoop

@@ -5,7 +5,7 @@ import itertools
 
 from graphtide.log import copies
 from graphtide.log.copies import StreamHealth
-from graphtide.log.nats.streams import REGISTRY, NatsStream
+from graphtide.log.nats.client.streams import REGISTRY, NatsStream
 
 
 def copies_reported(monkeypatch, answers):

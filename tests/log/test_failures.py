@@ -8,8 +8,8 @@ import pytest
 
 from graphtide import OutcomeUnknown
 from graphtide.log.connection import NoAnswer
+from graphtide.log.nats.client.streams import ORDER
 from graphtide.log.nats.server.disk import TRUST_FILE
-from graphtide.log.nats.streams import ORDER
 from graphtide.log.sequencer_client import probe
 from graphtide.log.writer import LogWriter
 from tests.log.failures import run

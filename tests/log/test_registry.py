@@ -6,7 +6,7 @@ import pytest
 
 from graphtide import Unauthorized
 from graphtide.log.connection import connect
-from graphtide.log.nats.streams import REGISTRY
+from graphtide.log.nats.client.streams import REGISTRY
 from graphtide.log.registry import Registry, _poll_s
 from graphtide.metadata import description as described
 from graphtide.metadata import membership as members

@@ -21,7 +21,7 @@ from graphtide.log.messages import (
     encode_answer,
     nonce_of,
 )
-from graphtide.log.nats.streams import SHARDS
+from graphtide.log.nats.client.streams import SHARDS
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import RECENT_WRITES, SESSION_MS, SequencerState

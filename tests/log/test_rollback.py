@@ -9,7 +9,7 @@ import pytest
 
 from graphtide import OutcomeUnknown
 from graphtide.log.cuts import CutReader, confirm_cut
-from graphtide.log.nats.streams import ORDER
+from graphtide.log.nats.client.streams import ORDER
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.writer import LogWriter

@@ -32,7 +32,7 @@ from graphtide.log.messages import (
     encode_cut,
     encode_request,
 )
-from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
+from graphtide.log.nats.client.streams import ORDER, SHARDS, Conflict
 from graphtide.log.record_batches import Uploader, unpack
 from graphtide.log.sequencer_client import ask
 from graphtide.log.writer import LogWriter

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from graphtide.graph.vertex_cut import LONGEST_LIST
-from graphtide.log.nats.streams import REGISTRY
+from graphtide.log.nats.client.streams import REGISTRY
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata import garbage, split_list

@@ -28,7 +28,7 @@ from graphtide.graph.snapshot.pieces import Summary
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log import cuts, graph_outline, health, messages, registry
-from graphtide.log.nats import key_listing, streams
+from graphtide.log.nats.client import key_listing, streams
 from graphtide.log.nats.server.pings import Echo, Ping
 from graphtide.log.nats.server.presence import Inquiry
 from graphtide.log.nats.server.quorum import Presence
@@ -43,13 +43,14 @@ from graphtide.metadata import (
     split_list,
     stores,
     topology,
+    worker_faults,
 )
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.node.exchange import link
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.store.status import StoreStatus
 from graphtide.node.worker import audits, dumps, read_index
 from graphtide.node.worker.assignments import rules, search
-from graphtide.node.worker.status import WorkerStatus
 from graphtide.node.worker.stragglers import diagnosis
 from graphtide.protocol import formats, reads, tokens, updates
 from graphtide.protocol.access import ACCESS_FILE, Access
@@ -191,7 +192,7 @@ def _log() -> Format:
         "hold": holds.Hold,
         "digest": audits._Announcement,
         "vitals": diagnosis.Vitals,
-        "straggler": diagnosis.Fault,
+        "straggler": worker_faults.Fault,
         "dump-request": dumps.Begin | dumps.Fetch | dumps.Release,
         "dump-answer": dumps.Piece,
         "load-report": loading.Bulletin,

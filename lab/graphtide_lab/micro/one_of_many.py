@@ -32,12 +32,13 @@ from graphtide.graph.snapshot.restoring import restore
 from graphtide.graph.snapshot.snapshot import Image
 from graphtide.kernels.threads import Pool
 from graphtide.log.feed import log_readers
+from graphtide.metadata.worker_status import MEMORY
+from graphtide.metadata.worker_totals import Traffic
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
-from graphtide.node.exchange.mesh import Mesh, Traffic
+from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.exchange.pump import compile_pump
 from graphtide.node.worker.capacity import Capacity
-from graphtide.node.worker.status import MEMORY
 from graphtide.node.worker.warm_pages import MOST_BYTES, WarmPages
 from graphtide.snapshots.migration import upgrade
 from graphtide.system.memory import Memory, resident_bytes, resident_heap_bytes

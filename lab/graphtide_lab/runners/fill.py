@@ -34,12 +34,12 @@ from graphtide import Op, Updates
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.log.connection import connected
+from graphtide.metadata.membership import Assignment
+from graphtide.metadata.worker_status import MEMORY, WorkerStatus
 from graphtide.model import program as ops
 from graphtide.model.files import load_model, save_chain, save_program
 from graphtide.model.steps import Aggregate, Chain, Relu
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.dumps import Begin, subject
-from graphtide.node.worker.status import MEMORY, WorkerStatus
 from graphtide.node.worker.warmup import compile_all
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import most_updates

@@ -16,8 +16,8 @@ from rich.text import Text
 
 from graphtide.cluster.status import ClusterStatus, NodeStatus
 from graphtide.metadata.summary import ModelSummary
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.node.rates import Rates, rates_by_node
-from graphtide.node.worker.status import WorkerStatus
 from graphtide.snapshots.copies import oldest_age_s
 from graphtide.system.progress import Report
 

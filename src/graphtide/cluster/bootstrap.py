@@ -33,14 +33,14 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
-from graphtide.node.compiler.child import Compiler, Request
-from graphtide.node.worker.status import (
+from graphtide.metadata.worker_status import (
     SETTLING_S,
     WorkerStatus,
     describe_memory,
     gather_status,
     without_room,
 )
+from graphtide.node.compiler.child import Compiler, Request
 from graphtide.protocol.access import Access
 from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, require_agreement

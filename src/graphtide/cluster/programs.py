@@ -20,6 +20,7 @@ from graphtide.cluster.supervisor import SupervisorPlan
 from graphtide.gateway.config import DEFAULT_PORT, GatewayConfig
 from graphtide.log.config import ServerConfig
 from graphtide.log.inner_hosts import inner_host
+from graphtide.metadata.membership import Assignment
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.sequencer.config import (
@@ -28,7 +29,7 @@ from graphtide.node.sequencer.config import (
     SequencerConfig,
 )
 from graphtide.node.store.config import StoreConfig
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.protocol.access import host_and_port, is_loopback
 from graphtide.system.files import write_private
 

@@ -39,15 +39,15 @@ from graphtide.metadata.topology import (
     read_model,
     store_model,
 )
-from graphtide.node.worker.assignments.machine_plan import close_plan
-from graphtide.node.worker.assignments.rules import borrowed_assignments, replicas_at
-from graphtide.node.worker.status import (
+from graphtide.metadata.worker_status import (
     SETTLING_S,
     WorkerStatus,
     describe_memory,
     gather_status,
     too_small,
 )
+from graphtide.node.worker.assignments.machine_plan import close_plan
+from graphtide.node.worker.assignments.rules import borrowed_assignments, replicas_at
 from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.conventions import merged, of_features, of_tables

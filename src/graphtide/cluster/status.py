@@ -30,8 +30,7 @@ from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.summary import ModelSummary, summarise_model
 from graphtide.metadata.topology import Topology, current_topology, read_topology
-from graphtide.node.relay.status import RelayStatus, gather_relay_status
-from graphtide.node.worker.status import (
+from graphtide.metadata.worker_status import (
     WorkerStatus,
     gather_status,
     replica_total,
@@ -39,6 +38,7 @@ from graphtide.node.worker.status import (
     stragglers_of,
     warnings_of,
 )
+from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.protocol.access import Access
 from graphtide.protocol.times import time_text
 from graphtide.protocol.tokens import Role, narrow

@@ -24,8 +24,8 @@ from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import read_description
+from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Replica, read_topology
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.dumps import Answer, Begin, Fetch, Piece, Release, subject
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput, Unavailable

@@ -25,9 +25,9 @@ from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, WorkerState, overview
 from graphtide.log.copies import REGISTRY_NAME
-from graphtide.node.listener import Connections, Port
-from graphtide.node.worker.status import WorkerStatus, highest_fullness, shared_machines
-from graphtide.node.worker.stragglers.diagnosis import Cause
+from graphtide.metadata.worker_faults import Cause
+from graphtide.metadata.worker_status import WorkerStatus, highest_fullness, shared_machines
+from graphtide.metadata.worker_totals import Connections, Port
 from graphtide.protocol.histogram import BOUNDS_S, Histogram
 from graphtide.snapshots.copies import oldest_age_s
 

@@ -18,9 +18,9 @@ from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
 from graphtide.metadata.description import wait_for_description
 from graphtide.metadata.skipped import read_skipped
 from graphtide.metadata.topology import Topology, read_topology
+from graphtide.metadata.worker_status import WorkerStatus, gather_status
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.store.status import StoreStatus, gather_store_status
-from graphtide.node.worker.status import WorkerStatus, gather_status
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.copies import SnapshotStatus, survey_snapshots
 

@@ -10,10 +10,10 @@ from graphtide.gateway.monitor import Sample
 from graphtide.metadata.skipped import skipped_warnings
 from graphtide.metadata.summary import ModelSummary, describe_model, summarise_model
 from graphtide.metadata.topology import Replica, State
+from graphtide.metadata.worker_status import WorkerStatus, warnings_of
+from graphtide.metadata.worker_totals import WindowTime
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.relay.status import RelayStatus
-from graphtide.node.worker.phases import WindowTime
-from graphtide.node.worker.status import WorkerStatus, warnings_of
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.tables.json_updates import Decimal
 

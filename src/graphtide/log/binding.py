@@ -9,7 +9,7 @@ import secrets
 from collections.abc import Callable
 from typing import NamedTuple
 
-from graphtide.log.nats.link import Link, Message
+from graphtide.log.nats.client.link import Link, Message
 
 _FIRST_PAUSE_S = 0.05
 _PATIENCE_S = 5.0

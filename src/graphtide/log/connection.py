@@ -31,8 +31,8 @@ from urllib.parse import urlsplit
 from graphtide.log.binding import Binding
 from graphtide.log.inner_hosts import dialled_host
 from graphtide.log.lateness import Lateness
-from graphtide.log.nats.link import HANDSHAKE_S, LONGEST_HANDSHAKE_S, Endpoint, Handler, Link
-from graphtide.log.nats.link import Message as Message
+from graphtide.log.nats.client.link import HANDSHAKE_S, LONGEST_HANDSHAKE_S, Endpoint, Handler, Link
+from graphtide.log.nats.client.link import Message as Message
 from graphtide.protocol.access import Access, Address, host_and_port
 from graphtide.protocol.errors import (
     AnotherCluster,

@@ -5,11 +5,11 @@ import logging
 from collections.abc import Sequence
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
+from graphtide.log.nats.client.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, NatsStream
+from graphtide.log.nats.client.streams import StreamHealth as StreamHealth
 from graphtide.log.nats.server.presence import inquire
 from graphtide.log.nats.server.raft import caught_up_nodes
 from graphtide.log.nats.server.verification import verified_nodes
-from graphtide.log.nats.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, NatsStream
-from graphtide.log.nats.streams import StreamHealth as StreamHealth
 from graphtide.log.rpc import if_answered
 from graphtide.protocol.access import Access, Address
 

@@ -15,7 +15,7 @@ import msgspec
 
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
 from graphtide.log.messages import HEARTBEAT_S, Cut, decode_cut
-from graphtide.log.nats.streams import (
+from graphtide.log.nats.client.streams import (
     CUT_KEY,
     ORDER,
     PATIENCE_S,

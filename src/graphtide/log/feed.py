@@ -34,7 +34,7 @@ from graphtide.dataflow.ports import Audit, Offer
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Placement
-from graphtide.log.nats.streams import READ_PATIENCE_S
+from graphtide.log.nats.client.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import fetch, unpack
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput

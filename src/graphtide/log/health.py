@@ -21,7 +21,7 @@ from typing import Literal
 import msgspec
 
 from graphtide.log.connection import Log
-from graphtide.log.nats.streams import COPIES
+from graphtide.log.nats.client.streams import COPIES
 from graphtide.system.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free

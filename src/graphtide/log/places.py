@@ -8,7 +8,7 @@ and another proves nothing. So a node that cannot identify its disk has a new pl
 from contextlib import AbstractContextManager
 
 from graphtide.log.connection import Log
-from graphtide.log.nats.streams import COPIES
+from graphtide.log.nats.client.streams import COPIES
 from graphtide.log.rpc import answering, canvass
 
 _SUBJECT = "log.place"

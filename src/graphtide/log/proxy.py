@@ -11,7 +11,7 @@ from collections.abc import Awaitable
 
 from graphtide.log.connection import SYSTEM_USER, USERS, Log, endpoint_of
 from graphtide.log.inner_hosts import inner_host
-from graphtide.log.nats.link import HANDSHAKE_S, Link
+from graphtide.log.nats.client.link import HANDSHAKE_S, Link
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.appends import Appends
 from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend

@@ -23,7 +23,7 @@ from graphtide.log.connection import MOST_PATIENCE_S, Log, Message, NoAnswer, Pa
 from graphtide.log.cuts import Trimmed, read_log_start
 from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
-from graphtide.log.nats.streams import (
+from graphtide.log.nats.client.streams import (
     PATIENCE_S,
     RECORD_BATCH_KEY,
     SHARDS,

@@ -22,8 +22,8 @@ import msgspec
 
 from graphtide.log.binding import Binding
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
-from graphtide.log.nats.key_listing import DELETION_KEY, Deletion, listed_keys
-from graphtide.log.nats.streams import (
+from graphtide.log.nats.client.key_listing import DELETION_KEY, Deletion, listed_keys
+from graphtide.log.nats.client.streams import (
     BARRIER_KEY,
     EXPECTED_HEADER,
     PATIENCE_S,

@@ -27,7 +27,7 @@ from graphtide.log.messages import (
     nonce_of,
     subject_for,
 )
-from graphtide.log.nats.streams import PATIENCE_S
+from graphtide.log.nats.client.streams import PATIENCE_S
 from graphtide.log.sequencer.timekeeping import NO_AGREEMENT
 from graphtide.protocol.schema import NO_TIME
 

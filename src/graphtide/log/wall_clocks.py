@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from graphtide.log.connection import Log
-from graphtide.log.nats.streams import COPIES
+from graphtide.log.nats.client.streams import COPIES
 from graphtide.log.rpc import answering, canvass
 from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
 

@@ -40,7 +40,7 @@ from graphtide.log.messages import (
     Verdict,
     Withdraw,
 )
-from graphtide.log.nats.streams import PATIENCE_S
+from graphtide.log.nats.client.streams import PATIENCE_S
 from graphtide.log.open_writes import OpenWrites, Turns
 from graphtide.log.record_batches import MAX_WAIT_S, Uploader, Wait
 from graphtide.log.sequencer.admission import BEHIND

@@ -84,3 +84,15 @@ def _membership(entries: dict[str, Entry]) -> Membership:
         membership.members[replica, partition] = msgspec.json.decode(entry.value, type=Member)
         membership.revisions[replica, partition] = entry.revision
     return membership
+
+
+class Assignment(msgspec.Struct, frozen=True, order=True):
+    """One partition of one replica: the place that exactly one worker holds at a time."""
+
+    replica: int
+    partition: int
+
+    @property
+    def key(self) -> tuple[int, int]:
+        """How the registry's membership refers to it."""
+        return self.replica, self.partition

@@ -18,9 +18,9 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Iterator
-from dataclasses import dataclass
-from typing import Literal, Self
+from typing import Self
 
+from graphtide.metadata.worker_totals import Connections, Port
 from graphtide.node.stalled_clients import Stalls
 from graphtide.system.connecting import family_of
 from graphtide.system.tls import as_server
@@ -38,19 +38,8 @@ _TURN = 64, 64  # the most callers that are attended to, and that are accepted
 _TURN_IN_A_FLOOD = 4, 256
 _TURN_WITH_THREADS = 1, 256  # starting a thread waits for the scheduler
 
-Port = Literal["http", "reads", "relay", "exchange", "store", "loader", "log"]
 
 logger = logging.getLogger(__name__)
-
-
-@dataclass
-class Connections:
-    """Those of one port of one process."""
-
-    clients: int = 0
-    strangers: int = 0
-    dropped_strangers: int = 0  # since the process started
-    refused_clients: int = 0  # likewise
 
 
 CONNECTIONS: defaultdict[Port, Connections] = defaultdict(Connections)  # of this process

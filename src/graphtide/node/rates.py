@@ -2,7 +2,7 @@
 
 import msgspec
 
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
 
 
 class Rates(msgspec.Struct, frozen=True):

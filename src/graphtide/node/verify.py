@@ -11,9 +11,9 @@ from graphtide.log.connection import Log
 from graphtide.log.messages import Mark
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
+from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import read_topology
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import gather_status
+from graphtide.metadata.worker_status import gather_status
 from graphtide.protocol.errors import Unavailable
 
 ATTEMPTS = 3

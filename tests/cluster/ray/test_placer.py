@@ -18,11 +18,10 @@ from graphtide.cluster.ray.placer import HEARTBEAT_S, Placer, _Heard
 from graphtide.log.connection import address_of
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
-from graphtide.metadata.membership import Member, set_member
+from graphtide.metadata.membership import Assignment, Member, set_member
+from graphtide.metadata.worker_faults import Fault
+from graphtide.metadata.worker_status import STATUS_SUBJECT, WorkerStatus, encode_status
 from graphtide.node.worker.assignments import rules, search
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
-from graphtide.node.worker.stragglers.diagnosis import Fault
 from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster
 

@@ -7,9 +7,9 @@ from graphtide.cluster.ray.spares import (
     REMEMBERED_HEARTBEATS,
     RaySpares,
 )
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import WorkerStatus
-from graphtide.node.worker.stragglers.diagnosis import Fault
+from graphtide.metadata.membership import Assignment
+from graphtide.metadata.worker_faults import Fault
+from graphtide.metadata.worker_status import WorkerStatus
 
 SIZES = {0: Size(1)}
 MACHINES = [Machine(host, "id", cpus=2) for host in "abcdef"]

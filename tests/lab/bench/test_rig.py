@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide_lab.runners.bench import rig
 from graphtide_lab.runners.bench.figures import dataflow
 from graphtide_lab.workloads.choices import Workload

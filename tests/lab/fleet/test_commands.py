@@ -14,7 +14,7 @@ from graphtide.client.target import resolve
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
-from graphtide.node.worker.status import gather_status
+from graphtide.metadata.worker_status import gather_status
 from tests.log.rig import free_ports
 
 WRONG, TOO_SLOW = 1, 3

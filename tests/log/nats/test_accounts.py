@@ -10,8 +10,8 @@ import pytest
 
 from graphtide.log.connection import SYSTEM_USER, USERS, Log, NoAnswer, connect
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Mark
-from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, STREAMS
+from graphtide.log.nats.client.link import Message
+from graphtide.log.nats.client.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, STREAMS
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import MODELS_PREFIX, store_model
 from graphtide.protocol.errors import Unauthorized

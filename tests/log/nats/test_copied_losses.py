@@ -9,10 +9,10 @@ import pytest
 
 from graphtide.log.connection import connect
 from graphtide.log.cuts import LOG_START_KEY
+from graphtide.log.nats.client.streams import BARRIER_KEY, REGISTRY, SHARDS
 from graphtide.log.nats.server.disk import TRUST_FILE
 from graphtide.log.nats.server.files import last_sequences
 from graphtide.log.nats.server.raft import hand_over_streams
-from graphtide.log.nats.streams import BARRIER_KEY, REGISTRY, SHARDS
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from tests.log.failures import History

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.log.connection import SYSTEM_USER, connect
+from graphtide.log.nats.client.streams import ORDER
 from graphtide.log.nats.server.elections import Steering
 from graphtide.log.nats.server.quorum import (
     ELECTION_S,
@@ -18,7 +19,6 @@ from graphtide.log.nats.server.quorum import (
 )
 from graphtide.log.nats.server.raft import _VOTE_REQUEST, raft_groups
 from graphtide.log.nats.server.votes import to_node
-from graphtide.log.nats.streams import ORDER
 from graphtide.log.rpc import if_answered
 from tests.log.failures import run
 from tests.log.nats.test_holes import until_all_verified

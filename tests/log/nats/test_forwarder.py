@@ -13,7 +13,7 @@ import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
 from graphtide.log.connection import USERS, address_of, connect, endpoint_of
-from graphtide.log.nats.link import Link
+from graphtide.log.nats.client.link import Link
 from graphtide.log.registry import Registry
 from graphtide.node.listener import raise_descriptor_limit
 from graphtide.protocol.errors import Unauthorized

@@ -12,10 +12,10 @@ import psutil
 from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import SYSTEM_USER, NoAnswer, connect
 from graphtide.log.inner_hosts import inner_host
+from graphtide.log.nats.client.streams import REGISTRY, SHARDS
 from graphtide.log.nats.server.inspection import HOLE_CHECK_S
 from graphtide.log.nats.server.raft import holdings
 from graphtide.log.nats.server.verification import verified_nodes
-from graphtide.log.nats.streams import REGISTRY, SHARDS
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from tests.log.failures import rebuild_the_others_from, run

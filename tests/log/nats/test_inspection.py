@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.log.config import ServerConfig
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.inspection import (
     HOLE_CHECK_S,
     STUCK_S,
@@ -25,7 +26,6 @@ from graphtide.log.nats.server.quorum import (
     may_lead,
 )
 from graphtide.log.nats.server.supervision import LogServer
-from graphtide.log.nats.streams import STREAMS
 from tests.log.rig import TOKEN, free_ports
 
 

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.log.health import LogFault
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.elections import Steering
 from graphtide.log.nats.server.leadership import (
     CONFIRMATIONS,
@@ -34,7 +35,6 @@ from graphtide.log.nats.server.quorum import (
 )
 from graphtide.log.nats.server.raft import _VOTE_REQUEST
 from graphtide.log.nats.server.votes import to_node
-from graphtide.log.nats.streams import STREAMS
 from graphtide_lab.faults import sandbox
 
 TICK_S = 0.1

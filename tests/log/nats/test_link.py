@@ -4,7 +4,7 @@ import asyncio
 import socket
 
 from graphtide.log import connection
-from graphtide.log.nats.link import HANDSHAKE_S, MAX_UNSENT_BYTES, Link
+from graphtide.log.nats.client.link import HANDSHAKE_S, MAX_UNSENT_BYTES, Link
 from graphtide.system.certificates import new_admin_token
 from tests.client.fakes import on_loop
 

@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.quorum import (
     ELECTION_S,
     META_GROUP,
@@ -10,7 +11,6 @@ from graphtide.log.nats.server.quorum import (
     RaftGroup,
     losing_log,
 )
-from graphtide.log.nats.streams import STREAMS
 
 GROUPS = [META_GROUP, *(stream.name for stream in STREAMS)]
 

@@ -9,9 +9,9 @@ import pytest
 from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import ADVICE_SUBJECT, NoAnswer, address_of, connect
 from graphtide.log.lateness import LONGEST_S, MEMORY_S, Lateness
-from graphtide.log.nats.hedging import ATTEMPTS
-from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import ORDER
+from graphtide.log.nats.client.hedging import ATTEMPTS
+from graphtide.log.nats.client.link import Message
+from graphtide.log.nats.client.streams import ORDER
 from graphtide.protocol.tokens import Role, narrow
 from tests.client.fakes import on_loop
 from tests.log.rig import NODES, LogCluster

@@ -12,9 +12,9 @@ import pytest
 from graphtide import OutcomeUnknown
 from graphtide.cluster.status import survey
 from graphtide.log.connection import SYSTEM_USER, NoAnswer, connect
+from graphtide.log.nats.client.streams import RECORD_BATCH_KEY, SHARDS
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.server.raft import hand_over_streams, raft_groups
-from graphtide.log.nats.streams import RECORD_BATCH_KEY, SHARDS
 from graphtide.log.rpc import if_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access

@@ -8,7 +8,7 @@ from pathlib import Path
 import graphtide
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.status import ClusterStatus
-from graphtide.log.nats.streams import STREAMS
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide_lab.faults.network import Way
 from graphtide_lab.faults.of_links import DELAY_S, LOSS
 from tests.sandboxed_rig import Rig

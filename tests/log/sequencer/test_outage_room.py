@@ -5,9 +5,9 @@ import pytest
 
 from graphtide.log.messages import Progress
 from graphtide.log.sequencer.admission import REPORT_LIFE_S, Admission
+from graphtide.metadata.worker_status import refusing_at
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.worker.capacity import Capacity
-from graphtide.node.worker.status import refusing_at
 from graphtide.protocol.updates import Op, encode
 from graphtide.system.memory import Memory
 from tests.dataflow.test_reserve import batch

@@ -14,7 +14,7 @@ from graphtide.log.sequencer.admission import (
 )
 from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.membership import Member, Membership
-from graphtide.node.worker.status import warnings_of
+from graphtide.metadata.worker_status import warnings_of
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check, count_additions, encode
 from tests.log.sequencer.test_leader import commit_one, new_leader, step, verdicts

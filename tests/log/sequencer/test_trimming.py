@@ -14,7 +14,7 @@ from graphtide.log.connection import NoAnswer
 from graphtide.log.copies import StreamHealth
 from graphtide.log.cuts import CutReader, LogStart, Trimmed, read_log_start
 from graphtide.log.messages import Progress
-from graphtide.log.nats.streams import CHECKPOINTS, ORDER, SHARDS
+from graphtide.log.nats.client.streams import CHECKPOINTS, ORDER, SHARDS
 from graphtide.log.record_batches import Uploader
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.admission import REPORT_LIFE_S

@@ -16,8 +16,9 @@ from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.rounds import Addressed, Job, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
 from graphtide.kernels.threads import Pool
+from graphtide.metadata.worker_totals import Traffic
 from graphtide.node.exchange.link import GATHER_BYTES, HEADER, LinkBroken
-from graphtide.node.exchange.mesh import REACH_CHECK_S, Mesh, Traffic
+from graphtide.node.exchange.mesh import REACH_CHECK_S, Mesh
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.reads import openssl
 from graphtide.protocol.arrays import Bytes

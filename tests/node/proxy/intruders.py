@@ -23,7 +23,7 @@ from graphtide.log.messages import (
     MoveBookmark,
     encode_request,
 )
-from graphtide.log.nats.streams import REGISTRY, SHARDS
+from graphtide.log.nats.client.streams import REGISTRY, SHARDS
 from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import Role, narrow, password
 from tests.log.helpers import record

@@ -9,8 +9,8 @@ import msgspec
 import pytest
 
 from graphtide.log.connection import Log, NoAnswer, connect
+from graphtide.log.nats.client.streams import SHARDS, AppendRefused
 from graphtide.log.nats.proxy.appends import GRANT_BYTES
-from graphtide.log.nats.streams import SHARDS, AppendRefused
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.tokens import Role, narrow

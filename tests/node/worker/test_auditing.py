@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from graphtide.dataflow.ports import AuditReport
+from graphtide.metadata.membership import Assignment
 from graphtide.node.verify import Verification
 from graphtide.node.worker.audits import AuditWatch, Digests, Disputes
-from graphtide.node.worker.config import Assignment
 
 
 def report(digest: int, aggregators: int = 0, mirrors: int = 0) -> AuditReport:

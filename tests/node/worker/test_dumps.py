@@ -7,8 +7,8 @@ import os
 import numpy as np
 import pytest
 
+from graphtide.metadata.membership import Assignment
 from graphtide.node.worker import dumps
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Begin, Copy, Dumps, Fetch, Release
 

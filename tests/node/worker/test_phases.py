@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from graphtide.dataflow.counters import Counters
-from graphtide.node.exchange.mesh import Traffic
+from graphtide.metadata.worker_totals import Traffic
 from graphtide.node.worker import phases
 from graphtide.node.worker.phases import PhaseTimer
 

@@ -9,7 +9,7 @@ import pytest
 
 from graphtide.dataflow.worker import Budget
 from graphtide.log.connection import Message, NoAnswer
-from graphtide.node.exchange.mesh import Traffic
+from graphtide.metadata.worker_totals import Traffic
 from graphtide.node.worker import rebuild_turns
 from graphtide.node.worker.rebuild_turns import RebuildTurns
 from graphtide.protocol.reads import PROMISE_S, UNPUBLISHED

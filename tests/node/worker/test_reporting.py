@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from graphtide.node.worker.status import WorkerStatus, encode_status
+from graphtide.metadata.worker_status import WorkerStatus, encode_status
 
 
 def test_a_figure_that_is_numpys_is_reported_like_any_other():

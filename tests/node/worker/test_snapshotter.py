@@ -10,10 +10,10 @@ import pytest
 from graphtide.graph.partition import Partition
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log.registry import Entry
+from graphtide.metadata.membership import Assignment
 from graphtide.metadata.split_list import as_split_list
 from graphtide.metadata.topology import Layout
 from graphtide.node.worker import snapshots as module
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter
 from graphtide.protocol.schema import Schema

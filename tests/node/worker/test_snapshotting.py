@@ -1,4 +1,4 @@
-from graphtide.node.worker.config import Assignment
+from graphtide.metadata.membership import Assignment
 from graphtide.node.worker.snapshots import REPLAY_RECORDS, TURNS, Pace, Schedule
 
 

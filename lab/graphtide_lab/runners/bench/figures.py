@@ -12,8 +12,8 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from graphtide.node.worker.phases import REST, PhaseTime
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
+from graphtide.metadata.worker_totals import REST, PhaseTime
 from graphtide_lab.checkers import freshness
 from graphtide_lab.faults.timed import Outage
 from graphtide_lab.runners.bench.histogram import Histogram, Percentiles

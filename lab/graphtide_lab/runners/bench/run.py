@@ -14,7 +14,7 @@ import numpy as np
 import graphtide
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.status import ClusterStatus
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide_lab.checkers.freshness import saved
 from graphtide_lab.checkers.replay import (
     AnyOracle,

@@ -9,7 +9,7 @@ from pathlib import Path
 from graphtide.cluster.config import load_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.log.connection import connected
-from graphtide.node.worker.status import gather_status
+from graphtide.metadata.worker_status import gather_status
 from graphtide_lab.faults.background import in_background
 
 _ASK_EVERY_S = 0.5  # a status has the last 32 windows, so those under 16 ms are only sampled

@@ -20,7 +20,7 @@ import graphtide
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
 from graphtide.protocol.partition import UNKEYED, Partitioner

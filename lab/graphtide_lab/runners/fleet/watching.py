@@ -13,8 +13,8 @@ from itertools import groupby, pairwise
 import msgspec
 
 from graphtide.log.connection import connected
-from graphtide.node.worker.phases import REST
-from graphtide.node.worker.status import WorkerStatus, gather_status
+from graphtide.metadata.worker_status import WorkerStatus, gather_status
+from graphtide.metadata.worker_totals import REST
 from graphtide.protocol.access import Access
 from graphtide_lab.faults.background import in_background
 

@@ -10,8 +10,8 @@ import numpy as np
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
-from graphtide.node.worker.phases import PhaseTime, WindowTime
-from graphtide.node.worker.status import MEMORY, WorkerStatus, gather_status
+from graphtide.metadata.worker_status import MEMORY, WorkerStatus, gather_status
+from graphtide.metadata.worker_totals import PhaseTime, WindowTime
 from graphtide.protocol.access import Access
 from graphtide_lab.runners.bench import figures
 

@@ -30,7 +30,7 @@ from graphtide.graph.snapshot.writing import Save, take_image
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log import messages
-from graphtide.log.nats import link
+from graphtide.log.nats.client import link
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState

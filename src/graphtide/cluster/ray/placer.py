@@ -28,10 +28,10 @@ from graphtide.log.copies import LogNodes
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.metadata.topology import Topology, current_topology
+from graphtide.metadata.worker_status import WorkerStatus, gather_status
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.status import gather_relay_status
 from graphtide.node.startup import crash
-from graphtide.node.worker.status import WorkerStatus, gather_status
 from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from graphtide.snapshots.retirement import try_to_release
 

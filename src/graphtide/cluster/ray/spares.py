@@ -14,7 +14,7 @@ lost, and is dismissed if the worker returns.
 from collections.abc import Collection, Mapping, Sequence
 
 from graphtide.cluster.ray.placement import Machine, PlacedWorker, Size, WorkerPool
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus
 
 REMEMBERED_HEARTBEATS = 10  # since a fault may come and go
 HEARTBEATS_PER_TRY = 15  # after which a spare may have declined, and another machine is tried

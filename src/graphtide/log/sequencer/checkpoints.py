@@ -12,7 +12,7 @@ import msgspec
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.cuts import CutReader, Trimmed
 from graphtide.log.messages import checksum
-from graphtide.log.nats.streams import CHECKPOINTS, PART_KEY, SHARDS
+from graphtide.log.nats.client.streams import CHECKPOINTS, PART_KEY, SHARDS
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
 

@@ -15,7 +15,7 @@ import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.cuts import LOG_START_KEY, LogStart, as_log_start, locate
-from graphtide.log.nats.streams import ORDER, SHARDS, NatsStream
+from graphtide.log.nats.client.streams import ORDER, SHARDS, NatsStream
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer.checkpoints import save_state

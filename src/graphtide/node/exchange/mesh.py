@@ -10,9 +10,9 @@ import contextlib
 import socket
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
 
 from graphtide.dataflow.exchange.rounds import Round
+from graphtide.metadata.worker_totals import Traffic
 from graphtide.node.exchange.link import LinkBroken, PeerLink
 from graphtide.node.exchange.pump import Alarm, Pump
 from graphtide.node.exchange.secure_socket import Connection
@@ -20,17 +20,6 @@ from graphtide.node.exchange.secure_socket import Connection
 REACH_CHECK_S = 0.5
 # While helpers compute in a round of so many bytes, a pass gathers news for so long.
 LARGE_ROUND_BYTES, GATHERING_S = 1 << 20, 0.002
-
-
-@dataclass
-class Traffic:
-    """What a worker has exchanged with its peers, over all epochs."""
-
-    rounds: int = 0
-    sent_bytes: int = 0
-    received_bytes: int = 0
-    waited_s: float = 0.0  # spent with no thread at work, until a peer sent or took something
-    is_waiting: bool = False
 
 
 class Mesh:

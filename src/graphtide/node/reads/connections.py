@@ -11,7 +11,8 @@ import time
 from abc import ABC, abstractmethod
 from typing import Any, NamedTuple, cast
 
-from graphtide.node.listener import Caller, Listener, Port
+from graphtide.metadata.worker_totals import Port
+from graphtide.node.listener import Caller, Listener
 from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk
 from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
 from graphtide.protocol import reads

@@ -14,19 +14,14 @@ import socket
 from collections.abc import Callable
 from dataclasses import replace
 
+from graphtide.metadata.worker_totals import ReadCounters
 from graphtide.node.exchange.secure_socket import receive_exactly
 from graphtide.node.listener import Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.node.reads.connections import BEAT_S, is_remote, log_refusal
 from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk, StreamWire
 from graphtide.node.reads.pausing import next_pause_s, pause_to_ask_ms, worker_costs
-from graphtide.node.reads.threads import (
-    MAX_DESCRIPTOR,
-    Ending,
-    OwnedIds,
-    ReadCounters,
-    ReadThreads,
-)
+from graphtide.node.reads.threads import MAX_DESCRIPTOR, Ending, OwnedIds, ReadThreads
 from graphtide.protocol import reads
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.questions import ASKS, Outcome, Question, Reply, Topic

@@ -16,7 +16,6 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, NamedTuple, Self
 
@@ -28,6 +27,7 @@ from graphtide.kernels.atomics import compare_and_swap, fence, fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, padded
 from graphtide.kernels.xxh64 import xxh64
+from graphtide.metadata.worker_totals import ReadCounters
 from graphtide.node import tuning
 from graphtide.node.reads import system_calls as libc
 from graphtide.node.reads.openssl import OpenSslFunctions, move_records
@@ -106,19 +106,6 @@ class Ending(IntEnum):
     HUNG_UP = 1
     TOO_MANY_IDS = 2
     FOREIGN_ID = 3
-
-
-@dataclass
-class ReadCounters:
-    """Totals since the server started."""
-
-    turns: int = 0
-    reads: int = 0
-    ids: int = 0
-    stale_ids: int = 0
-    expired_ids: int = 0  # not read, since their callers had given up
-    busy_ids: int = 0  # answered with word that the worker is overloaded
-    refusals: int = 0  # of connections
 
 
 class SourceCall(NamedTuple):

@@ -9,7 +9,7 @@ from graphtide.client.read.lookup import LookupCounters
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.metadata.relays import status_subject, watch_relays
-from graphtide.node.listener import Connections
+from graphtide.metadata.worker_totals import Connections
 
 
 class RelayStatus(msgspec.Struct, kw_only=True):

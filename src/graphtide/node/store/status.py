@@ -4,7 +4,7 @@ import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.rpc import canvass
-from graphtide.node.listener import Connections
+from graphtide.metadata.worker_totals import Connections
 
 STATUS_SUBJECT = "stores.status"
 

@@ -20,8 +20,8 @@ import msgspec
 
 from graphtide.dataflow.ports import AuditReport
 from graphtide.log.connection import Log, Message
+from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Replica
-from graphtide.node.worker.config import Assignment
 
 CHECK_INTERVAL_S = 0.5
 POSITIONS_KEPT = 64

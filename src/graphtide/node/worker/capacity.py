@@ -27,12 +27,12 @@ from graphtide.graph.footprint import Doublings
 from graphtide.graph.widths import Widths
 from graphtide.log.feed import LogFeed, most_held_bytes
 from graphtide.log.messages import EdgePrice, Room
+from graphtide.metadata.worker_status import MEMORY, describe_fullness, is_near, refusing_at
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.worker.assignments.ownership import StartOver
 from graphtide.node.worker.driver import Driver
-from graphtide.node.worker.status import MEMORY, describe_fullness, is_near, refusing_at
 from graphtide.node.worker.view import ServedView
 from graphtide.system.memory import Memory, MemoryGauge, resident_heap_bytes
 

@@ -2,17 +2,7 @@
 
 import msgspec
 
-
-class Assignment(msgspec.Struct, frozen=True, order=True):
-    """One partition of one replica: the place that exactly one worker holds at a time."""
-
-    replica: int
-    partition: int
-
-    @property
-    def key(self) -> tuple[int, int]:
-        """How the registry's membership refers to it."""
-        return self.replica, self.partition
+from graphtide.metadata.membership import Assignment
 
 
 class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -21,15 +21,16 @@ from graphtide.graph.edge_count import EdgeCounter
 from graphtide.graph.snapshot.writing import Save
 from graphtide.log.feed import LogFeed
 from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
+from graphtide.metadata.worker_status import Timings
+from graphtide.metadata.worker_totals import JOIN, REST, Traffic
 from graphtide.node import tuning
-from graphtide.node.exchange.mesh import Mesh, Traffic
+from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.worker import pacing
 from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Copy, Dumps
 from graphtide.node.worker.outflow import Outflow
-from graphtide.node.worker.phases import JOIN, REST, PhaseTimer
+from graphtide.node.worker.phases import PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
-from graphtide.node.worker.status import Timings
 
 RECENT_WINDOWS = 32
 HUBS_LISTED = 8

@@ -16,7 +16,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from graphtide.log.connection import Log, Message
-from graphtide.node.worker.config import Assignment
+from graphtide.metadata.membership import Assignment
 from graphtide.node.worker.dump_file import DumpFile
 
 PIECE_BYTES = 512 << 10  # a probe may have to wait for one, on the same connection

@@ -8,15 +8,13 @@ import logging
 import statistics
 import time
 from collections.abc import Sequence
-from typing import Self
 
 import msgspec
 
 from graphtide.dataflow.counters import Counters
-from graphtide.node.exchange.mesh import Traffic
+from graphtide.metadata.worker_totals import REST, PhaseRecord, PhaseTime, Traffic, WindowTime
 from graphtide.node.worker import threads
 
-REST, JOIN = "rest", "join"
 SLOW_S = 1.0  # two such windows in a row make rows stale
 SLOW_RATIO = 2.0  # to the median of the recent ones
 RECENT_SECONDS = 5  # a gateway asks 1,000 workers every 4 s
@@ -24,61 +22,6 @@ SLOW_WINDOWS_KEPT = 3
 STEAL_INTERVAL_S = 0.1  # it is dear to read, and is counted in steps of 10 ms
 
 logger = logging.getLogger(__name__)
-
-
-class PhaseTime(msgspec.Struct, gc=False):
-    """Running, and waiting for a core, are summed over the dataflow's threads."""
-
-    wall_s: float = 0.0
-    cpu_s: float = 0.0
-    core_wait_s: float = 0.0
-    peer_wait_s: float = 0.0
-    gathered_rows: float = 0.0  # neighbours' rows read from memory, which bound a window's speed
-
-    @property
-    def seconds(self) -> tuple[float, float, float, float]:
-        return self.wall_s, self.cpu_s, self.core_wait_s, self.peer_wait_s
-
-    def add_between(self, before: Self, after: Self) -> None:
-        self.wall_s += after.wall_s - before.wall_s
-        self.cpu_s += after.cpu_s - before.cpu_s
-        self.core_wait_s += after.core_wait_s - before.core_wait_s
-        self.peer_wait_s += after.peer_wait_s - before.peer_wait_s
-        self.gathered_rows += after.gathered_rows - before.gathered_rows
-
-
-class WindowTime(msgspec.Struct):
-    """One window, by phase. A whole recovery counts as one."""
-
-    ended_s: float  # Unix time
-    wall_s: float
-    stolen_s: float  # by the host, from all of the worker's CPUs together
-    phases: dict[str, PhaseTime]
-
-    @property
-    def own_s(self) -> float:
-        """How long it took, less what it waited for peers."""
-        return self.wall_s - sum(each.peer_wait_s for each in self.phases.values())
-
-
-class PhaseRecord(msgspec.Struct):
-    """What a worker has timed since it started. In both lists the last is the newest."""
-
-    totals: dict[str, PhaseTime] = {}
-    stolen_s: float = 0.0
-    recent: list[WindowTime] = []  # the longest that ended in each of the last few seconds
-    slow: list[WindowTime] = []
-    slow_count: int = 0
-    current: str = JOIN
-    current_s: float = 0.0  # how long that phase has lasted so far
-
-    @property
-    def core_wait_s(self) -> float:
-        return sum(each.core_wait_s for each in self.totals.values())
-
-    @property
-    def peer_wait_s(self) -> float:
-        return sum(each.peer_wait_s for each in self.totals.values())
 
 
 class PhaseTimer:

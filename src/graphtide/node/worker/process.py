@@ -28,7 +28,7 @@ from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering
 from graphtide.log.sequencer_client import dated_probe
 from graphtide.metadata.description import Description, join_cluster, read_description
-from graphtide.metadata.membership import Member, Membership
+from graphtide.metadata.membership import Assignment, Member, Membership
 from graphtide.metadata.skipped import record_skipped
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import (
@@ -39,6 +39,7 @@ from graphtide.metadata.topology import (
     read_model,
     watch_topology,
 )
+from graphtide.metadata.worker_status import STATUS_SUBJECT, WorkerStatus, encode_status
 from graphtide.model.files import as_accepted, load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning
@@ -53,7 +54,7 @@ from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.capacity import Capacity, keep_measuring
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch, empty_cache_of_spare, own_disk
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
@@ -67,7 +68,6 @@ from graphtide.node.worker.read_share import keep_sharing_cores
 from graphtide.node.worker.rebuild_turns import RebuildTurns
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
-from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
 from graphtide.node.worker.stragglers.diagnosis import FaultTracker
 from graphtide.node.worker.stragglers.loading import watch_loading
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare

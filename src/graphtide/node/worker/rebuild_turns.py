@@ -26,7 +26,7 @@ from typing import NamedTuple, NoReturn
 from graphtide.dataflow.worker import Worker
 from graphtide.log.connection import Log, Message
 from graphtide.log.rpc import answering, canvass, if_answered
-from graphtide.node.exchange.mesh import Traffic
+from graphtide.metadata.worker_totals import Traffic
 
 ASKING_S = 0.5
 CATCHING_UP_S = 2.5  # for which a copy with an older view, that wants no turn yet, is waited for

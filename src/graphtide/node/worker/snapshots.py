@@ -25,8 +25,9 @@ from typing import NamedTuple, Self
 from graphtide.graph.snapshot.snapshot import has_all_for
 from graphtide.graph.snapshot.writing import most_queued_bytes, queue_bytes, snapshot_bytes
 from graphtide.log.registry import Registry
+from graphtide.metadata.membership import Assignment
 from graphtide.node.worker.audits import AuditWatch
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.outflow import Outflow

@@ -9,10 +9,10 @@ import pytest
 
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
-from graphtide.metadata.membership import Member, read_membership
+from graphtide.metadata.membership import Assignment, Member, read_membership
 from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster
 

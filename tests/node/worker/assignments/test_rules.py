@@ -1,4 +1,4 @@
-from graphtide.metadata.membership import Member, Membership
+from graphtide.metadata.membership import Assignment, Member, Membership
 from graphtide.metadata.topology import Design, Topology
 from graphtide.node.worker.assignments.rules import (
     ASSIGNMENTS_PER_HEARTBEAT,
@@ -9,7 +9,7 @@ from graphtide.node.worker.assignments.rules import (
     extend_plan,
     own_assignment,
 )
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 
 
 def membership(*nodes: str, revision: int = 1) -> Membership:

@@ -16,13 +16,13 @@ from graphtide.cluster.layout import RunFolder
 from graphtide.cluster.local.options import Options
 from graphtide.log.connection import Log, Message
 from graphtide.log.registry import Registry
-from graphtide.metadata.membership import Member, set_member
+from graphtide.metadata.membership import Assignment, Member, set_member
 from graphtide.metadata.topology import Design, change_topology
+from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.assignments import machine_plan, rules, search
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.stragglers import fitness, links
-from graphtide.node.worker.stragglers.diagnosis import Fault
 from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster

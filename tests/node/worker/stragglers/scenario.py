@@ -14,7 +14,7 @@ from pathlib import Path
 
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.status import ClusterStatus
-from graphtide.node.worker.config import Assignment
+from graphtide.metadata.membership import Assignment
 from graphtide.node.worker.stragglers.diagnosis import REPLACED_AFTER_S
 from graphtide_lab.checkers.black_box.case import Case
 from graphtide_lab.checkers.black_box.judge import judge

@@ -10,12 +10,12 @@ from unittest.mock import AsyncMock
 import pytest
 
 from graphtide.log.registry import Registry
+from graphtide.metadata import worker_faults
 from graphtide.metadata.description import Description, describe
-from graphtide.metadata.membership import Membership, set_member
+from graphtide.metadata.membership import Assignment, Membership, set_member
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.node.worker.assignments import search
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import bucket, diagnosis, fitness, links, loading
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S
@@ -131,7 +131,7 @@ def test_a_bucket_that_is_only_slow_holds_no_spare_back(cluster, monkeypatch, ho
 
     async def run():
         members = Membership({} if holder == "dead" else {(0, 0): MEMBERS[0, 0]}, {})
-        fault = None if holder == "dead" else diagnosis.Fault("hung", True)
+        fault = None if holder == "dead" else worker_faults.Fault("hung", True)
         async with asyncio.timeout(60), cluster.connected() as log:
             asked = config_of("a0"), Assignment(0, 0), members, fault, fitness.LogTrouble()
             return await fitness.would_do_well(log, *asked)

@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.dataflow.exchange.grid import Grid
+from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.node.worker.stragglers import diagnosis
-from graphtide.node.worker.stragglers.diagnosis import Fault, FaultTracker, Vitals, diagnose
+from graphtide.node.worker.stragglers.diagnosis import FaultTracker, Vitals, diagnose
 from graphtide.node.worker.stragglers.links import _TCP_INFO, Counts, LogLinkWatch, trouble_between
 from graphtide.node.worker.stragglers.usage import UsageTotals, denied_s
 from graphtide.node.worker.stragglers.watch import even_sample

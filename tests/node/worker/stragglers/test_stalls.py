@@ -2,7 +2,8 @@
 
 import pytest
 
-from graphtide.node.worker.stragglers.diagnosis import Fault, FaultTracker
+from graphtide.metadata.worker_faults import Fault
+from graphtide.node.worker.stragglers.diagnosis import FaultTracker
 from graphtide.node.worker.stragglers.stalls import OVER_AFTER_S, Stalls
 from tests.node.worker.stragglers.test_diagnosis import SIZES, blamed
 

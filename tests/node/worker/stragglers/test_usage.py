@@ -14,16 +14,17 @@ import pytest
 
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Worker
+from graphtide.metadata.membership import Assignment
+from graphtide.metadata.worker_faults import Fault
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.exchange.link import LinkBroken
 from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.worker import driver as driving
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.freshness import Lags
 from graphtide.node.worker.priority import DataflowThread
-from graphtide.node.worker.stragglers.diagnosis import Fault, diagnose
+from graphtide.node.worker.stragglers.diagnosis import diagnose
 from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter, UsageTotals, is_hung
 from graphtide.node.worker.threads import process_cpu_s
 from tests.client.fakes import fake_cluster, on_loop, until

@@ -9,12 +9,12 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from graphtide.metadata.membership import Member
-from graphtide.node.worker.config import Assignment
+from graphtide.metadata.membership import Assignment, Member
+from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import diagnosis, links, loading, messages, watch
-from graphtide.node.worker.stragglers.diagnosis import Fault, FaultTracker, Vitals
+from graphtide.node.worker.stragglers.diagnosis import FaultTracker, Vitals
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from tests.log.rig import LogCluster

@@ -10,7 +10,7 @@ from collections.abc import Awaitable
 
 from graphtide.log.connection import Log
 from graphtide.log.messages import Enquiry, checksum
-from graphtide.log.nats.streams import PATIENCE_S, ProxyRefusal
+from graphtide.log.nats.client.streams import PATIENCE_S, ProxyRefusal
 from graphtide.log.record_batches import check_record_batch
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.protocol.errors import InvalidInput

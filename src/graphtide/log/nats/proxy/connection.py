@@ -7,7 +7,7 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import Protocol, Self
 
-from graphtide.log.nats.link import Endpoint
+from graphtide.log.nats.client.link import Endpoint
 from graphtide.log.nats.proxy import wire
 from graphtide.protocol.errors import Unauthorized
 

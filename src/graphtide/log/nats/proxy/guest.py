@@ -15,12 +15,12 @@ import msgspec
 
 from graphtide.log.connection import ADVICE_SUBJECT
 from graphtide.log.messages import READERS_SUBJECT, WRITERS_SUBJECT, decode_request
-from graphtide.log.nats.link import Link, Message
+from graphtide.log.nats.client.link import Link, Message
+from graphtide.log.nats.client.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.log.nats.proxy import registry_reads, wire
 from graphtide.log.nats.proxy.appends import Appends
 from graphtide.log.nats.proxy.connection import Connection
 from graphtide.log.nats.proxy.parties import Lane, Party
-from graphtide.log.nats.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.tokens import Role
 from graphtide.system.events import happens_within

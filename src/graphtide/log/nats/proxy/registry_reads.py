@@ -11,7 +11,7 @@ from typing import Annotated
 import msgspec
 
 from graphtide.log.messages import Count
-from graphtide.log.nats.streams import REGISTRY, SCAN_BYTES
+from graphtide.log.nats.client.streams import REGISTRY, SCAN_BYTES
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.tokens import Role
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from graphtide.log.nats.link import MAX_PAYLOAD_BYTES, Message
+from graphtide.log.nats.client.link import MAX_PAYLOAD_BYTES, Message
 
 END = b"\r\n"
 PING, PONG = b"PING\r\n", b"PONG\r\n"

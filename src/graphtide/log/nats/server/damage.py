@@ -10,9 +10,9 @@ from pathlib import Path
 
 import numpy as np
 
+from graphtide.log.nats.client.streams import BARE_SUBJECTS
 from graphtide.log.nats.server.files import CHECKSUM_BYTES, GROUPS_FOLDER, HAS_HEADERS, RECORD
 from graphtide.log.nats.server.highwayhash import highwayhash
-from graphtide.log.nats.streams import BARE_SUBJECTS
 
 _LONGEST_RECORD_BYTES = 32 << 20  # that the server would read
 _HASHED_OF_HEAD = slice(4, 20)  # the sequence and the time

@@ -12,7 +12,7 @@ import ssl
 
 from graphtide.log.config import ServerConfig
 from graphtide.log.inner_hosts import inner_host
-from graphtide.log.nats.link import LONGEST_HANDSHAKE_S, Endpoint
+from graphtide.log.nats.client.link import LONGEST_HANDSHAKE_S, Endpoint
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend
 from graphtide.log.nats.server.settings import has_tls_routes, route_password, server_identity

@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.quorum import (
@@ -19,7 +20,6 @@ from graphtide.log.nats.server.quorum import (
 from graphtide.log.nats.server.rejoin import Lineage, RejoinGate, is_asked
 from graphtide.log.nats.server.route_login import RouteLogin, agreed_login
 from graphtide.log.nats.server.shutdown import ShutdownRecords, addressed
-from graphtide.log.nats.streams import STREAMS
 
 _LOOK_INTERVAL_S = 0.05
 _GATE_INTERVAL_S = 0.02

@@ -14,8 +14,8 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from graphtide.log.nats.client.streams import COPIES, REGISTRY, STREAMS
 from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question, may_lead
-from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
 
 HOLE_CHECK_S = 3.0
 STUCK_S = 15.0  # JetStream repeats a catch-up that has stalled after 5 or 10 s

@@ -14,13 +14,13 @@ from pathlib import Path
 
 import msgspec
 
-from graphtide.log.nats.key_listing import DELETION_KEY, Deletion, key_hash
-from graphtide.log.nats.link import Message
+from graphtide.log.nats.client.key_listing import DELETION_KEY, Deletion, key_hash
+from graphtide.log.nats.client.link import Message
+from graphtide.log.nats.client.streams import EXPECTED_HEADER, REGISTRY
 from graphtide.log.nats.server import files
 from graphtide.log.nats.server.damage import sound_length
 from graphtide.log.nats.server.quorum import META_GROUP
 from graphtide.log.nats.server.stream_history import Purge, changes_in, purges_in, sequences_in
-from graphtide.log.nats.streams import EXPECTED_HEADER, REGISTRY
 
 _FLAGS = 3 << 62  # in the sequence of a tombstone, or of an erased record
 _DELETION = f"{REGISTRY.name}.{DELETION_KEY}"

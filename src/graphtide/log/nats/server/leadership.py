@@ -16,8 +16,8 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from graphtide.log.health import FaultKind, LogFault
+from graphtide.log.nats.client.streams import COPIES
 from graphtide.log.nats.server.quorum import META_GROUP, Presence, SyncTimes, agreed_present
-from graphtide.log.nats.streams import COPIES
 
 SLOW_SYNC_S = 0.03
 SLOW_RATIO = 4

@@ -4,8 +4,8 @@ from collections.abc import Mapping
 
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.cuts import LOG_START_KEY, LogStart, as_log_start, locate
+from graphtide.log.nats.client.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, NatsStream
 from graphtide.log.nats.server.raft import holdings
-from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, NatsStream
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.sequencer.checkpoints import CHECKPOINT_KEY, as_checkpoint
 

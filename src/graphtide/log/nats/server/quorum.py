@@ -12,9 +12,9 @@ from typing import NamedTuple
 import msgspec
 
 from graphtide.log.health import DiskSpace
+from graphtide.log.nats.client.streams import COPIES, REGISTRY
 from graphtide.log.nats.server.pings import LinkTrouble
 from graphtide.log.nats.server.route_login import RouteLogin
-from graphtide.log.nats.streams import COPIES, REGISTRY
 
 META_GROUP = "_meta_"
 ELECTION_S = 1.2  # followers stand within 0.8 s of being called

@@ -11,10 +11,10 @@ from itertools import cycle
 import msgspec
 
 from graphtide.log.connection import Log, NoAnswer
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.accounts import ACCOUNT
 from graphtide.log.nats.server.quorum import NOBODY, Call, EntryId, Holding, RaftGroup
 from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT, VOTE_REQUESTS
-from graphtide.log.nats.streams import STREAMS
 
 NO_REPLY = "_INBOX.nobody"
 

@@ -19,6 +19,7 @@ whose leader would have the others delete their streams. See `Lineage`.
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import combinations
 
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
@@ -28,7 +29,6 @@ from graphtide.log.nats.server.quorum import (
     RaftGroup,
     StoredGroup,
 )
-from graphtide.log.nats.streams import STREAMS
 
 Floors = Mapping[str, EntryId]  # by group; one that is missing has nothing to protect
 

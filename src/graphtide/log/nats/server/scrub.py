@@ -23,9 +23,9 @@ from typing import NamedTuple, Self
 import xxhash
 
 from graphtide.log.connection import NoAnswer
+from graphtide.log.nats.client.streams import REGISTRY
 from graphtide.log.nats.server.damage import is_damage, sound_length
 from graphtide.log.nats.server.files import checksummed_files, lacks_entries, last_sequences
-from graphtide.log.nats.streams import REGISTRY
 
 _BYTES_PER_S = 8 << 20
 _FOLLOW_INTERVAL_S = 0.2

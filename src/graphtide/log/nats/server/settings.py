@@ -10,7 +10,7 @@ import msgspec
 from graphtide.log.config import ServerConfig
 from graphtide.log.connection import SYSTEM_USER
 from graphtide.log.inner_hosts import dialled_host, inner_host
-from graphtide.log.nats.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
+from graphtide.log.nats.client.link import CLUSTER_NAME, MAX_PAYLOAD_BYTES
 from graphtide.log.nats.server.accounts import ACCOUNT, streams_account
 from graphtide.protocol.access import host_and_port
 from graphtide.protocol.tokens import password

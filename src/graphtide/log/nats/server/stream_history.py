@@ -9,7 +9,7 @@ from io import BytesIO
 
 import msgspec
 
-from graphtide.log.nats.link import Message
+from graphtide.log.nats.client.link import Message
 from graphtide.log.nats.server.files import CHECKSUM_BYTES, ENTRY
 from graphtide.log.nats.server.s2 import decompress, read_integer, read_varint
 

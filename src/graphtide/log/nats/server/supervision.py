@@ -21,8 +21,9 @@ from graphtide.log.config import ServerConfig
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.health import HealthReport, publish_report, watching_reports
 from graphtide.log.inner_hosts import inner_host
-from graphtide.log.nats.key_listing import vouching_for_keys
-from graphtide.log.nats.link import Message
+from graphtide.log.nats.client.key_listing import vouching_for_keys
+from graphtide.log.nats.client.link import Message
+from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk, is_out_of_room
 from graphtide.log.nats.server.elections import Steering
 from graphtide.log.nats.server.gate import Gatekeeper
@@ -68,7 +69,6 @@ from graphtide.log.nats.server.settings import (
 )
 from graphtide.log.nats.server.verification import answering_verification
 from graphtide.log.nats.server.votes import VoteRelay
-from graphtide.log.nats.streams import STREAMS
 from graphtide.log.places import answering_place
 from graphtide.log.rpc import if_answered
 from graphtide.protocol.access import host_and_port

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from graphtide.log.connection import Log
-from graphtide.log.nats.link import Message
+from graphtide.log.nats.client.link import Message
 from graphtide.log.nats.server.raft import NO_REPLY, last_entry_of_candidate
 from graphtide.log.nats.server.rejoin import RejoinGate
 from graphtide.log.nats.server.settings import VOTE_REQUESTS

@@ -10,13 +10,13 @@ from dataclasses import dataclass, field
 
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import (
+    Assignment,
     Member,
     Membership,
     read_membership,
     set_member,
     watch_membership,
 )
-from graphtide.node.worker.config import Assignment
 from graphtide.protocol.access import Address
 from graphtide.system.events import happens_within
 

@@ -8,9 +8,9 @@ from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
-from graphtide.metadata.membership import Member, Membership
+from graphtide.metadata.membership import Assignment, Member, Membership
 from graphtide.metadata.topology import Replica, Topology
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.config import WorkerConfig
 
 HEARTBEAT_S = 0.5
 # Long enough for a supervisor to restart a worker in place, which leaves the spare for later.

@@ -28,8 +28,9 @@ import msgspec
 from graphtide.log.connection import MOST_PATIENCE_S, Log
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.rpc import answering, canvass, new_inbox
-from graphtide.metadata.membership import Membership, read_membership, watch_membership
+from graphtide.metadata.membership import Assignment, Membership, read_membership, watch_membership
 from graphtide.metadata.topology import Topology, current_topology, read_topology
+from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.assignments.machine_plan import is_plan_open, planned_replica
 from graphtide.node.worker.assignments.rules import (
     HEARTBEAT_S,
@@ -40,8 +41,7 @@ from graphtide.node.worker.assignments.rules import (
     own_assignment,
     replicas_at,
 )
-from graphtide.node.worker.config import Assignment, WorkerConfig
-from graphtide.node.worker.stragglers.diagnosis import Fault
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.stragglers.fitness import LogTrouble, former_fault, would_do_well
 from graphtide.node.worker.stragglers.links import is_out_of_reach
 from graphtide.node.worker.stragglers.messages import (

@@ -12,11 +12,11 @@ takes a sign that another machine would do better.
 
 from collections.abc import Callable, Collection, Sequence
 from statistics import median_high
-from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from graphtide.metadata.worker_faults import Fault, LinkTrouble
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.stragglers.stalls import REPEATED
 
@@ -40,23 +40,6 @@ _ALWAYS_WORKING = 0.7
 _MOSTLY_WAITING = 0.67
 _WORKS_LONGER = 1.5
 _MOSTLY_IDLE = 0.33
-
-LinkTrouble = Literal["cut off", "lossy", "delayed"]
-Cause = Literal[
-    "cut off", "lossy", "delayed", "starved", "overworked", "hung", "cannot load", "stalling"
-]
-
-_STATES: dict[Cause, str] = {
-    "cut off": "is cut off from its peers",
-    "lossy": "loses packets",
-    "delayed": "has a slow network",
-    "starved": "is starved of CPU",
-    "overworked": "has more work than its peers, or a slower processor",
-    "hung": "has hung",
-    "cannot load": "cannot load its snapshot",
-    "stalling": "stalls again and again",
-}
-_LINK_STATES: dict[Cause, str] = {"cut off": "is cut", "lossy": "is lossy", "delayed": "is slow"}
 
 
 class Vitals(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,21 +77,6 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     def cpu_share(self) -> float:
         """How much it got of the CPU time that it wanted."""
         return 1 - self.denied_cores / max(self.used_cores + self.denied_cores, 1e-9)
-
-
-class Fault(msgspec.Struct, frozen=True):
-    """Why a worker holds up its replica."""
-
-    cause: Cause
-    is_replaceable: bool  # whether another machine should do better
-    peer: str | None = None  # if one link is bad, and nothing tells which end is to blame
-    cpu_share: float = 1.0
-
-    def describe(self, node: str) -> str:
-        if self.peer is None:
-            return f"{node}, which {_STATES[self.cause]}"
-        ends = " and ".join(sorted([node, self.peer]))
-        return f"the link between {ends}, which {_LINK_STATES[self.cause]}"
 
 
 def has_symptoms(own: Vitals) -> bool:

@@ -9,10 +9,11 @@ import time
 from typing import NoReturn, get_args
 
 from graphtide.log.connection import Log
-from graphtide.metadata.membership import Member, Membership
-from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.metadata.membership import Assignment, Member, Membership
+from graphtide.metadata.worker_faults import Cause, Fault
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.stragglers import bucket, links
-from graphtide.node.worker.stragglers.diagnosis import Cause, Fault, are_most
+from graphtide.node.worker.stragglers.diagnosis import are_most
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
 from graphtide.node.worker.stragglers.stalls import Stalls
 from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer

@@ -12,8 +12,9 @@ from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from graphtide.metadata.worker_faults import LinkTrouble
 from graphtide.node.exchange.rendezvous import loses_large_packets
-from graphtide.node.worker.stragglers.diagnosis import LinkTrouble, are_most
+from graphtide.node.worker.stragglers.diagnosis import are_most
 from graphtide.protocol.access import Address
 from graphtide.system.connecting import open_socket
 

@@ -11,7 +11,8 @@ import msgspec
 from graphtide.log.connection import MOST_PATIENCE_S, Log, Message
 from graphtide.log.rpc import answering, canvass, if_answered, new_inbox
 from graphtide.metadata.membership import Member
-from graphtide.node.worker.stragglers.diagnosis import Fault, Vitals
+from graphtide.metadata.worker_faults import Fault
+from graphtide.node.worker.stragglers.diagnosis import Vitals
 from graphtide.protocol.access import Address
 
 ANSWER_TIMEOUT_S = 1.0

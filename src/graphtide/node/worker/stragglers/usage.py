@@ -8,10 +8,10 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, NoReturn
 
+from graphtide.metadata.worker_totals import JOIN, REST
 from graphtide.node.worker import threads
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.freshness import FRESH_FOR_S, Lags
-from graphtide.node.worker.phases import JOIN, REST
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Vitals
 from graphtide.node.worker.stragglers.stalls import Stalls

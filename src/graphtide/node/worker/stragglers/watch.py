@@ -19,18 +19,16 @@ from typing import NamedTuple, NoReturn, TypeVar
 from msgspec.structs import replace
 
 from graphtide.log.connection import Log
-from graphtide.metadata.membership import Member
+from graphtide.metadata.membership import Assignment, Member
+from graphtide.metadata.worker_faults import Fault, LinkTrouble
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.worker.assignments.ownership import Ownership
-from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.epochs import Epochs
 from graphtide.node.worker.stragglers import links, messages
 from graphtide.node.worker.stragglers.diagnosis import (
     HELD_UP_LAG_S,
     WORKERS_PER_EXTRA_S,
-    Fault,
     FaultTracker,
-    LinkTrouble,
     Vitals,
     diagnose,
     has_symptoms,

@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 
 from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer
-from graphtide.log.nats.streams import REGISTRY
+from graphtide.log.nats.client.streams import REGISTRY
 from graphtide.log.rpc import answering
 
 DELETION_KEY = "deletion"

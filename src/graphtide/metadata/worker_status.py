@@ -14,13 +14,10 @@ from graphtide.dataflow.ports import AuditReport
 from graphtide.log.connection import Log
 from graphtide.log.rpc import canvass
 from graphtide.log.sequencer_client import SequencerStatus
+from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Topology
-from graphtide.node.exchange.mesh import Traffic
-from graphtide.node.listener import Connections, Port
-from graphtide.node.reads.threads import ReadCounters
-from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.phases import PhaseRecord
-from graphtide.node.worker.stragglers.diagnosis import Fault
+from graphtide.metadata.worker_faults import Fault
+from graphtide.metadata.worker_totals import Connections, PhaseRecord, Port, ReadCounters, Traffic
 from graphtide.protocol.access import is_loopback
 from graphtide.protocol.histogram import Histogram
 

@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer
-from graphtide.log.nats.hedging import hedged
-from graphtide.log.nats.link import Message
+from graphtide.log.nats.client.hedging import hedged
+from graphtide.log.nats.client.link import Message
 
 COPIES = 3
 PATIENCE_S = 0.3  # before a small request is taken for lost

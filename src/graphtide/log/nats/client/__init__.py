@@ -1,0 +1,1 @@
+"""Using NATS through its documented client protocol and JetStream's API."""
