@@ -16,7 +16,7 @@ Most of those files wanted one thing: the connection, as a type or to send a mes
 **What moved.**
 
 - The connection deals in links that fail, and not in NATS's protocol, so it became `log/connection.py`.
-- `status`, the gateway, Ray's placer and `init` had opened the servers' system account and read Raft's state themselves. They now ask `log/copies.py`.
+- `status`, the gateway, Ray's placer and `init` had opened the servers' system account and read Raft's state themselves. They now ask `log/stream_replicas.py`.
 - The sequencer's process had appended to a stream and parsed announcements. It now calls `append_cut` and `watching_stored`.
 - The proxy speaks NATS's protocol, so it moved into the log, and `node/proxy` only listens for it. Likewise `node/logserver` now only starts `log/server.py`.
 - Everything that rests on internals is in `log/nats/server/`, whose header lists each dependence. Two modules outside that import it.

@@ -12,16 +12,16 @@ from graphtide.model.program import (
     Aggregate,
     Apply,
     Attend,
+    AttentionSource,
     Combine,
     Concatenate,
     Constant,
-    Features,
+    InputFeatures,
     Linear,
     Normalize,
     Program,
     Relation,
     Select,
-    Source,
 )
 from graphtide.protocol.schema import EdgeType, VertexType
 
@@ -48,7 +48,7 @@ class Sketch:
         return weights.astype(np.float32).astype(np.float64)
 
     def features(self, width=WIDTH, type=0):
-        return self.add(Features(type), width)
+        return self.add(InputFeatures(type), width)
 
     def constant(self, number, type=0):
         return self.add(Constant(type, np.array([float(number)])), 1)
@@ -175,9 +175,9 @@ def attention(logit, attribute_width=0, scale=1.0, heads=2, hidden=8):
         edge_key = s.matrix(keys, attribute_width) if attribute_width else None
         vector = s.matrix(heads, width // heads, scale) if logit == "gatv2" else None
         is_dot = logit == "dot"
-        source = Source(NO_LOOPS, key, value, edge_key)
+        source = AttentionSource(NO_LOOPS, key, value, edge_key)
         if is_dot:
-            source = Source(BOTH, key, value, edge_key, edge_key)
+            source = AttentionSource(BOTH, key, value, edge_key, edge_key)
         query = s.linear(x, keys, 1.0 if logit == "gatv2" else scale)
         slope = 0.0 if is_dot else 0.2
         y = s.add(Attend(query, (source,), heads, logit, slope, vector, not is_dot), width)
@@ -221,7 +221,9 @@ def typed_attention():
     rows = [s.linear(s.features(w, type), 8) for type, (_, w) in enumerate(VERTEX_TYPES)]
 
     def attend(own, *senders):
-        sources = tuple(Source(each, s.linear(x, 8), s.linear(x, 8)) for each, x in senders)
+        sources = tuple(
+            AttentionSource(each, s.linear(x, 8), s.linear(x, 8)) for each, x in senders
+        )
         return s.combine(s.add(Attend(s.linear(own, 8), sources, 2, "dot"), 8), "add", own)
 
     for _ in range(2):

@@ -18,7 +18,7 @@ from graphtide.cluster.config import ClusterConfig, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.local.ports import reserve_ports
 from graphtide.cluster.settings import GATEWAY
 from graphtide.cluster.status import ClusterStatus, Roster
@@ -32,7 +32,7 @@ from graphtide_lab.workloads.checked.witnessed import WIDTH, WitnessedWorkload
 
 CLIENT_HOSTS = ["clients-0", "clients-1", "clients-2"]
 POLL_S = 0.2
-PATIENCE = waiting.Patience(300, progress.report_nothing)
+PATIENCE = waiting.StepWaiter(300, progress.report_nothing)
 
 
 class Rig:
@@ -42,7 +42,11 @@ class Rig:
     """
 
     def __init__(
-        self, path: Path, options: Options, sandboxed: bool, lodgers: dict[str, str] | None = None
+        self,
+        path: Path,
+        options: ClusterOptions,
+        sandboxed: bool,
+        lodgers: dict[str, str] | None = None,
     ) -> None:
         self.folder = ClusterFolder.at(path)
         self.folder.path.mkdir(parents=True)

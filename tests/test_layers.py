@@ -82,7 +82,7 @@ def test_only_two_modules_reach_into_what_rests_on_the_servers_internals() -> No
     inner = ["graphtide", "log", "nats", "server"]
     files = {where.partition(":")[0] for where, parts in imports("") if parts[:4] == inner}
     outside = {file for file in files if not file.startswith("log/nats/server/")}
-    assert outside == {"log/server.py", "log/copies.py"}
+    assert outside == {"log/server.py", "log/stream_replicas.py"}
 
 
 def test_the_product_never_imports_the_lab() -> None:

@@ -6,7 +6,7 @@
 
 **Cause.** A program takes 1 / 0 for 0, and only a trial with an isolated vertex showed the difference. A small type with a table had none.
 
-**Fix.** `pyg/tracing/poles.py` follows each such power to the embeddings. The difference ends where the model masks it, where the degree shows that no arc carries it, and at a factor that is then 0 too. Otherwise the model is refused.
+**Fix.** `pyg/tracing/zero_division.py` follows each such power to the embeddings. The difference ends where the model masks it, where the degree shows that no arc carries it, and at a factor that is then 0 too. Otherwise the model is refused.
 That leaves 0 times infinity, which is NaN in torch. One more trial has an isolated vertex in every type, and refuses that.
 
 The trial for terms that cancel had a like gap: it could not put a table's rows or an integer `x` near the limit, and tried no negative features. It now runs the program alone, on any features, and measures its rounding by adding noise.

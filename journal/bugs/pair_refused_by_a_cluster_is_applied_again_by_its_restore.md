@@ -8,6 +8,6 @@
 
 **Fix.** That fix was undone.
 
-**Test.** `test_a_backup_does_not_vouch_for_a_session_that_its_own_cluster_could_not_tell` in `tests/log/sequencer/test_inheritance.py`.
+**Test.** `test_a_backup_does_not_vouch_for_a_session_that_its_own_cluster_could_not_tell` in `tests/log/sequencer/test_restored_writers.py`.
 
 **Cost.** The needless refusal is back.

@@ -9,7 +9,7 @@ Nothing is applied twice, since the backup has no write of such a session. Named
 
 **Cause.** A session's name holds the log's clock at its start, and a restored log goes on from the backup's clock. `has_forgotten` refuses a name from the future, because such a session could not be expired.
 
-**Test.** `test_a_session_that_began_after_the_backup_is_new` in `tests/log/sequencer/test_inheritance.py` is expected to fail.
+**Test.** `test_a_session_that_began_after_the_backup_is_new` in `tests/log/sequencer/test_restored_writers.py` is expected to fail.
 
 **A fix that was undone.** `2a92f1ce` took up to 50,000 such sessions after a restore. Its tester then doubled an edge: B was loaded from A's graph without its writers, C was restored from B, and C applied a pair of A's again.
 A backup cannot say that its graph has no writes from beyond its clock, since its cluster may have begun with any graph. A refusal is the lesser harm.

@@ -6,7 +6,7 @@ import time
 import numpy as np
 import pytest
 
-from graphtide.protocol.questions import HEADER, Outcome, Reply
+from graphtide.protocol.queries import HEADER, QueryOutcome, QueryReply
 from graphtide.protocol.reads import ANSWER, REQUEST, relayed_row
 from tests.client.fakes import WIDTH, Proxied, fake_cluster, on_loop, rows_at
 
@@ -35,7 +35,7 @@ class Flipper:
 
 def reply_with_rows(question, reply):
     ids = np.frombuffer(question.body, np.int64, 1, 8)
-    reply(Reply(Outcome.DONE, 0, POSITION, CLOCK, rows_at(ids, POSITION).tobytes()))
+    reply(QueryReply(QueryOutcome.DONE, 0, POSITION, CLOCK, rows_at(ids, POSITION).tobytes()))
 
 
 async def read(cluster):
@@ -56,7 +56,9 @@ async def test_no_damaged_byte_is_believed(monkeypatch, ask, part, hop):
     else:
         content = rows_at(IDS, POSITION).tobytes()
         row_bytes = relayed_row(WIDTH).itemsize if hop == "to the relay" else len(content)
-        size = ANSWER.size + (row_bytes if ask is read else len(Reply(0, body=content).encode()))
+        size = ANSWER.size + (
+            row_bytes if ask is read else len(QueryReply(0, body=content).encode())
+        )
 
     async def damage(before_end):
         async with fake_cluster(1, relays=hop != "direct") as cluster:

@@ -2,12 +2,12 @@
 
 from graphtide.client.read.asking import MAX_OPEN, QuestionLink
 from graphtide.client.read.channel import Greeting
-from graphtide.protocol.questions import Question, Topic
+from graphtide.protocol.queries import QueryRequest, Topic
 from tests.client.fakes import on_loop
 from tests.keys import PARTITIONER
 from tests.log.rig import free_ports
 
-DEAR, SMALL = (Question(Topic.ASSUMING, 0, 0, bytes(size)) for size in (5000, 50))
+DEAR, SMALL = (QueryRequest(Topic.ASSUMING, 0, 0, bytes(size)) for size in (5000, 50))
 
 
 @on_loop

@@ -7,10 +7,17 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from graphtide.node.reads import desk
+from graphtide.node.reads import query_connections
 from graphtide.protocol import reads
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.questions import ASKS, HEADER, MAX_QUESTION_BYTES, Outcome, Question, Reply
+from graphtide.protocol.queries import (
+    ASKS,
+    HEADER,
+    MAX_QUESTION_BYTES,
+    QueryOutcome,
+    QueryReply,
+    QueryRequest,
+)
 from graphtide.protocol.reads import STALE, Answer
 from graphtide.protocol.schema import Schema
 from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, on_loop, until
@@ -23,8 +30,8 @@ def answer_with(worker, position, mark=0, size_bytes=4 * WIDTH):
 
     def handle(question, reply):
         asked.append(question)
-        outcome = Outcome.DONE if position >= question.at_least else Outcome.LATER
-        reply(Reply(outcome, mark, position, 7, b"\0" * size_bytes))
+        outcome = QueryOutcome.DONE if position >= question.at_least else QueryOutcome.LATER
+        reply(QueryReply(outcome, mark, position, 7, b"\0" * size_bytes))
 
     worker.server.on_question = handle
     return asked
@@ -101,7 +108,7 @@ async def test_features_need_no_log_once_the_workers_clock_has_been_seen_to_run(
 @on_loop
 async def test_a_fresh_copy_that_takes_its_time_is_waited_for(puts_off, fresh, relays):
     async with fake_cluster(1, replicas=2, relays=relays) as cluster:
-        held, later = [], Reply.failure(Outcome.LATER, "no time")
+        held, later = [], QueryReply.failure(QueryOutcome.LATER, "no time")
         worker = cluster[fresh, 0]
         worker.server.on_question = lambda _, reply: (
             reply(later) if puts_off else held.append(reply)
@@ -112,7 +119,7 @@ async def test_a_fresh_copy_that_takes_its_time_is_waited_for(puts_off, fresh, r
         await asyncio.sleep(0.4)
         answer_with(worker, 9)
         for reply in held:
-            reply(Reply(Outcome.DONE, 0, 9, 7, bytes(4 * WIDTH)))
+            reply(QueryReply(QueryOutcome.DONE, 0, 9, 7, bytes(4 * WIDTH)))
         result = await reading
         assert (result.positions[0], result.stale[0]) == (9, False)
 
@@ -153,10 +160,10 @@ async def test_a_caller_is_not_served_while_it_leaves_its_replies_unread():
             await greeted(cluster[0, 0]),
         )
         client.writer.write(
-            b"".join(Question(0, 0, 0, bytes(4000)).encode(at) for at in range(150))
+            b"".join(QueryRequest(0, 0, 0, bytes(4000)).encode(at) for at in range(150))
         )
         await until(lambda: asked)
-        await asyncio.sleep(2 * desk.BEAT_S)
+        await asyncio.sleep(2 * query_connections.BEAT_S)
         assert len(asked) < 50
         assert [(await client.relayed())[1] for _ in range(150)] == list(range(150))
         client.writer.close()
@@ -179,7 +186,10 @@ async def test_a_reply_needs_proof_if_its_question_did_however_late_it_comes(mon
     async with fake_cluster(1) as cluster:
         cluster.recent_positions = [9] * 20
         await cluster.add_reader()
-        old, loop = Reply(Outcome.DONE, 0, 5, 7, bytes(4 * WIDTH)), asyncio.get_running_loop()
+        old, loop = (
+            QueryReply(QueryOutcome.DONE, 0, 5, 7, bytes(4 * WIDTH)),
+            asyncio.get_running_loop(),
+        )
 
         def reply_late(_question, reply):
             loop.call_later(0.2, reply, old)

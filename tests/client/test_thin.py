@@ -52,7 +52,7 @@ def run_thin(program: str, *arguments: str) -> subprocess.CompletedProcess[str]:
 def cluster(tmp_path_factory) -> Iterator[ClusterConfig]:
     """tests/deploy connects to one that encrypts."""
     folder = tmp_path_factory.mktemp("thin")
-    with local.running(folder, local.Options(cores=1, compact=True)):
+    with local.running(folder, local.ClusterOptions(cores=1, compact=True)):
         yield load_config(folder / "cluster.json")
 
 

@@ -11,7 +11,7 @@ import pytest
 from graphtide.cluster import capture
 from graphtide.cluster.loading.spill import Spill
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshot.contents import Edges
+from graphtide.graph.snapshot.contents import SnapshotEdges
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.protocol.batches import Batches
@@ -29,7 +29,7 @@ def as_counts(contents, widths):
     """Each edge by the arc at its source, and all features other than zeros."""
     counts = Counter()
     for part in contents:
-        if isinstance(part, Edges):
+        if isinstance(part, SnapshotEdges):
             for at, (one, other, tag, copies) in enumerate(zip(*part[:4], strict=True)):
                 ends = (one, other) if tag & 1 else (other, one)
                 counts[*ends, tag >> 1, part.attributes[at : at + 1].tobytes()] += copies

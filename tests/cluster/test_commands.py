@@ -275,10 +275,13 @@ def test_up_does_not_put_the_stand_in_in_place_of_a_backups_model(
 
 
 def test_after_an_unfinished_up_a_graph_and_loaders_take_each_others_place() -> None:
-    by_loaders, by_folder = local.Options(loaders=2), local.Options(graph=Path("graph"))
+    by_loaders, by_folder = (
+        local.ClusterOptions(loaders=2),
+        local.ClusterOptions(graph=Path("graph")),
+    )
     assert by_folder.over(by_loaders) == by_folder
     assert by_loaders.over(by_folder) == by_loaders
-    assert local.Options().over(by_loaders) == by_loaders
+    assert local.ClusterOptions().over(by_loaders) == by_loaders
 
 
 def test_a_bare_up_is_small_says_that_it_is_untrained_and_loses_nothing(folder: Path) -> None:

@@ -20,7 +20,7 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import ports
 from graphtide.cluster.local.commands import Arrival
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.programs import supervised
 from graphtide.protocol.errors import ClusterError, CopiedFolder
 from graphtide.system import folder_identity, places
@@ -31,7 +31,9 @@ from tests.cluster.waiting import eventually
 def test_a_copy_takes_no_write_that_is_meant_for_the_original(tmp_path):
     original, copy = tmp_path / "original", tmp_path / "copy"
     in_original, in_copy = Expected(), Expected()
-    options = Options(graph=write_graph(tmp_path / "graph"), workers=1, snapshot_interval_s=1)
+    options = ClusterOptions(
+        graph=write_graph(tmp_path / "graph"), workers=1, snapshot_interval_s=1
+    )
     with local.running(original, options):
         stayed = graphtide.connect(original)
     with stayed:
@@ -68,8 +70,8 @@ def shop(tmp_path, monkeypatch) -> Path:
     monkeypatch.setattr(local, "_start", start)
     monkeypatch.setattr(local, "_end_replacement", lambda *_: None)
     monkeypatch.setattr(bootstrap, "checked_model", lambda *_: bootstrap.model_or_stand_in(None))
-    monkeypatch.setattr(waiting.Patience, "wait", lambda _, step, __: step.close())
-    local.up(tmp_path / "shop", Options(relays=1))
+    monkeypatch.setattr(waiting.StepWaiter, "wait", lambda _, step, __: step.close())
+    local.up(tmp_path / "shop", ClusterOptions(relays=1))
     return tmp_path / "shop"
 
 
@@ -109,7 +111,7 @@ def test_no_two_folders_ever_lead_to_one_cluster(shop, monkeypatch, has_birth_ti
             with pytest.raises(CopiedFolder):
                 local.up(other)
             if leads_to[other]:
-                local.up(other, local.Options(unchecked=True), arrival=Arrival.MOVED)
+                local.up(other, local.ClusterOptions(unchecked=True), arrival=Arrival.MOVED)
         for each, access in leads_to.items():
             assert (
                 folder_identity.is_copy(each) if access is None else resolve(each, None) == access
@@ -124,7 +126,7 @@ def test_files_that_were_moved_from_under_a_running_cluster_are_refused(shop):
     with pytest.raises(ClusterError, match="lack any writes that it acknowledged meanwhile"):
         local.up(moved, arrival=Arrival.MOVED)
     assert folder_identity.is_copy(moved)
-    local.up(moved, local.Options(unchecked=True), arrival=Arrival.MOVED)
+    local.up(moved, local.ClusterOptions(unchecked=True), arrival=Arrival.MOVED)
     assert resolve(moved, None) == resolve(shop, None)
 
 

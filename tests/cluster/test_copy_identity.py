@@ -3,7 +3,7 @@
 import shutil
 
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from tests.cluster.test_commands import Expected, write_graph
 from tests.cluster.test_replacing import trimmed_position
 from tests.cluster.waiting import eventually
@@ -18,7 +18,9 @@ def test_a_copy_that_runs_on_leaves_the_original_its_snapshots(tmp_path):
     original, copy, expected = tmp_path / "original", tmp_path / "copy", Expected()
     with s3_server(tmp_path) as bucket:
         graph = write_graph(tmp_path / "graph")
-        options = Options(workers=1, cores=1, graph=graph, bucket=bucket, snapshot_interval_s=1)
+        options = ClusterOptions(
+            workers=1, cores=1, graph=graph, bucket=bucket, snapshot_interval_s=1
+        )
         with local.running(original, options):
             before = objects()
         shutil.copytree(original, copy)

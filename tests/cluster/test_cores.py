@@ -2,13 +2,13 @@ import msgspec
 import pytest
 
 from graphtide.cluster import cores
-from graphtide.cluster.config import ClusterConfig, Node, Placement, Shape
+from graphtide.cluster.config import ClusterConfig, ClusterShape, Node, Placement
 from graphtide.cluster.cores import cores_of, cpus_of
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.system import cores
 from graphtide.system.cores import allowed_cores
 
-SHAPE = Shape(workers=8)
+SHAPE = ClusterShape(workers=8)
 CONFIG = ClusterConfig(
     "token",
     SHAPE,
@@ -25,7 +25,7 @@ def without_a_quota(monkeypatch):
 
 
 def laid_out(**options):
-    return Options(**options).lay_out(range(100))
+    return ClusterOptions(**options).lay_out(range(100))
 
 
 def test_on_few_cores_each_worker_has_its_own_and_the_log_has_the_rest():

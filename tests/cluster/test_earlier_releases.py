@@ -13,7 +13,7 @@ import graphtide
 from graphtide.cluster.bootstrap import _require_agreement
 from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.metadata.description import Description
 from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.topology import Design, Topology
@@ -115,7 +115,9 @@ def test_a_recorded_cluster_with_types_has_its_rows_and_its_writers(tmp_path: Pa
 
 def test_a_recorded_backup_is_restored(tmp_path: Path) -> None:
     writes, backup = unpack("7adf3aaf-typed", tmp_path), tmp_path / "backup"
-    options = Options(graph=backup, model=backup / "model.safetensors", cores=1, compact=True)
+    options = ClusterOptions(
+        graph=backup, model=backup / "model.safetensors", cores=1, compact=True
+    )
     with local.running(tmp_path / "new", options), graphtide.connect(tmp_path / "new") as client:
         check_rows(client, writes[-1])
 
@@ -124,14 +126,16 @@ def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recor
     description = Description(schema=Schema(3), storage=Stores())
     first = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)
     with pytest.raises(ClusterError, match="a different --workers"):
-        _require_agreement(Options(workers=3), description, first)
+        _require_agreement(ClusterOptions(workers=3), description, first)
     joined = first.with_successors(Design(2, 3, "model", 4))
     resized = joined.handed_over(joined.in_state("joining"))
-    _require_agreement(Options(workers=2, replicas=1), description, resized)
+    _require_agreement(ClusterOptions(workers=2, replicas=1), description, resized)
 
 
-@pytest.mark.parametrize("options", [Options(graph=Path("backup")), Options(loaders=2)])
-def test_init_refuses_a_graph_that_it_can_neither_load_nor_compare(options: Options) -> None:
+@pytest.mark.parametrize(
+    "options", [ClusterOptions(graph=Path("backup")), ClusterOptions(loaders=2)]
+)
+def test_init_refuses_a_graph_that_it_can_neither_load_nor_compare(options: ClusterOptions) -> None:
     description = Description(schema=Schema(3), storage=Stores())
     topology = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)
     with pytest.raises(ClusterError, match="has its graph already"):
@@ -141,24 +145,24 @@ def test_init_refuses_a_graph_that_it_can_neither_load_nor_compare(options: Opti
 def test_init_may_be_repeated_without_its_s3_options_as_it_could_before() -> None:
     description = Description(schema=Schema(3), storage=Bucket("s3://a/b", {"region": "here"}))
     topology = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)
-    _require_agreement(Options(bucket=Bucket("s3://a/b")), description, topology)
+    _require_agreement(ClusterOptions(bucket=Bucket("s3://a/b")), description, topology)
     for other in Bucket("s3://a/c"), Bucket("s3://a/b", {"region": "there"}):
         with pytest.raises(ClusterError, match="a different --s3"):
-            _require_agreement(Options(bucket=other), description, topology)
+            _require_agreement(ClusterOptions(bucket=other), description, topology)
 
 
 def test_up_may_be_repeated_without_its_s3_options() -> None:
-    existing = Options(bucket=Bucket("s3://a/b", {"region": "here"}))
-    Options(bucket=Bucket("s3://a/b")).check_agrees_with(existing)
+    existing = ClusterOptions(bucket=Bucket("s3://a/b", {"region": "here"}))
+    ClusterOptions(bucket=Bucket("s3://a/b")).check_agrees_with(existing)
     for other in Bucket("s3://a/c"), Bucket("s3://a/b", {"region": "there"}):
         with pytest.raises(ClusterError, match="a different 'bucket'"):
-            Options(bucket=other).check_agrees_with(existing)
+            ClusterOptions(bucket=other).check_agrees_with(existing)
 
 
 def test_an_unfinished_up_keeps_its_s3_options_until_it_is_given_others() -> None:
-    unfinished = Options(bucket=Bucket("s3://a/b", {"region": "here"}))
-    assert Options(bucket=Bucket("s3://a/b")).over(unfinished) == unfinished
-    moved = Options(bucket=Bucket("s3://a/c")).over(unfinished)
+    unfinished = ClusterOptions(bucket=Bucket("s3://a/b", {"region": "here"}))
+    assert ClusterOptions(bucket=Bucket("s3://a/b")).over(unfinished) == unfinished
+    moved = ClusterOptions(bucket=Bucket("s3://a/c")).over(unfinished)
     assert moved.bucket == Bucket("s3://a/c", {"region": "here"})
-    other = Options(bucket=Bucket("s3://a/b", {"endpoint": "there"}))
+    other = ClusterOptions(bucket=Bucket("s3://a/b", {"endpoint": "there"}))
     assert other.over(unfinished) == other

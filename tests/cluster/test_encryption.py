@@ -9,13 +9,13 @@ import pytest
 from graphtide.cluster.config import ClusterConfig, Placement, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.gateway.config import Certificate
 from graphtide.protocol.errors import ClusterError
 from graphtide.system.tls import is_encrypted
 
 # Graphtide takes this host for a name, and the system for 127.0.0.2. So nothing leaves the machine.
-EXPOSED = Options(workers=1, cores=1, placements={"worker-0": Placement("127.2")})
+EXPOSED = ClusterOptions(workers=1, cores=1, placements={"worker-0": Placement("127.2")})
 
 
 @pytest.fixture
@@ -33,7 +33,7 @@ def started(monkeypatch: pytest.MonkeyPatch) -> list[ClusterConfig]:
     return started
 
 
-@pytest.mark.parametrize("remedy", [Options(tls=True), Options(plaintext=True)])
+@pytest.mark.parametrize("remedy", [ClusterOptions(tls=True), ClusterOptions(plaintext=True)])
 def test_a_new_cluster_is_refused_until_it_is_told_which(started, remedy, tmp_path: Path) -> None:
     with pytest.raises(ClusterError, match=r"127\.2 is not a loopback.*--tls.*--plaintext"):
         local.up(tmp_path, EXPOSED)
@@ -56,13 +56,13 @@ def test_so_is_one_that_an_earlier_release_made(started, adds_tls, tmp_path: Pat
     if adds_tls:
         local.rotate_tokens(tmp_path, adds_tls=True)
     else:
-        local.up(tmp_path, Options(plaintext=True))
+        local.up(tmp_path, ClusterOptions(plaintext=True))
     local.up(tmp_path)
     assert [is_encrypted(each.token) for each in started] == [adds_tls] * 2
 
 
 def test_a_gateway_with_its_own_certificate_may_listen_anywhere() -> None:
-    options = Options(placements={"gateway": Placement("app7")})
+    options = ClusterOptions(placements={"gateway": Placement("app7")})
     with pytest.raises(ClusterError, match="app7"):
         options.lay_out(range(9)).require_tls()
     replace(options, certificate=Certificate("a.pem", "b.pem")).lay_out(range(9)).require_tls()

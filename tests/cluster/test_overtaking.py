@@ -15,9 +15,9 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import ports, processes
 from graphtide.cluster.local.nodes import LocalNodes
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
-from graphtide.cluster.waiting import Patience
+from graphtide.cluster.waiting import StepWaiter
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import (
     Design,
@@ -73,7 +73,10 @@ def test_a_resize_keeps_the_model_of_a_rollout_that_has_overtaken_it(log, monkey
     monkeypatch.setattr(replacement, "change_topology", change_after_a_pause)
     with pytest.raises(ClusterError, match="seen enough"):
         replace_replicas(
-            Access(list(log.urls), TOKEN), Wish(workers=2), Watched(), Patience(60, report_nothing)
+            Access(list(log.urls), TOKEN),
+            Wish(workers=2),
+            Watched(),
+            StepWaiter(60, report_nothing),
         )
     assert Design.of(fitted) == ROLLED_OUT._replace(workers=2)
 
@@ -91,7 +94,7 @@ def test_a_resize_that_is_withdrawn_stops_waiting_for_copies(log, monkeypatch, w
     monkeypatch.setattr(replacement._Replacement, "_await_fresh", AsyncMock(return_value=([], [])))
     with pytest.raises(ClusterError, match="has withdrawn"):
         replace_replicas(
-            Access(list(log.urls), TOKEN), wish, Spares(), Patience(30, withdraw_when_it_waits)
+            Access(list(log.urls), TOKEN), wish, Spares(), StepWaiter(30, withdraw_when_it_waits)
         )
 
 
@@ -115,7 +118,7 @@ def test_replicas_that_a_later_command_has_adopted_are_left_to_it(log, is_interr
             Access(list(log.urls), TOKEN),
             Wish(workers=2),
             Overtaken(),
-            Patience(30, report_nothing),
+            StepWaiter(30, report_nothing),
         )
     assert adopted[0].in_state("joining")
     assert [run(log, current_topology)] == adopted
@@ -137,7 +140,7 @@ def test_a_rollout_that_has_resized_first_gives_way_to_a_later_command(log, monk
 
     monkeypatch.setattr(replacement._Replacement, "_design", resize_first)
     monkeypatch.setattr(replacement._Replacement, "_retire", be_overtaken)
-    access, patience = Access(list(log.urls), TOKEN), Patience(60, report_nothing)
+    access, patience = Access(list(log.urls), TOKEN), StepWaiter(60, report_nothing)
     with pytest.raises(ClusterError, match="a later command"):
         replace_replicas(access, Wish(model=b"undirected"), Spares(), patience)
     assert [run(log, current_topology)] == left
@@ -178,7 +181,7 @@ def folder(tmp_path, monkeypatch):
     monkeypatch.setattr(processes, "launch", lambda *_: None)
     folder = ClusterFolder.at(tmp_path)
     with ports.reserve_ports(folder.config_file, 6) as (port, *others):
-        config = Options().lay_out(others)
+        config = ClusterOptions().lay_out(others)
         nodes = [*config.worker_nodes, Node("worker-1-0", Placement(), port, (1, 0))]
         save_config(replace(config, worker_nodes=nodes), folder.config_file)
     for node in nodes:
@@ -211,7 +214,7 @@ def test_a_folder_is_not_marked_as_stopped_while_its_nodes_may_run(folder, monke
     monkeypatch.setattr(local, "_read_origin", lambda _: None)
     monkeypatch.setattr(processes, "is_running", lambda _: True)
     folder.stop_mark.touch()
-    local._up(folder, Options(), report_nothing, 60)
+    local._up(folder, ClusterOptions(), report_nothing, 60)
     local._shut_down(folder)
     both = True, True
     assert marks == {"_withdraw_joining": both, "_start": (True, False), "_stop_all": both}

@@ -19,7 +19,7 @@ def wait_through(fractions, monkeypatch):
 
     monkeypatch.setattr(waiting, "CHECK_INTERVAL_S", 0.001)
     monkeypatch.setattr(bootstrap, "time", SimpleNamespace(monotonic=lambda: 200 * len(reported)))
-    patience = waiting.Patience(300, lambda _, fraction: reported.append(fraction))
+    patience = waiting.StepWaiter(300, lambda _, fraction: reported.append(fraction))
     patience.wait(step(), lambda: "loading", lambda: fractions[len(reported)])
     return reported
 

@@ -120,7 +120,7 @@ def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_pat
 
 
 def test_a_rollout_to_workers_that_are_too_small_is_withdrawn(folder: Path):
-    local.up(folder, local.Options(workers=1, cores=1, memory_limit_bytes=700 << 20))
+    local.up(folder, local.ClusterOptions(workers=1, cores=1, memory_limit_bytes=700 << 20))
     ids = np.arange(100_000)
     with graphtide.connect(folder) as client:
         client.add_edges(ids[::2], ids[1::2], timeout=60)
@@ -138,7 +138,7 @@ def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path)
     def about_replicas() -> list[str]:
         return [warning for warning in local.status(folder).warnings if "replica" in warning]
 
-    local.up(folder, local.Options(workers=1))
+    local.up(folder, local.ClusterOptions(workers=1))
     with pytest.raises(ClusterError, match="has been stopped"):
         local.replace(folder, Wish(model=stand_in(seed=1)), stop_once_joining, timeout_s=60)
     assert not processes_naming(folder)
@@ -157,7 +157,7 @@ def test_up_withdraws_new_workers_that_cannot_run(folder: Path, has_crashed: boo
             local.down(folder)
 
     expected, graph = Expected(), write_graph(folder.with_name("graph"))
-    local.up(folder, local.Options(workers=1, graph=graph))
+    local.up(folder, local.ClusterOptions(workers=1, graph=graph))
     expected.check_and_write(folder)
     with pytest.raises(ClusterError, match="has been stopped"):
         local.replace(folder, Wish(workers=2), stop_once_joining, timeout_s=60)
@@ -185,7 +185,7 @@ def test_rotating_the_tokens_ends_a_resize_as_down_and_up_do(folder: Path):
             wait([resize])
 
     is_joining, has_stopped = Event(), Event()
-    local.up(folder, local.Options(workers=1))
+    local.up(folder, local.ClusterOptions(workers=1))
     with ThreadPoolExecutor(1) as thread:
         resize = thread.submit(local.replace, folder, Wish(workers=2), hold_the_resize, 120)
         try:
@@ -240,7 +240,7 @@ def test_up_starts_no_cluster_that_would_refuse_its_first_edge(folder: Path):
 def test_a_backup_is_restored_even_if_it_fills_its_workers(
     folder: Path, tmp_path: Path, by_loaders: bool
 ):
-    with local.running(tmp_path / "old", local.Options(workers=1, cores=1)):
+    with local.running(tmp_path / "old", local.ClusterOptions(workers=1, cores=1)):
         with graphtide.connect(tmp_path / "old") as client:
             position = client.add_edges([1], [2], timeout=60)
             rows = client.read([1, 2], at_least=position, timeout=60).embeddings

@@ -24,7 +24,7 @@ def test_init_refuses_every_token_that_a_clusters_folder_has_had(shop, monkeypat
     local.rotate_tokens(shop, adds_tls=True)
     for access in first, resolve(shop, None):
         with pytest.raises(InvalidInput, match="needs new tokens"):
-            fleet.initialise(access, local.Options())
+            fleet.initialise(access, local.ClusterOptions())
 
 
 @pytest.fixture(autouse=True)
@@ -36,7 +36,7 @@ def test_a_restore_refuses_a_token_that_a_fleet_was_given_after_its_backup(clust
     log, _, load = cluster
     with LogCluster(tmp_path / "old", sequencers=False, token=log.token) as old:
         write_backup(folder := tmp_path / "backup", log_urls=old.urls)
-        part = loader.Part(0, folder, True, "127.0.0.1", tmp_path)
+        part = loader.LoaderPart(0, folder, True, "127.0.0.1", tmp_path)
         with ThreadPoolExecutor(1) as thread:
             thread.submit(loader.load_part, load.access, part, timeout_s=300)
             with pytest.raises(InvalidInput, match=f"needs new tokens.*{', '.join(old.urls)}"):

@@ -9,7 +9,7 @@ from graphtide.cli.display import _headline
 from graphtide.cluster import status
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.dataflow.counters import Counters
-from graphtide.log.copies import StreamHealth
+from graphtide.log.stream_replicas import StreamHealth
 from graphtide.metadata.membership import Assignment, Member
 from graphtide.metadata.topology import STAND_IN_MODEL, Design, Topology, model_name
 from graphtide.metadata.worker_status import MEMORY, WorkerStatus, too_small

@@ -22,7 +22,7 @@ from graphtide.cluster.replacement import Wish
 from graphtide.cluster.table_rollout import NewTables, TableRows
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshot.contents import Features, contents_of
+from graphtide.graph.snapshot.contents import SnapshotFeatures, contents_of
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
@@ -233,7 +233,7 @@ def test_a_vertex_without_features_or_edges_gets_a_row_only_on_request(
     found = {
         id: row[X:].tolist()
         for part in parts
-        if isinstance(part, Features)
+        if isinstance(part, SnapshotFeatures)
         for id, row in zip(part.ids, part.features, strict=True)
     }
     expected = list(zip(IDS, new.rows.tolist(), strict=False))

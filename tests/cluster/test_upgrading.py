@@ -20,9 +20,9 @@ from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.log.connection import NoAnswer, connected
-from graphtide.log.messages import Enquiry
+from graphtide.log.messages import AdmissionQuery
 from graphtide.log.registry import Registry
 from graphtide.protocol import reads
 from graphtide.protocol.access import Access
@@ -52,14 +52,14 @@ async def log_format(access: Access) -> int:
 
 async def enquire_as_formats_1_and_2_did(access: Access) -> None:
     async with connected(access) as log:
-        await log.request("sequencer.writers", msgspec.msgpack.encode(Enquiry()), 1.0)
+        await log.request("sequencer.writers", msgspec.msgpack.encode(AdmissionQuery()), 1.0)
 
 
 def test_an_older_cluster_is_refused_until_it_is_restarted_and_that_raises_its_formats(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     folder = ClusterFolder.at(tmp_path)
-    with local.running(tmp_path, Options(workers=1, cores=1)):
+    with local.running(tmp_path, ClusterOptions(workers=1, cores=1)):
         config = load_config(folder.config_file)
         with graphtide.connect(tmp_path) as client:
             position = client.add_edges([1], [2])
@@ -98,7 +98,7 @@ def test_a_reader_that_names_no_cluster_is_not_served_even_by_one_that_is_as_old
 
     monkeypatch.setattr(bootstrap, "new_identity", lambda: identity)
     key = Partitioner.seeded(1)
-    with local.running(tmp_path, Options(workers=1, cores=1, relays=1, partitioner=key)):
+    with local.running(tmp_path, ClusterOptions(workers=1, cores=1, relays=1, partitioner=key)):
         config = load_config(ClusterFolder.at(tmp_path).config_file)
         for server in ("worker-0", 0), ("relay-0", reads.ANY_PARTITION):
             eventually(partial(is_served, *server, key))

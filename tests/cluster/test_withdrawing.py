@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from graphtide.cluster.replacement import Wish, replace_replicas
-from graphtide.cluster.waiting import Patience
+from graphtide.cluster.waiting import StepWaiter
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
 from graphtide.protocol.access import Access
@@ -71,5 +71,5 @@ def test_a_snapshot_outlives_the_withdrawn_nodes_that_had_all_its_copies(tmp_pat
         fails = by == "a command that fails"
         access, wish = Access(list(log.urls), TOKEN), Wish(replicas=2 if fails else 1)
         with pytest.raises(ClusterError, match="not start") if fails else contextlib.nullcontext():
-            replace_replicas(access, wish, nodes, Patience(120, report_nothing))
+            replace_replicas(access, wish, nodes, StepWaiter(120, report_nothing))
         run(check)

@@ -4,14 +4,14 @@ from collections.abc import Callable
 
 import pytest
 
-from graphtide.connectors.mapping import Edges, Vertices
+from graphtide.connectors.mapping import EdgeMapping, VertexMapping
 from graphtide.connectors.streams import BadRecord, SourceError
 from graphtide.protocol.schema import Schema
 from tests.connectors.fakes import Scene
 
 SCHEMA = Schema(width=1)
-FOLLOWS = Edges(src="a", dst="b", format="debezium", key=["pk"])
-USERS = Vertices(id="pk", features=["x"], format="debezium")
+FOLLOWS = EdgeMapping(src="a", dst="b", format="debezium", key=["pk"])
+USERS = VertexMapping(id="pk", features=["x"], format="debezium")
 Make = Callable[..., Scene]
 
 

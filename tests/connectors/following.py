@@ -62,7 +62,9 @@ def restored_from(
     """A new cluster, loaded from a backup of this one."""
     write_backup(rig, backup := root / "backup")
     after_backup()
-    options = local.Options(graph=backup, model=backup / MODEL, workers=1, cores=1, watchdog=False)
+    options = local.ClusterOptions(
+        graph=backup, model=backup / MODEL, workers=1, cores=1, watchdog=False
+    )
     with local.running(root / "cluster", options), graphtide.connect(root / "cluster") as client:
         yield Rig(root / "cluster", client, [])
 
@@ -83,7 +85,7 @@ def graph_of(rig: Rig, ids: range) -> Graph:
 
 
 def restart_cluster(rig: Rig) -> None:
-    local.up(rig.folder, local.Options(watchdog=False))
+    local.up(rig.folder, local.ClusterOptions(watchdog=False))
 
 
 def writers_in(rig: Rig) -> set[str]:

@@ -12,7 +12,7 @@ import pytest
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.memo import digest_of
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import SourceError
 from graphtide.gateway import arrow_streams
@@ -178,7 +178,13 @@ def test_a_key_that_may_have_changed_its_partition_stops_it(
 
 @pytest.mark.parametrize(
     "entry",
-    [FOLLOWS, USERS, Edges(src="a", dst="b"), Vertices(id="pk", features=["x"]), MappingEntry()],
+    [
+        FOLLOWS,
+        USERS,
+        EdgeMapping(src="a", dst="b"),
+        VertexMapping(id="pk", features=["x"]),
+        MappingEntry(),
+    ],
 )
 def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(
     make: Make, entry: MappingEntry
@@ -234,7 +240,7 @@ def test_a_vertexs_row_may_be_replaced_while_the_connector_is_away(
 def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
     make: Make, key: object, header: str | None
 ) -> None:
-    reasons = (scene := make(plain := Edges(src="a", dst="b"))).keep_dead_letters()
+    reasons = (scene := make(plain := EdgeMapping(src="a", dst="b"))).keep_dead_letters()
     for dst, *sent in (2, None, "trace-id"), (3, key, header), (4, key, header):
         scene.topic.publish(sent[0], {"pk": 1, "a": 1, "b": dst}, sent[1])
     assert "offset 1: it has a key or headers" in stop_of(scene)
@@ -245,7 +251,10 @@ def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
 
 
 def test_a_compacted_plain_topic_stops_it_unless_it_has_vertices_by_their_ids(make: Make) -> None:
-    for entry in Edges(src="a", dst="b", inserts_only=True), Vertices(id="a", features=["b"]):
+    for entry in (
+        EdgeMapping(src="a", dst="b", inserts_only=True),
+        VertexMapping(id="a", features=["b"]),
+    ):
         scene = make(entry)
         for key, dst in (1, 2), (1, 3), (2, 4), (2, 5):
             scene.topic.publish(key, {"a": key, "b": dst})
@@ -253,7 +262,7 @@ def test_a_compacted_plain_topic_stops_it_unless_it_has_vertices_by_their_ids(ma
         assert "compaction has removed records" in stop_of(scene)
         if "keyed_by_id = true" in stop_of(scene):
             scene.entries = [replace(entry, keyed_by_id=True)]
-        scene.follow("t/0/0" * isinstance(entry, Edges))
+        scene.follow("t/0/0" * isinstance(entry, EdgeMapping))
         assert dsts(scene) == [3, 5] or scene.cluster.features == {1: [3], 2: [5]}
 
 

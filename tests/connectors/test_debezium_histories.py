@@ -17,7 +17,7 @@ import pytest
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka import keyed_state
 from graphtide.connectors.kafka.changes import DebeziumChanges
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.schema import Schema
 from tests.connectors.fakes import KEPT_S, Crash, Member, Scene
@@ -25,8 +25,8 @@ from tests.connectors.fakes import KEPT_S, Crash, Member, Scene
 SEEDS = range(300)
 STEPS, PARTITIONS, KEYS = 120, 2, 10
 COMMON = {"format": "debezium", "key": ["pk"], "key_is_deferrable": False}
-EDGES = [Edges(src="a", dst="b", **COMMON), Edges(src="b", dst="pk", kind=1, **COMMON)]
-VERTICES = [Vertices(id="pk", features=["x"], **COMMON)]
+EDGES = [EdgeMapping(src="a", dst="b", **COMMON), EdgeMapping(src="b", dst="pk", kind=1, **COMMON)]
+VERTICES = [VertexMapping(id="pk", features=["x"], **COMMON)]
 
 # The words of each stop, and the faults that a history needs for it. Any one set of them will do.
 STOPS = {

@@ -13,7 +13,7 @@ import pytest
 
 from graphtide import Unavailable, Updates
 from graphtide.cli.options import access, connected
-from graphtide.connectors.dump import Limits, dump
+from graphtide.connectors.dump import DumpLimits, dump
 from graphtide.node.worker.dumps import PIECE_BYTES
 from graphtide.protocol.tokens import Role
 from tests.e2e.rig import IDS, PATIENCE_S, WIDTH, Rig, open_rig, send
@@ -38,7 +38,7 @@ def dump_here(
 ) -> None:
     async def run() -> None:
         async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
-            await dump(log, path, Limits(patience_s, max_lag_s), report)
+            await dump(log, path, DumpLimits(patience_s, max_lag_s), report)
 
     asyncio.run(run())
 

@@ -63,7 +63,7 @@ def _needs_feast() -> None:
 
 def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
     folder, expected, ids = tmp_path / "shop", Expected(), [*IDS.tolist(), 2**63 - 1, 0]
-    with local.running(folder, local.Options(cores=1, compact=True)):
+    with local.running(folder, local.ClusterOptions(cores=1, compact=True)):
         url = load_config(folder / "cluster.json").gateway_url
         settings = SHOWN["yaml"].replace("http://127.0.0.1:7480", url)
         (tmp_path / "feature_store.yaml").write_text(settings)
@@ -95,7 +95,7 @@ def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("has_token", [True, False], ids=["url", "folder"])
 def test_paths_are_found_from_the_repository(tmp_path: Path, has_token: bool) -> None:
-    with local.running(folder := tmp_path / "shop", local.Options(cores=1, compact=True)):
+    with local.running(folder := tmp_path / "shop", local.ClusterOptions(cores=1, compact=True)):
         url = load_config(folder / "cluster.json").gateway_url
         settings = SHOWN["yaml"].replace("http://127.0.0.1:7480", url if has_token else "shop")
         settings = settings if has_token else settings.replace("token_file:", "#")
@@ -152,7 +152,10 @@ else:
 
 def test_a_process_that_is_forked_while_connecting_connects_by_itself(tmp_path: Path) -> None:
     folder = tmp_path / "shop"
-    with local.running(folder, local.Options(cores=1, compact=True)), socket.socket() as closed:
+    with (
+        local.running(folder, local.ClusterOptions(cores=1, compact=True)),
+        socket.socket() as closed,
+    ):
         closed.bind(("127.0.0.1", 0))
         away = f"http://127.0.0.1:{closed.getsockname()[1]}"
         command = [PYTHON, "-c", FORKING, away, load_config(folder / "cluster.json").gateway_url]
@@ -178,7 +181,7 @@ print(*(each._connection.client(settings).seen() for each in (first, second)))
 
 def test_no_store_goes_below_what_another_in_its_process_has_read(tmp_path: Path) -> None:
     folder = tmp_path / "shop"
-    with local.running(folder, local.Options(cores=1, compact=True)):
+    with local.running(folder, local.ClusterOptions(cores=1, compact=True)):
         with graphtide.connect(folder) as client:
             client.add_edges([7], [8])
         first, second = subprocess.check_output([PYTHON, "-c", TWO_STORES, folder]).split()
@@ -202,7 +205,7 @@ for target in sys.argv[1:]:
 def test_a_store_does_not_wait_for_what_was_read_in_another_cluster(tmp_path: Path) -> None:
     """The two have one key, as when a copy has been given an identity of its own."""
     folders = [tmp_path / "shop", tmp_path / "copy"]
-    options = local.Options(cores=1, compact=True, partitioner=PARTITIONER)
+    options = local.ClusterOptions(cores=1, compact=True, partitioner=PARTITIONER)
     with local.running(folders[0], options), local.running(folders[1], options):
         with graphtide.connect(folders[0]) as client:
             client.read([7], at_least=max(client.add_edges([7], [8]) for _ in range(20)))

@@ -25,7 +25,7 @@ from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, _decoded, _Reading, writer_name
 from graphtide.log import named_writers
 from graphtide.log.connection import Log
-from graphtide.log.messages import Answer, Request
+from graphtide.log.messages import Request, SequencerAnswer
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, list_writers, move_bookmark
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import Schema
@@ -448,7 +448,7 @@ def meanwhile(patch: pytest.MonkeyPatch, word: str, other: Callable[[], object])
     """Before this process first asks about a name with that word. The list gets the result."""
     ask, results = named_writers.ask_until_answered, []
 
-    async def ask_late(log: Log, request: Request) -> Answer:
+    async def ask_late(log: Log, request: Request) -> SequencerAnswer:
         if word in getattr(request, "writer", "") and not results:
             results.append(other())
         return await ask(log, request)

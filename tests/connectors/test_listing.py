@@ -31,7 +31,7 @@ def model(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.fixture(scope="module")
 def rig(model: Path) -> Iterator[Rig]:
-    options = local.Options(model=model, workers=1, cores=1, watchdog=False)
+    options = local.ClusterOptions(model=model, workers=1, cores=1, watchdog=False)
     with local.running(folder := model.with_name("cluster"), options), connect(folder) as client:
         yield Rig(folder, client, [])
 

@@ -10,7 +10,13 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.connectors.debezium_settings import section
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, check_mapping, read_mapping
+from graphtide.connectors.mapping import (
+    EdgeMapping,
+    MappingEntry,
+    VertexMapping,
+    check_mapping,
+    read_mapping,
+)
 from graphtide.connectors.rows import BatchBuilder, RowMapper
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.schema import Schema
@@ -109,8 +115,8 @@ def decoded(entries: list[MappingEntry], value: object, complaint: str = "") -> 
 
 
 LISTINGS = [
-    Edges(src="id", dst="seller", kind_column="k"),
-    Vertices(id="id", features=["price", "tags"]),
+    EdgeMapping(src="id", dst="seller", kind_column="k"),
+    VertexMapping(id="id", features=["price", "tags"]),
 ]
 ROW = {"id": 1, "seller": 2, "k": 3, "price": 0.5, "tags": [1, True], "title": "a"}
 FEATURES, ZEROS = [0.5, 1, 1], [0, 0, 0]
@@ -133,7 +139,7 @@ def test_a_change_of_a_row(before: dict | None, after: dict | None, updates: lis
 
 
 def test_a_delete_removes_the_vertex_only_if_the_mapping_says_so() -> None:
-    entry = Vertices(id="id", features=["tags"], on_delete="remove_vertex")
+    entry = VertexMapping(id="id", features=["tags"], on_delete="remove_vertex")
     assert decoded([entry], ({"id": 1}, None)) == [(3, 1, 0, 0)]
     assert decoded([entry], ({"id": 1}, {"id": 1, "tags": FEATURES})) == [(2, 1, FEATURES)]
 
@@ -145,8 +151,11 @@ def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it(
 
 
 UPDATES, ARROW_UPDATES = [MappingEntry()], [MappingEntry(format="arrow")]
-PAIRS, ARROW_PAIRS = [Edges(src="a", dst="b")], [Edges(src="a", dst="b", format="arrow")]
-POINTS = [Vertices(id="a", features=["x"])]
+PAIRS, ARROW_PAIRS = (
+    [EdgeMapping(src="a", dst="b")],
+    [EdgeMapping(src="a", dst="b", format="arrow")],
+)
+POINTS = [VertexMapping(id="a", features=["x"])]
 
 
 def test_updates_as_a_file_has_them() -> None:
@@ -230,8 +239,8 @@ def typed_columns(*records: tuple[list[MappingEntry], object]) -> list[list]:
 
 def test_a_changed_attribute_replaces_the_edge_and_each_type_has_its_own_ids_and_width() -> None:
     entries: list[MappingEntry] = [
-        Edges(src="u", dst="m", kind=RATES, attributes=["stars"]),
-        Vertices(id="m", features=["tags"], type="movie"),
+        EdgeMapping(src="u", dst="m", kind=RATES, attributes=["stars"]),
+        VertexMapping(id="m", features=["tags"], type="movie"),
     ]
     old = {"u": 7, "m": 7, "stars": 3, "tags": [1, 2, 3]}
     new = old | {"stars": 5, "tags": [4, 5, 6]}
@@ -250,7 +259,9 @@ def test_typed_updates_are_the_same_as_json_as_arrow_and_with_a_column_of_kinds(
     vertex = {"op": 2, "src": 1, "type": "user", "features": [9]}
     table = pa.Table.from_pylist([dict.fromkeys(edge | vertex) | row for row in (edge, vertex)])
     by_column: list[MappingEntry] = [
-        Edges(src="src", dst="dst", kind_column="kind", attributes=["attributes"], ignore=["op"])
+        EdgeMapping(
+            src="src", dst="dst", kind_column="kind", attributes=["attributes"], ignore=["op"]
+        )
     ]
     expected = [[0, 2], [MOVIE | 1, 1], [MOVIE | 2, 0], [2, 0], [9], [0.5, -1]]
     assert typed_columns((UPDATES, edge), (UPDATES, vertex)) == expected
@@ -273,7 +284,7 @@ def test_typed_updates_are_the_same_as_json_as_arrow_and_with_a_column_of_kinds(
     ],
 )
 def test_a_bad_typed_record_adds_nothing(change: dict, complaint: str) -> None:
-    decoder = decoder_for([Edges(src="a", dst="b", kind_column="k", attributes=["w"])])
+    decoder = decoder_for([EdgeMapping(src="a", dst="b", kind_column="k", attributes=["w"])])
     out, row = BatchBuilder(TYPED), {"a": 1, "b": 2, "k": 1, "w": 1}
     decoder(json.dumps(row).encode(), out)
     with pytest.raises(InvalidInput, match=complaint):

@@ -10,7 +10,7 @@ import pytest
 from graphtide.connectors import rows
 from graphtide.connectors.kafka.memo import PartitionMemo
 from graphtide.connectors.kafka.samples import RecordSample
-from graphtide.connectors.mapping import Edges
+from graphtide.connectors.mapping import EdgeMapping
 from graphtide.connectors.postgres.catalogue import ShapeChecksums
 from graphtide.connectors.postgres.memo import MOST_HELD, SlotMemo
 from graphtide.connectors.postgres.sums import LANES
@@ -21,7 +21,7 @@ from tests.connectors.envelopes import Make, dsts, put
 from tests.connectors.fakes import Scene
 from tests.protocol.test_times import TIMED
 
-PLAIN = Edges(src="a", dst="b", time="at", time_unit="ms")
+PLAIN = EdgeMapping(src="a", dst="b", time="at", time_unit="ms")
 DEBEZIUM = replace(PLAIN, format="debezium", key=["pk"])
 YEAR_2200 = int(np.datetime64("2200", "ms").astype(int))
 

@@ -12,7 +12,13 @@ from graphtide.connectors.files import open_input
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.formats import _as_rows, decoder_for
 from graphtide.connectors.kafka.memo import digest_of
-from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping, read_mapping
+from graphtide.connectors.mapping import (
+    EdgeMapping,
+    Mapping,
+    MappingEntry,
+    check_mapping,
+    read_mapping,
+)
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.schema import NO_TIME
@@ -20,7 +26,7 @@ from graphtide.protocol.updates import decode
 from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
 from tests.protocol.test_times import NOON, NOON_TEXT, PLAIN, TIMED
 
-EDGES = Edges(topic="t", src="a", dst="b", time="at")
+EDGES = EdgeMapping(topic="t", src="a", dst="b", time="at")
 CHANGES = replace(EDGES, format="debezium", key=["id"], time_unit="us")
 
 

@@ -10,11 +10,19 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.dataflow.operators import aggregators
 from graphtide.dataflow.operators.aggregators import TotalsTable, runners_up
-from graphtide.dataflow.operators.aggregators.messages import RUN, Inbox, Message
+from graphtide.dataflow.operators.aggregators.messages import RUN, ArcMessage, Inbox
 from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.kernels.lanes import LANES, aligned_zeros
 from graphtide.model.aggregation import LIMB, AggregationPlan, fit_together
-from graphtide.model.program import Aggregate, Attend, Features, Program, Relation, Select, Source
+from graphtide.model.program import (
+    Aggregate,
+    Attend,
+    AttentionSource,
+    InputFeatures,
+    Program,
+    Relation,
+    Select,
+)
 from graphtide.pyg import reference
 
 MESSAGES, ROW_WIDTH, ATTRIBUTES, LIMIT = 3 * RUN + 5, 192, 3, 1e4
@@ -85,7 +93,7 @@ class Messages:
         tag = 2 * (int(arc) % 2)
         offset = int(self.aggregation.offset_of[tag])
         row = 0 if sender is None else address(self.rows, int(sender)) + offset
-        return Message(row, address(self.attributes, int(arc)), tag)
+        return ArcMessage(row, address(self.attributes, int(arc)), tag)
 
     def scan(self, row, senders, arcs=None):
         messages = list(map(self.message, senders, senders if arcs is None else arcs))
@@ -112,7 +120,9 @@ class Messages:
             Select(0, tuple(range(column, column + max(1, self.widths[value]))))
             for value, column in COLUMNS.items()
         ]
-        program = Program((Features(0), *selections, self.operation), (4,), ROW_WIDTH, ATTRIBUTES)
+        program = Program(
+            (InputFeatures(0), *selections, self.operation), (4,), ROW_WIDTH, ATTRIBUTES
+        )
         senders = np.arange(count)
         edges = np.column_stack([senders, np.full(count, OWN), senders % 2])
         features, ids = dict(enumerate(self.rows)), np.array([OWN])
@@ -127,9 +137,9 @@ def attention(logit, heads, width, sizes=(0, 1, 2), edges=False, finest=2.0**30,
     """Two sources, of which only the first may use the edges' attributes."""
     keys, values = heads if logit == "gat" else heads * width, heads * width
     weights = [draw((each, ATTRIBUTES)) for each in (keys, values)] if edges else []
-    sources = (Source(EVEN, KEY, VALUE, *weights), Source(ODD, KEY, VALUE))
+    sources = (AttentionSource(EVEN, KEY, VALUE, *weights), AttentionSource(ODD, KEY, VALUE))
     if options.get("self_loop"):
-        sources = (Source(ALL, KEY, VALUE, *weights),)
+        sources = (AttentionSource(ALL, KEY, VALUE, *weights),)
     vector = draw((heads, width)) if logit == "gatv2" else None
     operation = Attend(QUERY, sources, heads, logit, 0.2, vector, **options)
     return partial(Messages, operation, (values, keys), sizes, finest=finest)
@@ -284,9 +294,15 @@ def test_a_sum_of_weights_is_exact_however_small():
         (Aggregate(ALL, 1, "sum"), Aggregate(ALL, 2, "sum"), False),
         (Aggregate(ALL, 1, "sum"), Aggregate(ODD, 1, "sum"), False),
         (Aggregate(EVEN, 1, "sum"), Aggregate(ODD, 1, "sum", "weighted"), False),
-        (Aggregate(EVEN, 1, "sum"), Attend(1, (Source(ODD, 1, 1),), 1, "dot"), False),
-        (*(Attend(1, (Source(each, 1, 1),), 2, "dot") for each in (EVEN, ODD)), True),
-        (*(Attend(1, (Source(each, 1, 1),), n, "dot") for n, each in ((1, EVEN), (2, ODD))), False),
+        (Aggregate(EVEN, 1, "sum"), Attend(1, (AttentionSource(ODD, 1, 1),), 1, "dot"), False),
+        (*(Attend(1, (AttentionSource(each, 1, 1),), 2, "dot") for each in (EVEN, ODD)), True),
+        (
+            *(
+                Attend(1, (AttentionSource(each, 1, 1),), n, "dot")
+                for n, each in ((1, EVEN), (2, ODD))
+            ),
+            False,
+        ),
     ],
 )
 def test_one_layer_has_one_kind_of_message_along_each_arc(one, other, fits):
@@ -296,9 +312,13 @@ def test_one_layer_has_one_kind_of_message_along_each_arc(one, other, fits):
 @pytest.mark.parametrize(
     ("sources", "finest", "reason"),
     [
-        ((Source(ALL, 1, 1), Source(ODD, 1, 1)), 1.0, "from two of its sources"),
-        ((Source(EVEN, 1, 1, draw((4, 1))), Source(ODD, 1, 1)), 1.0, "needs given attributes"),
-        ((Source(ALL, 1, 1),), 2.0**400, "range too widely"),
+        ((AttentionSource(ALL, 1, 1), AttentionSource(ODD, 1, 1)), 1.0, "from two of its sources"),
+        (
+            (AttentionSource(EVEN, 1, 1, draw((4, 1))), AttentionSource(ODD, 1, 1)),
+            1.0,
+            "needs given attributes",
+        ),
+        ((AttentionSource(ALL, 1, 1),), 2.0**400, "range too widely"),
     ],
 )
 def test_attention_that_no_state_could_hold_is_refused(sources, finest, reason):

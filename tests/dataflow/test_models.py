@@ -10,7 +10,7 @@ from graphtide import InvalidInput, Op, Updates
 from graphtide.dataflow.worker import Tuning
 from graphtide.model import bounds
 from graphtide.model.files import load_model, save_chain, save_program, stand_in
-from graphtide.model.steps import Aggregate, Chain, Normalize, Smooth
+from graphtide.model.steps import AggregateStep, Chain, NormalizeStep, Smooth
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.checkers.oracle import Oracle
@@ -19,7 +19,7 @@ from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import churn, run_trial
 from tests import programs
 
-SUM = Aggregate(np.array([[1.0, 0.0]]), np.zeros(1), ("sum",))
+SUM = AggregateStep(np.array([[1.0, 0.0]]), np.zeros(1), ("sum",))
 
 
 def serve(content, stream, ids, workers=2, tuning=None):
@@ -104,8 +104,8 @@ def test_three_sums_in_a_row_keep_the_largest_values_and_then_the_smallest():
 
 
 def test_a_short_row_is_normalised_as_exactly_as_a_long_one():
-    mean = Aggregate(np.eye(2, 4), np.zeros(2), ("mean",))
-    content = save_chain(Chain(2, "both", [mean, Normalize()]))
+    mean = AggregateStep(np.eye(2, 4), np.zeros(2), ("mean",))
+    content = save_chain(Chain(2, "both", [mean, NormalizeStep()]))
     stream = [features([0], [[3e-9, 4e-9]]), edges(0, 1, 1)]
     assert serve(content, stream, np.array([1]))[0] == pytest.approx([0.6, 0.8], abs=1e-6)
 

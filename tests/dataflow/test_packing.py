@@ -12,7 +12,7 @@ from graphtide.dataflow.ports import Garbled
 from graphtide.graph.buckets import hash_of
 from graphtide.graph.index import Index
 from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.kernels.compiling import uncompiled
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation
@@ -42,7 +42,7 @@ class Pair:
         graph.index.rekey(key)
         graph.add_vertices(ids)
         graph.lists.heads[self.numbers] = 1
-        rows = Rows(0 * published[0], graph.pool)
+        rows = VertexRows(0 * published[0], graph.pool)
         rows.extend_to(len(graph.ids))
         rows.array[self.numbers] = published
         rows.publish()

@@ -37,7 +37,7 @@ from graphtide.graph.features import PlainFeatures
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import Index
 from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
 from graphtide_lab.runners.simulator import replica
@@ -302,10 +302,10 @@ def test_the_trials_pass_without_a_bug(setup):
         (Changes, "introductions", introduce_nothing_to_one_worker, DELTAS),
         (Partition, "apply", forget_what_came_before_a_top_up, SCANS),
         (Lists, "change", remove_from_a_published_list_in_place, DELTAS),
-        (Rows, "publish", overwrite_without_an_undo_log, SCANS),
+        (VertexRows, "publish", overwrite_without_an_undo_log, SCANS),
         (Layer, "compute", overwrite_one_row_without_an_undo_log, SCANS),
         (PlainFeatures, "write", set_features_without_an_undo_log, DELTAS),
-        (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
+        (VertexRows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
         (Deltas, "_apply", never_raise_a_bound, DELTAS),
         (HubAggregates, "rescan", bound_a_segment_without_its_second_leaf, CROWDED),
         (HubAggregates, "rescan", set_the_gates_at_the_maxima, DELTAS),

@@ -10,7 +10,7 @@ from graphtide.dataflow import worker as worker_module
 from graphtide.dataflow.exchange import multicast
 from graphtide.dataflow.exchange.packing import pack
 from graphtide.dataflow.operators.layer import Layer
-from graphtide.dataflow.recovery import Trust, introduce_to_newcomers
+from graphtide.dataflow.recovery import RecoveryLevel, introduce_to_newcomers
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.changes import Changes
 from graphtide.model.files import load_model, stand_in
@@ -152,7 +152,7 @@ def trust_the_aggregators(monkeypatch):
 
     def trusting_join(worker, feed):
         yield from join(worker, feed)
-        worker._trust = Trust.EVERYTHING
+        worker._trust = RecoveryLevel.EVERYTHING
 
     monkeypatch.setattr(Worker, "join", trusting_join)
 

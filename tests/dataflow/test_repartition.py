@@ -10,7 +10,7 @@ import pytest
 
 from graphtide.dataflow import repartition
 from graphtide.dataflow.exchange.routing import route
-from graphtide.dataflow.repartition import Patchwork, Repartition
+from graphtide.dataflow.repartition import Repartition, SourcePositions
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.writing import take_image
@@ -83,7 +83,7 @@ def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeyp
 @pytest.mark.parametrize(
     "flaw",
     [
-        (Patchwork, "_due", lambda *given: given[-1]),
+        (SourcePositions, "_due", lambda *given: given[-1]),
         (repartition, "sparing", lambda *_: nullcontext()),
     ],
     ids=lambda flaw: flaw[1],
@@ -100,7 +100,7 @@ def test_putting_an_edge_back_takes_no_memory_for_each_of_its_copies():
         graph, copies = Partition(4), np.ones(count, np.int64)
         graph.apply(*route(check(Updates(Op.ADD_EDGE, copies, 2 * copies), Schema(4)), 1)[0])
         tracemalloc.start()
-        Patchwork(np.array([2]), UNKEYED).apply(graph, earlier_removal, Changes())
+        SourcePositions(np.array([2]), UNKEYED).apply(graph, earlier_removal, Changes())
         peak_bytes = tracemalloc.get_traced_memory()[1]
         tracemalloc.stop()
     assert graph.arc_count == 2 * len(copies)

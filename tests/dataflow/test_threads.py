@@ -14,7 +14,7 @@ from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, save_chain, save_program, stand_in
-from graphtide.model.steps import Aggregate, Chain
+from graphtide.model.steps import AggregateStep, Chain
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.runners.simulator.models import random_model
@@ -125,7 +125,7 @@ def test_a_worker_of_one_core_is_exact_while_it_is_read():
 def test_no_read_sees_a_row_that_is_half_written():
     """Two wide rows are read and overwritten all the time, so a read often meets the write."""
     random, width, pair = np.random.default_rng(0), 4096, np.arange(2)
-    step = Aggregate(random.uniform(-1, 1, (1, 2 * width)) / width, np.zeros(1), ("mean",))
+    step = AggregateStep(random.uniform(-1, 1, (1, 2 * width)) / width, np.zeros(1), ("mean",))
     model, ids = load_model(save_chain(Chain(width, "forward", [step]))), np.tile(pair, 20)
     stream = [Updates([Op.ADD_EDGE], [0], [1])]
     for _ in range(400):

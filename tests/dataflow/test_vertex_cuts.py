@@ -11,7 +11,7 @@ from graphtide.graph.edge_count import EdgeCounter
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.log.graph_outline import GraphOutline, PartitionOutline
 from graphtide.model.files import load_model, save_chain
-from graphtide.model.steps import Aggregate, Chain
+from graphtide.model.steps import AggregateStep, Chain
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import Updates, check, encode
 from graphtide_lab.runners.simulator.replica import Replica
@@ -243,7 +243,7 @@ def test_a_split_vertex_that_was_removed_is_not_dumped():
 
 
 def test_edges_that_bring_a_split_vertex_no_message_count_towards_its_digest():
-    step = Aggregate(np.ones((16, 32)) / 32, np.zeros(16), ("mean",))
+    step = AggregateStep(np.ones((16, 32)) / 32, np.zeros(16), ("mean",))
     model = load_model(save_chain(Chain(16, "forward", [step])))
     plain, listed = (Replica(model, 3, 0, ALWAYS_DELTAS) for _ in range(2))
     for replica, ids in ((plain, []), (listed, [0])):

@@ -10,7 +10,7 @@ from graphtide.dataflow.operators import deltas
 from graphtide.dataflow.operators.deltas import Deltas
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import rows as rows_module
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.kernels.threads import Pool
 from graphtide_lab.runners.simulator.replica import Replica
 from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, marketplace, read, total, write
@@ -71,7 +71,7 @@ def test_a_hubs_new_embedding_is_not_read_before_it_is_published():
 
 def test_the_undo_log_of_a_large_window_is_given_back(monkeypatch):
     monkeypatch.setattr(rows_module, "KEPT_UNDO_BYTES", 1 << 20)
-    rows, vertices = Rows(np.ones(16, np.float32), Pool()), np.arange(1, 200_000)
+    rows, vertices = VertexRows(np.ones(16, np.float32), Pool()), np.arange(1, 200_000)
     rows.extend_to(200_000)
     kept = []
     for value, some in enumerate((vertices, vertices, vertices[:10]), 2):

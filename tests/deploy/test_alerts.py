@@ -21,7 +21,7 @@ from graphtide.cluster.config import load_config
 from graphtide.gateway.metrics import ReplicaTotals, cluster_metrics, connection_metrics
 from graphtide.gateway.monitor import Sample
 from graphtide.log.health import DiskSpace, HealthReport
-from graphtide.log.messages import Usage
+from graphtide.log.messages import SequencerUsage
 from graphtide.metadata.worker_faults import Fault
 from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.metadata.worker_totals import Connections
@@ -116,7 +116,7 @@ def troubled() -> Sample:
         worker.reads.busy_ids = 1
     sample.workers.append(WorkerStatus(node="spare", pid=1, incarnation="spare", host="other"))
     sequencer = change(sample.sequencer, node="log-2", position=2**61, room=5)
-    sequencer = change(sequencer, usage=Usage(names=90_000), crash_looping=("worker-0-0",))
+    sequencer = change(sequencer, usage=SequencerUsage(names=90_000), crash_looping=("worker-0-0",))
     return replace(
         sample,
         sequencer=change(sequencer, clock_errors_ms={"log-0": 5000}),

@@ -151,7 +151,7 @@ def open_rig(root: Path, workers: int = 2, **options: object) -> Iterator[Rig]:
     """A cluster that has loaded a small graph. No watchdog runs, so what is killed stays down."""
     loaded = _write_graph(root / "graph")
     folder = root / "cluster"
-    chosen = local.Options(
+    chosen = local.ClusterOptions(
         graph=root / "graph",
         workers=workers,
         cores=2,

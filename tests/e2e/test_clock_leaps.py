@@ -42,7 +42,7 @@ def test_a_leap_expires_nothing_until_it_is_accepted(tmp_path):
     small = {"model": model, "cores": 1, "watchdog": False, "compact": True}
     small["placements"] = {node: Placement(prefix=tuple(words)) for node, words in prefixes.items()}
     first, second, backup = (tmp_path / name for name in ("first", "second", "backup"))
-    with local.running(first, local.Options(**small)):
+    with local.running(first, local.ClusterOptions(**small)):
         with graphtide.connect(first) as client:
             client.add_edges([1], [2])
         assert "not held" in run("accept-clock", "--dir", first)
@@ -55,7 +55,7 @@ def test_a_leap_expires_nothing_until_it_is_accepted(tmp_path):
         move(LEAP_S)
         assert "graphtide accept-clock" in run("up", "--dir", first, "--cores", 1)
         assert_held(first)
-    with local.running(second, local.Options(graph=backup, **small)):
+    with local.running(second, local.ClusterOptions(graph=backup, **small)):
         assert_held(second)
         assert "40 days" in run("accept-clock", "--dir", second)
         with graphtide.connect(second) as client:

@@ -9,7 +9,7 @@ import pytest
 
 import graphtide
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.protocol.partition import Partitioner
 from graphtide.system import tls
 from graphtide.system.certificates import host_identity, new_admin_token
@@ -20,7 +20,7 @@ from tests.gateway.curl import Curl
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     root = tmp_path_factory.mktemp("credentials")
-    with local.running(root / "cluster", Options(graph=write_graph(root / "g"), cores=2)):
+    with local.running(root / "cluster", ClusterOptions(graph=write_graph(root / "g"), cores=2)):
         yield root / "cluster"
 
 

@@ -62,7 +62,7 @@ def test_edges_expire_on_time_after_a_load_a_crash_a_resize_and_a_restore(tmp_pa
     (model := tmp_path / "model").write_bytes(MODEL)
     folder, backup = tmp_path / "cluster", tmp_path / "backup"
     small = {"model": model, "cores": 1, "watchdog": False, "compact": True}
-    options = local.Options(graph=graph, workers=2, clock="manual", **small)
+    options = local.ClusterOptions(graph=graph, workers=2, clock="manual", **small)
     with local.running(folder, options), graphtide.connect(folder) as client:
         check(client, oracle, START_MS, advances=False)
         check(client, oracle, START_MS + 200)
@@ -83,8 +83,11 @@ def test_edges_expire_on_time_after_a_load_a_crash_a_resize_and_a_restore(tmp_pa
     times = saved["time"].cast(pa.int64()).to_pylist()
     assert sorted(times) == sorted(copy.time for copy in oracle.stored)
     with pytest.raises(InvalidInput, match="give --clock manual too"):
-        local.up(tmp_path / "unsure", local.Options(graph=backup, **small))
-    folder, options = tmp_path / "restored", local.Options(graph=backup, clock="manual", **small)
+        local.up(tmp_path / "unsure", local.ClusterOptions(graph=backup, **small))
+    folder, options = (
+        tmp_path / "restored",
+        local.ClusterOptions(graph=backup, clock="manual", **small),
+    )
     with local.running(folder, options), graphtide.connect(folder) as client:
         check(client, oracle, START_MS + 600, advances=False)  # though some edges are later
         check(client, oracle, START_MS + 1500)
@@ -95,4 +98,4 @@ def test_edges_without_times_are_not_loaded(tmp_path):
     (tmp_path / "graph" / "edges" / "0.csv").write_text("src,dst\n1,2\n")
     (model := tmp_path / "model").write_bytes(MODEL)
     with pytest.raises(InvalidInput, match="one column named time"):
-        local.up(tmp_path / "cluster", local.Options(model=model, graph=tmp_path / "graph"))
+        local.up(tmp_path / "cluster", local.ClusterOptions(model=model, graph=tmp_path / "graph"))

@@ -25,7 +25,7 @@ def test_a_saved_graph_is_served_alike_when_split_after_a_crash_and_after_a_resi
     graphtide.export(model, file, data := forms[0].data(), keep=KEEP)
     graphtide.save_graph(data, graph)
     small = {"cores": 1, "replicas": 1, "watchdog": False, "compact": True}
-    options = local.Options(workers=2, model=file, graph=graph, clock="manual", **small)
+    options = local.ClusterOptions(workers=2, model=file, graph=graph, clock="manual", **small)
     with ExitStack() as stack:
         stack.enter_context(local.running(folder, options))
         rig = Rig(folder, stack.enter_context(graphtide.connect(folder)), [])

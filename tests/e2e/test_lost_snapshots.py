@@ -39,7 +39,7 @@ def test_a_snapshot_that_is_deleted_is_saved_again_though_nothing_is_written(tmp
 
     folder = tmp_path / "cluster"
     keyless = bucket and Bucket(bucket.url, {"endpoint": bucket.options["endpoint"]})
-    options = local.Options(workers=1, cores=1, snapshot_interval_s=1, bucket=keyless)
+    options = local.ClusterOptions(workers=1, cores=1, snapshot_interval_s=1, bucket=keyless)
     with local.running(folder, options), graphtide.connect(folder) as client:
         position = client.add_edges([1], [2], timeout=60)
         before = client.read([1], at_least=position, timeout=60).embeddings

@@ -88,7 +88,7 @@ def test_growth_is_refused_in_time_and_removals_recovery_and_resizing_go_on(rig:
 
     local.replace(rig.folder, Wish(workers=2))
     add(rig, 20_000)
-    local.up(rig.folder, local.Options(memory_limit_bytes=2 * LIMIT_BYTES))
+    local.up(rig.folder, local.ClusterOptions(memory_limit_bytes=2 * LIMIT_BYTES))
     eventually(lambda: rig.worker("worker-1-0").memory_limit_bytes == 2 * LIMIT_BYTES)
     rig.check_all_is_there()
 

@@ -40,7 +40,9 @@ def test_a_cluster_agrees_with_pyg_while_the_graph_changes(name, tmp_path):
     loaded, *batches = stream(IDS, 12)
     write_graph(tmp_path / "graph", loaded)
     trained.apply(loaded)
-    options = local.Options(workers=3, cores=2, replicas=1, model=model, graph=tmp_path / "graph")
+    options = local.ClusterOptions(
+        workers=3, cores=2, replicas=1, model=model, graph=tmp_path / "graph"
+    )
     with local.running(folder, options), graphtide.connect(folder) as client:
         for updates in batches:
             position = client.write(updates, timeout=PATIENCE_S)

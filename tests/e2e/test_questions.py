@@ -12,7 +12,7 @@ import pytest
 
 import graphtide
 from graphtide import Op, Updates
-from graphtide.client.read import questions
+from graphtide.client.read import queries
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.gateway import arrow_streams
@@ -21,7 +21,7 @@ from graphtide.gateway.backend import Backend
 from graphtide.gateway.channel import nearby
 from graphtide.gateway.messages import ARROW
 from graphtide.model.files import stand_in
-from graphtide.protocol.questions import Question
+from graphtide.protocol.queries import QueryRequest
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
@@ -37,7 +37,9 @@ def copies(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
     root = tmp_path_factory.mktemp("questions")
     (root / "model").write_bytes(stand_in(keep=graphtide.Keep(within=timedelta(days=30))))
     shape = {"workers": 1, "cores": 1, "replicas": 2, "relays": 1}
-    options = local.Options(model=root / "model", clock="manual", tls=True, watchdog=False, **shape)
+    options = local.ClusterOptions(
+        model=root / "model", clock="manual", tls=True, watchdog=False, **shape
+    )
     with local.running(root / "cluster", options), graphtide.connect(root / "cluster") as client:
         rig, ids = Rig(root / "cluster", client, []), np.arange(1, 3001)
         client.advance_clock(NOW)
@@ -95,7 +97,7 @@ def test_stored_edges_and_features_are_for_the_admin_alone(copies: Rig, monkeypa
             for look in (lambda: reader.edges(0), lambda: reader.features([1])):
                 with pytest.raises(graphtide.Unauthorized, match="admin token"):
                     look()
-            monkeypatch.setattr(questions, "admin_proof", lambda _: bytes(32))
+            monkeypatch.setattr(queries, "admin_proof", lambda _: bytes(32))
 
 
 def test_all_of_it_works_over_http(copies: Rig) -> None:
@@ -120,8 +122,10 @@ def test_all_of_it_works_over_http(copies: Rig) -> None:
 
 
 def test_a_gateways_questions_say_which_address_they_are_for(copies: Rig, monkeypatch) -> None:
-    access, origins, encode = resolve(copies.folder, None), [], Question.encode
-    monkeypatch.setattr(Question, "encode", lambda *a: origins.append(a[0].origin) or encode(*a))
+    access, origins, encode = resolve(copies.folder, None), [], QueryRequest.encode
+    monkeypatch.setattr(
+        QueryRequest, "encode", lambda *a: origins.append(a[0].origin) or encode(*a)
+    )
 
     async def run() -> list[int]:
         app = make_app(backend := Backend(access), nearby({}), access.token)

@@ -15,7 +15,7 @@ import pytest
 
 import graphtide
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.gateway.messages import ARROW
 from graphtide.protocol import reads
 from graphtide.protocol.formats import PEER_FORMAT
@@ -36,7 +36,7 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     root = tmp_path_factory.mktemp("secure")
     with local.running(
         root / "cluster",
-        Options(graph=write_graph(root / "g"), workers=2, cores=2, relays=1, tls=True),
+        ClusterOptions(graph=write_graph(root / "g"), workers=2, cores=2, relays=1, tls=True),
     ):
         yield root / "cluster"
 
@@ -88,7 +88,7 @@ def test_every_port_is_on_loopback_and_speaks_only_tls(folder: Path) -> None:
 
 def openings(shown: str, role: Role, partitioner: Partitioner) -> list[bytes]:
     """How each of the protocols begins, for the holder of a token."""
-    put = msgspec.msgpack.encode(wire.Request(shown, "put", Blob(0, 0, 99, 1, 0)))
+    put = msgspec.msgpack.encode(wire.StoreRequest(shown, "put", Blob(0, 0, 99, 1, 0)))
     return [
         intruders.login(shown, role),
         struct.pack("<HH", len(put), PEER_FORMAT) + put,
@@ -152,7 +152,7 @@ def test_a_store_takes_no_weaker_token_than_the_admins(folder: Path) -> None:
     ]
     assert stores
     for address, role in itertools.product(stores, ["read", "write"]):
-        request = wire.Request(token(folder, role), "has", Blob(0, 0, 99, 1, 0))
+        request = wire.StoreRequest(token(folder, role), "has", Blob(0, 0, 99, 1, 0))
         with pytest.raises(wire.Refusal, match="the token is wrong"):
             wire.ask(address, request, 60)
 

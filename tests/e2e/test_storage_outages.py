@@ -34,7 +34,7 @@ def test_failing_saves_are_named_while_they_matter_and_a_restart_needs_no_bucket
     with unreliable_s3() as s3:
         export_keys(s3.bucket, monkeypatch)
         keyless = Bucket(s3.bucket.url, {"endpoint": s3.bucket.options["endpoint"]})
-        options = local.Options(workers=1, cores=1, snapshot_interval_s=1, bucket=keyless)
+        options = local.ClusterOptions(workers=1, cores=1, snapshot_interval_s=1, bucket=keyless)
         with local.running(folder, options), graphtide.connect(folder) as client:
             # The snapshot vanishes, cannot be replaced, and comes back. No save is then needed.
             refuse("PUT")

@@ -29,7 +29,7 @@ HOUR, DAY = np.timedelta64(1, "h"), np.timedelta64(1, "D")
 
 def timed_rig(root, clock):
     (model := root / "model").write_bytes(stand_in(keep=graphtide.Keep(timedelta(days=1))))
-    options = local.Options(model=model, clock=clock, cores=1, watchdog=False, compact=True)
+    options = local.ClusterOptions(model=model, clock=clock, cores=1, watchdog=False, compact=True)
     with local.running(root / "cluster", options), graphtide.connect(root / "cluster") as client:
         yield Rig(root / "cluster", client, [])
 
@@ -66,7 +66,7 @@ def test_a_manual_clock_is_advanced_by_each_client_and_kept_by_a_restart(manual)
     assert "unit is unknown" in curl.post("/v1/clock", {"time": 5}).json["message"]
     assert int(curl.post("/v1/clock", {"time": "1970-01-02"}).json["position"]) > first
     local.down(manual.folder)
-    local.up(manual.folder, local.Options(watchdog=False))
+    local.up(manual.folder, local.ClusterOptions(watchdog=False))
     position = manual.client.advance_clock(start, timeout=PATIENCE_S)
     assert manual.read(np.array([1]), position).clocks == [start + DAY]
     assert times_at(manual, 1) == [start + 9 * DAY]
@@ -125,7 +125,7 @@ def test_a_topic_applies_any_time_before_2200(rig, tmp_path):
     backup, restored = tmp_path / "backup", tmp_path / "restored"
     assert CliRunner().invoke(app, ["backup", "--dir", str(rig.folder), str(backup)]).exit_code == 0
     model = backup / "model.safetensors"
-    options = local.Options(graph=backup, model=model, cores=1, watchdog=False, compact=True)
+    options = local.ClusterOptions(graph=backup, model=model, cores=1, watchdog=False, compact=True)
     with local.running(restored, options), graphtide.connect(restored) as client:
         assert times_at(Rig(restored, client, []), 40) == times[::2]
 

@@ -146,7 +146,7 @@ def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[TypedRig]:
     schema = schema_of(program, 1e4)
     loaded = random_updates(np.random.default_rng(0), 300, [0.7, 0, 0.3, 0])
     write_batch(root / "graph", "part", check(loaded, schema), schema)
-    options = local.Options(
+    options = local.ClusterOptions(
         model=model,
         graph=root / "graph",
         workers=2,
@@ -332,7 +332,7 @@ def test_a_crash_a_resize_and_a_rollout_of_other_widths_under_load(
     wider = save(typed_sage("weighted", hidden=20), tmp_path / "wider", rig.programs)
     with rig.under_load():
         rig.kill("worker-1")
-        local.up(rig.folder, local.Options(watchdog=False))
+        local.up(rig.folder, local.ClusterOptions(watchdog=False))
         succeed(start("rollout", "--dir", rig.folder, "--model", wider, "--workers=3"))
         eventually(lambda: rig.client.embedding_widths == {"buyer": 3, "listing": 20})
     succeed(start("backup", "--dir", rig.folder, tmp_path / "backup"))

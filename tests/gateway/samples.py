@@ -4,10 +4,10 @@ import random
 
 from graphtide.client.read.lookup import LookupCounters
 from graphtide.gateway.monitor import Sample
-from graphtide.log.copies import StreamHealth
-from graphtide.log.messages import Usage
+from graphtide.log.messages import SequencerUsage
 from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.sequencer_client import SequencerStatus
+from graphtide.log.stream_replicas import StreamHealth
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Design, Topology
 from graphtide.metadata.worker_status import WorkerStatus
@@ -24,7 +24,7 @@ def healthy_sample(workers: int, replicas: int, taken_s: float) -> Sample:
     }
     statuses = [_worker(Assignment(*assignment), taken_s) for assignment in topology.assignments()]
     relay = RelayStatus(name="app/0", host="app", pause_ms=12, counters=LookupCounters())
-    sequencer = SequencerStatus("log-1", 2**60, 0, True, Usage(names=12))
+    sequencer = SequencerStatus("log-1", 2**60, 0, True, SequencerUsage(names=12))
     return Sample(taken_s, topology, sequencer, streams, statuses, [relay])
 
 

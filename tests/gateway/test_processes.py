@@ -232,6 +232,6 @@ def test_requests_under_way_are_answered_before_it_stops(gateway: Gateway) -> No
 def test_up_has_one_process_until_it_is_given_cores_and_then_restarts_only_that(rig: Rig) -> None:
     workers = rig.node("worker-0").pids
     assert len(rig.node("gateway").pids) == 2  # with the supervisor
-    local.up(rig.folder, local.Options(gateway_cores=2))
+    local.up(rig.folder, local.ClusterOptions(gateway_cores=2))
     local.up(rig.folder)
     assert len(rig.node("gateway").pids) == 3 and rig.node("worker-0").pids == workers

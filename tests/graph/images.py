@@ -7,7 +7,7 @@ import numpy as np
 from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.restoring import restore
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.snapshots.migration import FlatImage
 
 
@@ -24,7 +24,7 @@ def flat(graph: Partition, position: int = 0) -> FlatImage:
     return FlatImage(position, ids, features, *lists, *others)
 
 
-def restored(image: Image, like: Partition) -> Partition:
+def restored(image: Snapshot, like: Partition) -> Partition:
     graph = Partition(like.schema, like.workers, like.worker, like.partitioner, pool=like.pool)
     restore(graph, image)
     return graph

@@ -8,7 +8,7 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import features
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
-from graphtide.graph.loading import Source, load
+from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.restoring import restore
 from graphtide.graph.snapshot.writing import take_image
@@ -123,7 +123,7 @@ def test_both_ends_keep_exactly_the_copies_and_features_that_are_left(monkeypatc
 
 @each_schema
 def test_a_loaded_image_has_them_too(schema):
-    oracle, source = multigraph(schema), Source([], [])
+    oracle, source = multigraph(schema), GraphSource([], [])
     random = np.random.default_rng(0)
     stream = churn(random, np.arange(30), schema.width, 12)
     stream = [Updates(each.op & 2, each.src, each.dst, each.kind, each.features) for each in stream]

@@ -11,7 +11,7 @@ from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT, with_attributes
 from graphtide.graph.snapshot import pieces, writing
-from graphtide.graph.snapshot.pieces import Kind
+from graphtide.graph.snapshot.pieces import PieceKind
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.views import OWNED
 from graphtide.protocol.schema import Schema
@@ -117,7 +117,7 @@ def test_a_negative_zero_in_a_loaded_graph_is_no_fault():
 
 
 @each_schema
-@pytest.mark.parametrize("kind", [Kind.NAMES, Kind.FEATURES, Kind.EDGES])
+@pytest.mark.parametrize("kind", [PieceKind.NAMES, PieceKind.FEATURES, PieceKind.EDGES])
 @pytest.mark.parametrize("bit", [0, 30])
 def test_a_fault_in_a_piece_before_its_checksum_is_taken_is_found(monkeypatch, schema, kind, bit):
     """Unless it is in bits that stand for nothing."""
@@ -153,7 +153,9 @@ def saved_during_changes(schema):
 
 
 @each_schema
-@pytest.mark.parametrize("kind", [Kind.CHANGED_FEATURES, Kind.CHANGED_EDGES, Kind.SUMMARY])
+@pytest.mark.parametrize(
+    "kind", [PieceKind.CHANGED_FEATURES, PieceKind.CHANGED_EDGES, PieceKind.SUMMARY]
+)
 def test_so_is_one_in_a_piece_of_changes_or_in_the_summary(monkeypatch, schema, kind):
     checksum, found = pieces._checksum, 0
     graph, sound = saved_during_changes(schema)

@@ -16,8 +16,8 @@ from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.flow_control import MOST_HOLD_S
 from graphtide.log.messages import (
     WRITERS_SUBJECT,
-    Answer,
     Outcome,
+    SequencerAnswer,
     Verdict,
     decode_request,
     encode_answer,
@@ -148,7 +148,7 @@ class _ModelLog:
         claims = getattr(decode_request(WRITERS_SUBJECT, body), "claims", [None])
         await self._next_cut.wait()
         outcomes = [Outcome(Verdict.DONE, 1)] * len(claims)
-        answer = Answer(outcomes, 1, "sequencer", MOST_HOLD_S, writers=self._crowd.writers)
+        answer = SequencerAnswer(outcomes, 1, "sequencer", MOST_HOLD_S, writers=self._crowd.writers)
         return encode_answer(answer, nonce_of(body))
 
     async def _keep_cutting(self) -> None:

@@ -7,11 +7,11 @@ from collections.abc import AsyncIterator
 import numpy as np
 
 from graphtide.log.connection import Log, NoAnswer
-from graphtide.log.copies import stream_health
 from graphtide.log.feed import LogFeed
 from graphtide.log.nats.client.streams import COPIES
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import probe, sequencer_status
+from graphtide.log.stream_replicas import stream_health
 from graphtide.metadata.description import Description, describe
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.topology import Design, change_topology

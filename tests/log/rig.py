@@ -16,7 +16,7 @@ from graphtide.cluster.local.ports import reserve_ports
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
 from graphtide.log.config import ServerConfig
 from graphtide.log.connection import Log, connect
-from graphtide.log.copies import create_streams
+from graphtide.log.stream_replicas import create_streams
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.protocol.access import host_and_port

@@ -1,4 +1,4 @@
-from graphtide.log.flow_control import LEAST_HOLD_S, MOST_HOLD_S, Cadence, Crowd
+from graphtide.log.flow_control import LEAST_HOLD_S, MOST_HOLD_S, Cadence, LingerPolicy
 
 
 def verdicts(starts, latency_s, busy=True):
@@ -36,7 +36,7 @@ def test_a_client_with_many_callers_is_grouped_however_closely_they_follow_each_
 
 def holds(writers, appends_s):
     """Each writer has two batches in each of 25 cuts a second, as held writers do."""
-    crowd, found = Crowd(), []
+    crowd, found = LingerPolicy(), []
     for tick, append_s in enumerate(appends_s):
         found.append(crowd.hold_s(set(map(str, range(writers))), 2 * writers, tick / 25))
         crowd.note_append(append_s, tick / 25)

@@ -14,11 +14,11 @@ from graphtide.log.flow_control import (
     LEAST_BYTES,
     MOST_BYTES,
     MOST_HOLD_S,
-    Census,
     CongestionWindow,
+    WriterCount,
     stretched_hold_s,
 )
-from graphtide.log.messages import Answer, Enquiry, Mark, Outcome, Verdict
+from graphtide.log.messages import AdmissionQuery, Mark, Outcome, SequencerAnswer, Verdict
 from graphtide.log.nats.client.streams import PATIENCE_S
 from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, Wait, unpack
 from graphtide.protocol.errors import Overloaded
@@ -81,7 +81,7 @@ def test_a_thousand_writers_keep_a_log_busy_and_its_queue_short(size_bytes):
 
 
 def test_the_count_of_writers_rises_at_once_and_outlasts_their_rests():
-    census = Census()
+    census = WriterCount()
     for writer in range(100):
         census.note(str(writer), 0.0)
     assert [census.count(periods * CENSUS_S) for periods in range(3)] == [100, 100, 0]
@@ -141,7 +141,7 @@ def test_a_writer_rests_if_a_slow_sequencer_tells_of_a_crowd(monkeypatch, writer
 
     async def ask(*_):
         await asyncio.sleep(0.25)
-        return Answer([Outcome(Verdict.DONE, 1)], 1, "s", 0.0, writers=writers)
+        return SequencerAnswer([Outcome(Verdict.DONE, 1)], 1, "s", 0.0, writers=writers)
 
     def note_rest(*arguments):
         rests_s.append(rest_s(*arguments))
@@ -166,12 +166,12 @@ def test_a_slow_answer_does_not_make_all_writes_wait_long_for_a_lost_enquiry(mon
     async def scenario():
         gate = writer_module._Gate(SlowingLog(), CongestionWindow())
         gate._patience.note_answer(1.0)
-        await gate.ask(Enquiry())
+        await gate.ask(AdmissionQuery())
         await gate.ask(Mark(0, 1))
 
     monkeypatch.setattr(writer_module, "ask", ask)
     asyncio.run(scenario())
-    assert timeouts_s == {Enquiry: PATIENCE_S, Mark: 3.0}
+    assert timeouts_s == {AdmissionQuery: PATIENCE_S, Mark: 3.0}
 
 
 def flood(monkeypatch, closed_s: list[tuple[float, float]]) -> tuple[SlowingLog, int, list[float]]:
@@ -186,7 +186,9 @@ def flood(monkeypatch, closed_s: list[tuple[float, float]]) -> tuple[SlowingLog,
         await asyncio.sleep(0.01)
         now_s = asyncio.get_running_loop().time()
         is_closed = any(start_s <= now_s < end_s for start_s, end_s in closed_s)
-        return Answer([Outcome(Verdict.WAIT if is_closed else Verdict.DONE, 1)], 1, "s", 0.0)
+        return SequencerAnswer(
+            [Outcome(Verdict.WAIT if is_closed else Verdict.DONE, 1)], 1, "s", 0.0
+        )
 
     async def write(writer: writer_module.LogWriter) -> None:
         try:

@@ -3,9 +3,9 @@
 import asyncio
 import itertools
 
-from graphtide.log import copies
-from graphtide.log.copies import StreamHealth
+from graphtide.log import stream_replicas
 from graphtide.log.nats.client.streams import REGISTRY, NatsStream
+from graphtide.log.stream_replicas import StreamHealth
 
 
 def copies_reported(monkeypatch, answers):
@@ -13,12 +13,12 @@ def copies_reported(monkeypatch, answers):
         return StreamHealth(stream.name, "log-0", next(answers), 0, 0, 0, {})
 
     monkeypatch.setattr(NatsStream, "health", health)
-    monkeypatch.setattr(copies, "STREAMS", [REGISTRY])
-    return asyncio.run(copies.stream_health(None))[REGISTRY.name].current_copies
+    monkeypatch.setattr(stream_replicas, "STREAMS", [REGISTRY])
+    return asyncio.run(stream_replicas.stream_health(None))[REGISTRY.name].current_copies
 
 
 def test_a_follower_that_is_behind_for_a_moment_counts_as_current(monkeypatch):
-    monkeypatch.setattr(copies, "_CATCH_UP_S", 10.0)  # however slow this machine is
+    monkeypatch.setattr(stream_replicas, "_CATCH_UP_S", 10.0)  # however slow this machine is
     assert copies_reported(monkeypatch, iter([2, 3])) == 3
 
 

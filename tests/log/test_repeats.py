@@ -11,8 +11,8 @@ from graphtide import OutcomeUnknown, Overloaded
 from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.messages import (
     WRITERS_SUBJECT,
+    AdmissionQuery,
     Commit,
-    Enquiry,
     Identity,
     Outcome,
     ReplyTo,
@@ -66,7 +66,7 @@ class SimulatedLog:
 
     def _answer(self, body):
         request = decode_request(WRITERS_SUBJECT, body)
-        self._decide(Enquiry())  # for the cuts that a leader makes while nobody asks
+        self._decide(AdmissionQuery())  # for the cuts that a leader makes while nobody asks
         if isinstance(request, Commit):
             self._leader.note_stored(request.location, self._now())
         answer = encode_answer(self._decide(request), nonce_of(body))

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 import pytest
 
 from graphtide.log import writer as writer_module
-from graphtide.log.messages import Answer, Claim, Commit, Outcome, Verdict, Withdraw
+from graphtide.log.messages import Claim, Commit, Outcome, SequencerAnswer, Verdict, Withdraw
 from graphtide.log.record_batches import MAX_WAIT_S
 from graphtide.log.writer import MAX_HELD_S, LogWriter
 from graphtide.protocol.errors import Overloaded
@@ -32,12 +32,12 @@ def now_s() -> float:
 @pytest.fixture
 def run(monkeypatch):
     def run(judge: Callable[[Claim], Outcome], scenario: Awaitable[None]) -> CountingLoop:
-        async def ask(_log, request, _timeout_s) -> Answer:
+        async def ask(_log, request, _timeout_s) -> SequencerAnswer:
             await asyncio.sleep(0.01)
             outcomes = [judge(Claim(0, None))] if not isinstance(request, Commit | Withdraw) else []
             if isinstance(request, Commit):
                 outcomes = list(map(judge, request.claims))
-            return Answer(outcomes or [WITHDRAWN] * 1000, int(1000 * now_s()), "s", 0.0)
+            return SequencerAnswer(outcomes or [WITHDRAWN] * 1000, int(1000 * now_s()), "s", 0.0)
 
         monkeypatch.setattr(writer_module, "ask", ask)
         with asyncio.Runner(loop_factory=CountingLoop) as runner:

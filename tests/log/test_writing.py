@@ -17,14 +17,14 @@ from graphtide.log.messages import (
     MAX_BATCHES_PER_RECORD,
     NODES_SUBJECT,
     WRITERS_SUBJECT,
+    AdmissionQuery,
+    BatchPlacement,
     Claim,
     Commit,
-    Enquiry,
     Identity,
     Location,
     Mark,
-    Placement,
-    Run,
+    SequenceRun,
     Verdict,
     checksum,
     decode_cut,
@@ -61,7 +61,7 @@ def run(cluster, scenario):
 async def commit(log, location):
     while True:
         try:
-            clock_ms = (await ask(log, Enquiry())).clock_ms
+            clock_ms = (await ask(log, AdmissionQuery())).clock_ms
             claim = Claim(0, Identity(os.urandom(8).hex(), 0))
             return (await ask(log, Commit(location, [claim], clock_ms), 5)).outcomes[0]
         except NoAnswer:
@@ -299,7 +299,7 @@ async def place_unchecked(log, placements):
                 start=last.end,
                 end=last.end + count,
                 mark=None,
-                runs=[Run("unchecked", 0, count)],
+                runs=[SequenceRun("unchecked", 0, count)],
                 placements=placements,
             )
             with contextlib.suppress(Conflict):  # the sequencer was quicker
@@ -310,7 +310,7 @@ async def place_unchecked(log, placements):
 def test_garbage_anywhere_harms_nobody(cluster):
     async def scenario(log, writer, start):
         old_cut = await ORDER.get_from_leader(log, (await ORDER.health(log)).last_sequence)
-        placements = [Placement((await Uploader(log).store(record(1)))[0], [5])]
+        placements = [BatchPlacement((await Uploader(log).store(record(1)))[0], [5])]
         async with running_feed(log, start) as feed:
             for garbage in [b"", b"\x91\x00", os.urandom(300), b"\x91" * 100_000, old_cut.body]:
                 log.publish(WRITERS_SUBJECT, garbage, "order.cut")
@@ -321,7 +321,7 @@ def test_garbage_anywhere_harms_nobody(cluster):
                 offset = await SHARDS[0].append(log, "parcel", garbage, None, 30)
                 location = Location(0, offset, checksum(garbage), len(garbage))
                 assert (await commit(log, location)).verdict is Verdict.MISSING
-                placements.append(Placement(location, [0]))
+                placements.append(BatchPlacement(location, [0]))
             placed = await place_unchecked(log, placements)
             await writer.write(b"not a batch", None, None, 60)
             end = await writer.write(record(3), None, None, 60)

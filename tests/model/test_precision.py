@@ -6,7 +6,7 @@ import pytest
 from graphtide import Op, Updates
 from graphtide.model.files import load_model, save_chain, save_program, stand_in
 from graphtide.model.program import Linear
-from graphtide.model.steps import Aggregate, Chain, Normalize, Relu, Smooth
+from graphtide.model.steps import AggregateStep, Chain, NormalizeStep, Relu, Smooth
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.checkers.oracle import Oracle
@@ -18,7 +18,7 @@ NONE, SAME, NO_BIAS = np.zeros((4, 4)), np.eye(4), np.zeros(4)
 
 
 def layer(aggr, neighbours, own):
-    return Aggregate(np.hstack([neighbours, own]), NO_BIAS, (aggr,))
+    return AggregateStep(np.hstack([neighbours, own]), NO_BIAS, (aggr,))
 
 
 def largest_error(steps, features, src, dst):
@@ -57,8 +57,8 @@ def test_a_long_sum_of_rows_that_cancel():
 @pytest.mark.parametrize(
     "steps",
     [
-        [layer("mean", TURN, SAME), Normalize(), layer("max", TURN, SAME), Normalize()],
-        [Smooth(TURN, NO_BIAS, self_loops=True)] * 2 + [Normalize()],
+        [layer("mean", TURN, SAME), NormalizeStep(), layer("max", TURN, SAME), NormalizeStep()],
+        [Smooth(TURN, NO_BIAS, self_loops=True)] * 2 + [NormalizeStep()],
     ],
     ids=["sage", "gcn"],
 )

@@ -13,7 +13,15 @@ from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.kernels.lanes import LANES
 from graphtide.model import aggregation
 from graphtide.model.files import load_model, read_program, save_program, stand_in
-from graphtide.model.program import Attend, Constant, Linear, Program, Relation, Select, Source
+from graphtide.model.program import (
+    Attend,
+    AttentionSource,
+    Constant,
+    Linear,
+    Program,
+    Relation,
+    Select,
+)
 from graphtide.model.update import Code, Instruction, Routine, empty_group
 from graphtide.protocol.schema import TYPE_SHIFT, EdgeType, VertexType
 from graphtide.protocol.updates import Batch, Op, check
@@ -348,8 +356,8 @@ def test_hundreds_of_relations_are_not_compared_pair_by_pair(monkeypatch):
 def test_a_self_loop_may_have_more_attributes_than_attention_uses():
     s, width = Sketch(), LANES + 1
     x = s.linear(s.features(), 4)
-    plain = Source(Relation((0,), "forward"), x, x)
-    weighted = Source(Relation((1,), "forward"), x, x, s.matrix(4, 1))
+    plain = AttentionSource(Relation((0,), "forward"), x, x)
+    weighted = AttentionSource(Relation((1,), "forward"), x, x, s.matrix(4, 1))
     attend = Attend(x, (plain, weighted), 2, "dot", self_loop=True, loop_attributes=np.ones(width))
     types = (VertexType("user", s.widths[0], 4),)
     kinds = (EdgeType("user", "knows", "user", width), EdgeType("user", "pays", "user", 1))

@@ -98,7 +98,7 @@ async def exchange_port(token, _):
 async def store_port(token, folder):
     port, server = Listener.at("store", HOST, 0), StoreServer(Folder(folder, 0), token)
     (thread := threading.Thread(target=server.serve, args=[port], daemon=True)).start()
-    request = wire.Request(token, "room", BLOB)
+    request = wire.StoreRequest(token, "room", BLOB)
     yield port.address[1], lambda: asyncio.to_thread(ask, port.address, request)
     port.close()
     thread.join()

@@ -8,7 +8,7 @@ import pytest
 
 from graphtide.node import listener
 from graphtide.node.listener import Listener
-from graphtide.node.stalled_clients import LEAST_TAKEN_BYTES, Stalls
+from graphtide.node.stalled_clients import LEAST_TAKEN_BYTES, StalledClients
 from graphtide.system.certificates import new_admin_token
 from graphtide.system.tls import as_client, server_context
 from tests.client.fakes import on_loop, until
@@ -64,7 +64,7 @@ def test_a_client_that_is_idle_or_still_reading_is_not_stalled():
             client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, LEAST_TAKEN_BYTES // 16)
             client.connect(server.getsockname())
             ends.append(sockets.enter_context(server.accept()[0]))
-        stalls, (_idle, reading, older, newer) = Stalls(1), ends
+        stalls, (_idle, reading, older, newer) = StalledClients(1), ends
         for end in reading, older, newer:
             fill(end)
         assert stalls.surplus(ends) == []

@@ -154,7 +154,7 @@ def incompatibilities(old: list[str], new: list[str]) -> list[str]:
 
 def _log() -> Format:
     stored = {
-        "cut": messages.Cut,
+        "cut": messages.OrderRecord,
         "sequencer-state": state.SequencerState,
         "checkpoint": checkpoints.Checkpoint,
         "deletion": key_listing.Deletion,
@@ -179,7 +179,7 @@ def _log() -> Format:
     }
     sent = {
         "request": messages.Request,
-        "answer": messages.Answer,
+        "answer": messages.SequencerAnswer,
         "health": health.HealthReport,
         "clock reading": timekeeping.Reading,
         "proxy refusal": streams.ProxyRefusal,
@@ -253,7 +253,7 @@ def _peers() -> Format:
         "presence": Presence | Ping | Echo | Inquiry,
         "read-index": read_index._Question | read_index._ReadIndex,
         "store-request": wire.Opening,
-        "store-answer": wire.Reply,
+        "store-answer": wire.StoreReply,
         "store-part": wire.PartHeader,
         "header": [wire._HEADER.format, link.HEADER.format],
     }

@@ -6,7 +6,7 @@ import socket
 
 from graphtide.cli import parsing
 from graphtide.cluster.config import Placement
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.settings import GATEWAY, LOG_NAMES, log_addresses
 from graphtide.node.exchange import rendezvous
 from graphtide.node.worker.stragglers.links import is_out_of_reach
@@ -26,7 +26,9 @@ def test_an_option_takes_addresses_in_brackets():
 
 
 def test_a_clusters_urls_can_be_read_again():
-    options = Options(workers=1, placements=dict.fromkeys((*LOG_NAMES, GATEWAY), Placement("::1")))
+    options = ClusterOptions(
+        workers=1, placements=dict.fromkeys((*LOG_NAMES, GATEWAY), Placement("::1"))
+    )
     config = options.lay_out(range(1, 1 + options.node_count))
     assert log_addresses(config.access) == [("::1", node.port) for node in config.log_nodes]
     assert config.gateway_url == f"http://[::1]:{config.gateway.port}"

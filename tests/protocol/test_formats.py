@@ -7,14 +7,14 @@ import msgspec
 import pytest
 
 from graphtide.cluster.config import load_config
-from graphtide.log.messages import Cut, checksum, decode_cut, encode_cut
+from graphtide.log.messages import OrderRecord, checksum, decode_cut, encode_cut
 from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
 from graphtide.protocol import formats
 from graphtide.protocol.formats import LOG_FORMAT, PEER_FORMAT, UnknownFormat
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import StorageError
 
-CUT = Cut(1, "log-0", 5, 0, 0, None, [], [], [], [0, 0, 0], 0, 0)
+CUT = OrderRecord(1, "log-0", 5, 0, 0, None, [], [], [], [0, 0, 0], 0, 0)
 STATE = SequencerState(trim_offsets=[1, 2, 3])
 
 
@@ -41,7 +41,7 @@ def test_cuts_and_checkpoints_from_before_they_named_their_format_are_read() -> 
 
 
 def test_a_release_that_expects_no_format_in_them_cannot_decode_ours() -> None:
-    for body, kind in (encode_cut(CUT)[8:], Cut), (encode_state(STATE), SequencerState):
+    for body, kind in (encode_cut(CUT)[8:], OrderRecord), (encode_state(STATE), SequencerState):
         with pytest.raises(msgspec.ValidationError):
             msgspec.msgpack.decode(body, type=kind)
 
@@ -51,6 +51,6 @@ def test_a_store_of_another_format(monkeypatch: pytest.MonkeyPatch) -> None:
     with theirs, ours:
         with monkeypatch.context() as later_release:
             later_release.setattr(wire, "PEER_FORMAT", PEER_FORMAT + 1)
-            wire.send(theirs, wire.Reply())
+            wire.send(theirs, wire.StoreReply())
         with pytest.raises(StorageError, match=f"has format {PEER_FORMAT + 1}"):
-            wire.receive(ours, wire.Reply)
+            wire.receive(ours, wire.StoreReply)

@@ -9,7 +9,7 @@ import pytest
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.pieces import names_piece
 from graphtide.graph.snapshot.restoring import restore
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.protocol.partition import HALF, UNKEYED, Partitioner
 
@@ -85,7 +85,7 @@ def test_a_worker_numbers_its_mirrors_in_the_order_of_their_owners():
     """Rows arrive in that order, and are then found without hashing."""
     graph = Partition(1, WORKERS, partitioner=KEYS[0])
     summary = take_image(graph, 0).summary._replace(numbers=COUNT)
-    restore(graph, Image.of([names_piece(np.arange(COUNT), STEPS), summary.piece()]))
+    restore(graph, Snapshot.of([names_piece(np.arange(COUNT), STEPS), summary.piece()]))
     assert len(graph.index) == COUNT
     assert (np.diff(KEYS[0].owners(graph.ids[1:], WORKERS)) >= 0).all()
 

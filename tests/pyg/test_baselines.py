@@ -10,7 +10,7 @@ from torch_geometric import nn
 import graphtide
 from graphtide.model.files import save_program
 from graphtide.pyg import calling, reference
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.layout import FeatureLayout
 from graphtide.pyg.translation import translate
 from tests.pyg.baselines import BASELINES
 from tests.pyg.custom import serving
@@ -59,7 +59,7 @@ def test_it_is_served_as_pyg_computes_it_under_churn(name):
         assert model.training  # it has been left alone
         for _ in range(3):
             arguments = baseline.arguments(form.data(torch.float64))
-            graph = Layout(arguments, translation.layout.choices).graph()
+            graph = FeatureLayout(arguments, translation.layout.choices).graph()
             plain = dict(
                 zip(sorted(form.counts), reference.forward(translation.program, graph), strict=True)
             )

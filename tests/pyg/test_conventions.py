@@ -15,7 +15,7 @@ import graphtide
 from graphtide.cluster import bootstrap, replacement, waiting
 from graphtide.cluster.bootstrap import agreed_schema, checked_model
 from graphtide.cluster.loading.load import Load
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.metadata.topology import Layout, Replica, Topology
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
@@ -212,8 +212,8 @@ def test_a_cluster_is_founded_on_a_directed_graph_with_the_untrained_model(monke
     monkeypatch.setattr(bootstrap, "_prepare_log", AsyncMock(return_value=True))
     monkeypatch.setattr(bootstrap, "await_stores", Mock())
     monkeypatch.setattr(Load, "from_folder", lambda load, *_: loads.append(load))
-    loads, patience = [], waiting.Patience(60, progress.report_nothing)
-    bootstrap.initialise(Mock(), Options(graph=GRAPH), stand_in(), None, patience)
+    loads, patience = [], waiting.StepWaiter(60, progress.report_nothing)
+    bootstrap.initialise(Mock(), ClusterOptions(graph=GRAPH), stand_in(), None, patience)
     [load] = loads
     assert ("edges", "directed") in load.description.schema.conventions
 

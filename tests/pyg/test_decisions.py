@@ -24,7 +24,7 @@ from torch_geometric.nn.conv.gcn_conv import gcn_norm
 from tqdm import tqdm
 
 import graphtide
-from graphtide.pyg.subject import SIZES
+from graphtide.pyg.model_copy import SIZES
 from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
 

@@ -7,7 +7,7 @@ from torch_geometric.data import Data
 
 import graphtide
 from graphtide.cluster.bootstrap import checked_model, with_feature_limit
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.model.files import load_model, stand_in
 from tests.pyg.custom import model_with
 from tests.pyg.test_conventions import MODEL, _in_a_folder, rolled_out  # noqa: F401
@@ -34,7 +34,7 @@ def test_the_limit_that_its_trials_had_is_the_default_and_the_highest():
     graphtide.export(Outlying(), MODEL, example(), feature_limit=10)
     content = checked_model(MODEL, None, None)
     assert load_model(content).schema.feature_limit == 10
-    assert with_feature_limit(Options(), content).feature_limit == 10
+    assert with_feature_limit(ClusterOptions(), content).feature_limit == 10
     assert load_model(content, 5).schema.feature_limit == 5
     with pytest.raises(graphtide.InvalidInput, match=TOO_HIGH):
         checked_model(MODEL, None, 1e4)

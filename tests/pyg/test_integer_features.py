@@ -17,12 +17,12 @@ from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.chosen_rows import ChosenRows
 from graphtide.cluster.table_rollout import TableRows
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph.snapshot.contents import Features
+from graphtide.graph.snapshot.contents import SnapshotFeatures
 from graphtide.graph.widths import Widths
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
 from graphtide.protocol.conventions import (
-    Lookup,
+    TableLookup,
     name_rows,
     of_tables,
     require_agreement,
@@ -154,7 +154,7 @@ def rolled_out(new, old, *stored, is_checked=True):
     empty = check(Updates(Op.ADD_EDGE, [0], [0]), new)
     given = route(next(rows.batches(), empty), 1, widths=Widths.of(new))[0]
     features = np.hstack(stored).astype(np.float32)
-    parts = [Features(IDS[some], features[some]) for some in (slice(1), slice(1, None))]
+    parts = [SnapshotFeatures(IDS[some], features[some]) for some in (slice(1), slice(1, None))]
     return np.vstack([part.features for part in rows.replacing(parts, given)])
 
 
@@ -250,7 +250,9 @@ def test_a_written_category_that_the_folder_lacks_stops_a_rollout_unless_its_row
 def test_a_row_that_a_backup_has_as_zeros_is_not_its_categorys():
     folder = np.float32([[1, 0.1], [2, 0.5], [2, 0]])
     given = folder[:1].copy()
-    assert not ChosenRows(Lookup(1, 2, (0,)), lambda: [folder]).choose(np.float32([[2, 9]]), given)
+    assert not ChosenRows(TableLookup(1, 2, (0,)), lambda: [folder]).choose(
+        np.float32([[2, 9]]), given
+    )
     assert given[0, 1] == 0.5
 
 

@@ -12,7 +12,7 @@ from torch_geometric.data import Data, HeteroData
 from torch_geometric.utils import add_self_loops, degree, scatter
 
 import graphtide
-from graphtide.pyg import exporter, subject, translation
+from graphtide.pyg import exporter, model_copy, translation
 from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
 
 pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
@@ -30,7 +30,7 @@ def size(request, monkeypatch):
     if request.param != "small":
         monkeypatch.setattr(translation, "_MOST_NUMBERS", 0)
     if request.param.startswith("too"):
-        monkeypatch.setattr(subject, "_MOST_OWN_NUMBERS", 300, raising=False)
+        monkeypatch.setattr(model_copy, "_MOST_OWN_NUMBERS", 300, raising=False)
 
 
 def plain(m, x, edge_index):
@@ -184,7 +184,7 @@ def test_what_would_be_served_as_something_else_is_refused(forward, more, reason
 
 def test_the_model_itself_is_run_on_no_more_than_memory_allows(monkeypatch):
     monkeypatch.setattr(translation, "_MOST_NUMBERS", 0)
-    monkeypatch.setattr(subject, "_MOST_OWN_NUMBERS", 4000, raising=False)
+    monkeypatch.setattr(model_copy, "_MOST_OWN_NUMBERS", 4000, raising=False)
     model, rows = model_with(plain), []
 
     def count_rows(module, given):

@@ -88,6 +88,6 @@ def test_what_cannot_be_assumed_is_refused(client, updates, reason):
     strict=True,
 )
 def test_more_edges_are_listed_than_fit_in_one_reply(client, monkeypatch):
-    monkeypatch.setattr("graphtide.protocol.questions.MAX_REPLY_BYTES", 1000)
+    monkeypatch.setattr("graphtide.protocol.queries.MAX_REPLY_BYTES", 1000)
     client.add_edges(np.arange(1000, 1100), [999] * 100, kind=KNOWS)
     assert len(client.edges(999, "user", limit=100).src) == 100

@@ -9,7 +9,7 @@ from torch.nn import Identity, LayerNorm, Linear, Module, ModuleList
 from torch_geometric import nn
 
 from graphtide.pyg import reference
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.layout import FeatureLayout
 from tests.pyg.custom import serving
 from tests.pyg.graphs import WIDTHS, Form
 
@@ -117,7 +117,7 @@ def test_any_model_made_of_served_parts_is_served_exactly(seed):
         form.churn(client)
         data = form.data(torch.float64)
         plain = reference.forward(
-            translation.program, Layout(data, translation.layout.choices).graph()
+            translation.program, FeatureLayout(data, translation.layout.choices).graph()
         )
         with torch.no_grad():
             expected = model.double()(data)

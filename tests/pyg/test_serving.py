@@ -16,7 +16,7 @@ import torch
 from torch_geometric import nn, utils
 
 import graphtide
-from graphtide.connectors.mapping import Edges, Mapping, check_mapping
+from graphtide.connectors.mapping import EdgeMapping, Mapping, check_mapping
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.graph.partition import Partition
 from graphtide.tables.graph_files import find_pieces, read_piece
@@ -128,7 +128,7 @@ def test_a_model_that_tells_kinds_apart_takes_no_edge_without_one(tmp_path):
         schema, edges = client.schema, pa.table({"src": [1], "dst": [2]})
         (tmp_path / "edges").mkdir()
         pq.write_table(edges, tmp_path / "edges" / "0.parquet")
-        mapped = Mapping("kafka", {}, {"orders": [Edges(topic="orders", src="a", dst="b")]})
+        mapped = Mapping("kafka", {}, {"orders": [EdgeMapping(topic="orders", src="a", dst="b")]})
         for write in (
             lambda: client.add_edges([1], [2]),
             lambda: client.write(edges),

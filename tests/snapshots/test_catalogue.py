@@ -16,7 +16,7 @@ from graphtide.metadata.topology import (
     change_topology,
 )
 from graphtide.snapshots.catalogue import Catalogue, safe_position
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.manifest import SavedSnapshot
 from graphtide.snapshots.stores.blobs import Blob
 
 DESIGN = Design(replicas=1, workers=2, model="a", output_width=4)
@@ -43,9 +43,11 @@ class RegistryWithHistory:
         return len(self.history) - 1
 
 
-async def save(catalogue: Catalogue, partition: int, position: int) -> Snapshot:
+async def save(catalogue: Catalogue, partition: int, position: int) -> SavedSnapshot:
     upload_id = (await catalogue.begin(partition, position)).open_uploads[-1]
-    snapshot = Snapshot(position, Blob(catalogue.layout.number, partition, upload_id.number, 1, 1))
+    snapshot = SavedSnapshot(
+        position, Blob(catalogue.layout.number, partition, upload_id.number, 1, 1)
+    )
     await catalogue.commit(snapshot)
     return snapshot
 
@@ -55,7 +57,7 @@ async def begin_load(registry) -> Catalogue:
     return Catalogue(registry, Layout(topology.next_layout - 1, DESIGN.workers))
 
 
-async def finish_load(registry, catalogue: Catalogue) -> list[Snapshot]:
+async def finish_load(registry, catalogue: Catalogue) -> list[SavedSnapshot]:
     loaded = [await save(catalogue, partition, 0) for partition in range(DESIGN.workers)]
     number = catalogue.layout.number
     await change_topology(registry, lambda old: old.with_first_replicas(DESIGN, number))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from graphtide.cluster import replacement
-from graphtide.cluster.waiting import Patience
+from graphtide.cluster.waiting import StepWaiter
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.protocol.access import Access
@@ -90,7 +90,7 @@ def test_a_resize_ends_well_though_the_old_sizes_snapshots_cannot_be_deleted(log
         return key
 
     def resize():
-        access, patience = Access(list(log.urls), TOKEN), Patience(120, report_nothing)
+        access, patience = Access(list(log.urls), TOKEN), StepWaiter(120, report_nothing)
         wish, nodes = replacement.Wish(), replacement.Spares()
         return replacement.replace_replicas(access, wish, nodes, patience)
 

@@ -2,12 +2,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from graphtide.snapshots.manifest import MAX_OPEN_UPLOADS, Manifest, Snapshot
+from graphtide.snapshots.manifest import MAX_OPEN_UPLOADS, Manifest, SavedSnapshot
 from graphtide.snapshots.stores.blobs import Blob
 
 
-def begin(manifest: Manifest, position: int) -> tuple[Manifest, Snapshot]:
-    return manifest.with_upload(position), Snapshot(
+def begin(manifest: Manifest, position: int) -> tuple[Manifest, SavedSnapshot]:
+    return manifest.with_upload(position), SavedSnapshot(
         position, Blob(0, 0, manifest.next_upload_id, 1, 1)
     )
 
@@ -16,7 +16,7 @@ def begin(manifest: Manifest, position: int) -> tuple[Manifest, Snapshot]:
 def test_no_manifest_however_stale_condemns_what_is_saved_then_or_later(steps):
     """Any number of savers, zombies too, begin and commit (and repeat commits) in any order."""
     history = [Manifest()]
-    uploaded: list[Snapshot] = []
+    uploaded: list[SavedSnapshot] = []
     for is_commit, number in steps:
         manifest = history[-1]
         if is_commit and uploaded:

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from graphtide.cluster.bootstrap import await_stores
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.ray.actors import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import Placer
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
-from graphtide.cluster.waiting import Patience
+from graphtide.cluster.waiting import StepWaiter
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.registry import Registry
 from graphtide.metadata.stores import (
@@ -242,9 +242,9 @@ def test_a_small_graph_is_not_loaded_until_every_log_node_has_its_store(rig):
 
     register("log-0", "log-1", "worker-0", "worker-1")
     with pytest.raises(ClusterError, match="gave up"):
-        await_stores(rig.access, 4, Patience(2, report_nothing))
+        await_stores(rig.access, 4, StepWaiter(2, report_nothing))
     register("log-2")
-    await_stores(rig.access, 4, Patience(60, report_nothing))
+    await_stores(rig.access, 4, StepWaiter(60, report_nothing))
 
 
 def test_no_snapshot_is_left_on_the_spares_that_may_go_with_the_old_machines(rig):
@@ -255,7 +255,7 @@ def test_no_snapshot_is_left_on_the_spares_that_may_go_with_the_old_machines(rig
     rig.load_onto_three_workers(MANY)
     rig.start_others()
     rig.run(lambda registry: change_topology(registry, hand_over))
-    replace_replicas(rig.access, Wish(), Spares(), Patience(120, report_nothing))
+    replace_replicas(rig.access, Wish(), Spares(), StepWaiter(120, report_nothing))
     rig.stores.kill(*FIRST)
     assert rig.can_load_all()
 
@@ -269,7 +269,7 @@ def test_the_placer_runs_a_lost_workers_store_until_no_snapshot_needs_it(rig, tm
         kill=lambda name, _: running.pop(name),
         sweep=lambda _: None,
     )
-    options = Options(workers=1, cores=1)
+    options = ClusterOptions(workers=1, cores=1)
     placer = Placer(ClusterFolder.at(tmp_path), options.lay_out(range(options.node_count)), ray)
     placer._pool.workers = [PlacedWorker(f"store-{store}", "back", 0) for store in FIRST]
     placer._absences.lost = lambda names, _: set(names)

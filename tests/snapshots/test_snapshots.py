@@ -452,7 +452,7 @@ def test_an_upload_that_is_cut_short_or_wrong_leaves_nothing(rig, partition, see
     assert rig.save(partition, 1)
     rig.settles_on(partition, 1)
     before = rig.stores.files(0, partition)
-    request = wire.Request(TOKEN, "put", Blob(0, partition, 99, 1000, checksum=1, seed=seed))
+    request = wire.StoreRequest(TOKEN, "put", Blob(0, partition, 99, 1000, checksum=1, seed=seed))
     with wire.ask(rig.stores.addresses[0], request, 10) as connection:
         wire.send(connection, wire.PartHeader(1000))
         connection.sendall(bytes(500))
@@ -478,7 +478,7 @@ def test_strangers_and_garbage_get_nothing_and_harm_nobody(rig, partition):
     for address in rig.stores.addresses:
         for verb in ("has", "room", "get", "put"):
             with pytest.raises(StorageError, match="token is wrong"):
-                wire.ask(address, wire.Request("a guess", verb, blob), 10)
+                wire.ask(address, wire.StoreRequest("a guess", verb, blob), 10)
         for garbage in (b"GET / HTTP/1.1\r\n\r\n", head(3) + b"abc", head(4096) + b"\x91" * 4096):
             with socket.create_connection(address) as connection:
                 connection.sendall(garbage)

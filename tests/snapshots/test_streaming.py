@@ -17,7 +17,7 @@ from graphtide.protocol.schema import Schema
 from graphtide.snapshots import own_disk, saving
 from graphtide.snapshots.content import InParts
 from graphtide.snapshots.copies import survey_snapshots
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.manifest import SavedSnapshot
 from graphtide.snapshots.own_disk import NO_DISK, OwnDisk
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import Blob, StorageError
@@ -217,7 +217,7 @@ def test_a_snapshot_is_cached_once_the_disk_can_take_it(rig, tmp_path, monkeypat
 def test_a_snapshot_without_checks_in_its_parts_is_replaced_if_no_store_scrubs_it(stores):
     snapshots = Snapshots(Mock(), LAYOUT, Mock(is_safe=AsyncMock(return_value=True)), PARTITIONER)
     snapshots._catalogue.is_current = AsyncMock(return_value=True)
-    old = Snapshot(1, Blob(0, 0, 0, 20, checksum=7), stores)
+    old = SavedSnapshot(1, Blob(0, 0, 0, 20, checksum=7), stores)
     assert asyncio.run(snapshots.is_endangered(old)) == (not stores)
 
 

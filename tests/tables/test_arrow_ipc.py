@@ -18,7 +18,7 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.schema import Schema
@@ -26,8 +26,8 @@ from graphtide.tables.flatbuffers import FlatbufferTable, root
 
 ROWS, LONG = 20_000, "x" * 200_000
 UPDATES = MappingEntry(topic="t", format="arrow", ignore=["note"])
-EDGES = Edges(topic="t", format="arrow", src="src", dst="op")
-VERTICES = Vertices(topic="t", format="arrow", id="src", features=["features"])
+EDGES = EdgeMapping(topic="t", format="arrow", src="src", dst="op")
+VERTICES = VertexMapping(topic="t", format="arrow", id="src", features=["features"])
 
 
 def stream(*batches: pa.RecordBatch, **options: object) -> bytes:

@@ -15,7 +15,7 @@ import numpy as np
 from graphtide.model import program as ops
 from graphtide.model.checking import shapes_of
 from graphtide.protocol.arrays import Int32s, Int64s
-from graphtide.pyg.reference import Graph, Rows, evaluator, inputs_of
+from graphtide.pyg.reference import ReferenceGraph, ReferenceRows, evaluator, inputs_of
 from graphtide_lab.checkers.edge_table import KIND_COUNT
 from graphtide_lab.checkers.large_oracle import Incoming, LargeGraph
 from graphtide_lab.checkers.oracle import Reference
@@ -30,12 +30,12 @@ class _Known(NamedTuple):
     """A value of the program, for some vertices."""
 
     vertices: Int64s  # rising
-    value: Rows
+    value: ReferenceRows
 
-    def at(self, vertices: Int64s) -> Rows:
+    def at(self, vertices: Int64s) -> ReferenceRows:
         """Others get some finite row, which reaches no vertex that is needed."""
         places = np.minimum(np.searchsorted(self.vertices, vertices), len(self.vertices) - 1)
-        return Rows(self.value.type, self.value.rows[places], self.value.largest[places])
+        return ReferenceRows(self.value.type, self.value.rows[places], self.value.largest[places])
 
 
 class SamplingOracle(LargeGraph):
@@ -71,7 +71,7 @@ class SamplingOracle(LargeGraph):
                 groups = self._groups(vertices, incoming if _gathers(operations[at]) else None)
                 parts = list(pool.map(partial(self._evaluate, at, known, incoming), groups))
                 _, rows, largest = zip(*parts, strict=True)
-                value = Rows(parts[0].type, np.concatenate(rows), np.concatenate(largest))
+                value = ReferenceRows(parts[0].type, np.concatenate(rows), np.concatenate(largest))
                 known[at] = _Known(vertices, value)
                 known = {v: known[v] for v in known if v in outputs or last_use.get(v, 0) > at}
         return known
@@ -114,14 +114,14 @@ class SamplingOracle(LargeGraph):
 
     def _evaluate(
         self, at: int, known: dict[int, _Known], incoming: Incoming, group: Int64s
-    ) -> Rows:
+    ) -> ReferenceRows:
         """On a graph of only the group and its neighbours, in which each vertex has every type."""
         operation = self._program.operations[at]
         edges = self._edges_of(group, incoming) if _gathers(operation) else _NO_EDGES
         ends = np.concatenate([group, edges.buyers, edges.listings])
         vertices, places = np.unique(ends, return_inverse=True)
-        width = self._market.width * isinstance(operation, ops.Features)
-        graph = Graph(
+        width = self._market.width * isinstance(operation, ops.InputFeatures)
+        graph = ReferenceGraph(
             [self._features[vertices, :width].astype(np.float64)] * len(self._program.outputs),
             np.column_stack([*places[len(group) :].reshape(2, -1), edges.kinds]),
             self._market.attributes(edges).astype(np.float64),

@@ -46,7 +46,7 @@ def graph(
 
     keep_freed_memory()
     rows = GeneratedGraph(Marketplace(shares, seed, width, scale))
-    own = loader.Part(part, rows, True, host, scratch)
+    own = loader.LoaderPart(part, rows, True, host, scratch)
     loader.load_part(shared.as_admin(log, token), own, timeout)
 
 

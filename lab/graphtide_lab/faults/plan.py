@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from graphtide.cluster.config import Shape
+from graphtide.cluster.config import ClusterShape
 from graphtide_lab.faults.scenarios import Load, Scenario
 
 SECONDS = (0.5, 2.0, 4.0, 7.0, 12.0)  # on both sides of every timeout in the system
@@ -121,7 +121,7 @@ class Step(msgspec.Struct, frozen=True):
 
 class Plan(msgspec.Struct, frozen=True):
     seed: int
-    shape: Shape
+    shape: ClusterShape
     steps: list[Step]
     snapshot_interval_s: float = 2.0
     replaces: bool = False  # whether to keep resizing and rolling out models meanwhile
@@ -153,7 +153,7 @@ def kinds_for(*, stragglers: bool, gray: bool, relays: int) -> list[str]:
 def draw(seed: int, count: int, kinds: list[str], relays: int = 0) -> Plan:
     """A plan of `count` faults, in which no kind comes again before all the others have."""
     rng = random.Random(seed)
-    shape = Shape(
+    shape = ClusterShape(
         workers=rng.choice([2, 3]),
         replicas=rng.choice([1, 2]),
         spares=rng.choice([0, 1]),

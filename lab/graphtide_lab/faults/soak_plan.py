@@ -7,7 +7,7 @@ import random
 from collections.abc import Iterator
 from itertools import product
 
-from graphtide.cluster.config import Shape
+from graphtide.cluster.config import ClusterShape
 from graphtide_lab.faults.timed import Fault
 from graphtide_lab.workloads.choices import Blow, Victim
 from graphtide_lab.workloads.scenario import Scenario
@@ -24,7 +24,7 @@ def period_starts(scenario: Scenario, period_s: int) -> range:
 
 
 def draw_faults(scenario: Scenario, period_s: int, replicas: int = 1) -> list[Fault]:
-    rng, shape = random.Random(scenario.market.seed), Shape(workers=scenario.workers)
+    rng, shape = random.Random(scenario.market.seed), ClusterShape(workers=scenario.workers)
     veterans = frozenset({shape.log_names()[0], next(iter(shape.assignments()))})
     return [
         Fault(

@@ -202,7 +202,7 @@ def main() -> None:
         root = options.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         root.mkdir(exist_ok=True)
         (model := root / "model.safetensors").write_bytes(stand_in(WIDTH))
-        shape = root / "cluster", local.Options(model=model, workers=1, cores=4)
+        shape = root / "cluster", local.ClusterOptions(model=model, workers=1, cores=4)
         local.up(*shape) if options.keep else stack.enter_context(local.running(*shape))
         client = stack.enter_context(graphtide.connect(root / "cluster"))
         if not (root / "graph.npz").exists():

@@ -29,7 +29,7 @@ from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.changes import Changes
 from graphtide.graph.snapshot.restoring import restore
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.kernels.threads import Pool
 from graphtide.log.feed import log_readers
 from graphtide.metadata.worker_status import MEMORY
@@ -193,7 +193,7 @@ def measure(options: argparse.Namespace, sockets: Sockets, pipe: Connection) -> 
         with measured(traffic, figures):
             profile.runcall(work, *arguments) if options.profile == stage else work(*arguments)
 
-    def load(image: Image) -> None:
+    def load(image: Snapshot) -> None:
         restore(worker.graph, image)
         tuning.return_freed_memory()
         worker.claim_memory()
@@ -216,7 +216,7 @@ def measure(options: argparse.Namespace, sockets: Sockets, pipe: Connection) -> 
 
     warm.release()
     say("with its snapshot")
-    timed("restoring", load, Image.of([content])._replace(listed=listed))
+    timed("restoring", load, Snapshot.of([content])._replace(listed=listed))
     del content
     tuning.return_freed_memory()
     say_figures(f"restored {worker.graph.vertex_count:,} vertices and mirrors", figures)

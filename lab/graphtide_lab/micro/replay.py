@@ -20,7 +20,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide import Keep, Op
-from graphtide.connectors.replay.command import Inputs, replay
+from graphtide.connectors.replay.command import ReplayInputs, replay
 from graphtide.model.files import load_model, stand_in
 from graphtide.tables.arrow import embedding_column
 from graphtide_lab.workloads.marketplace import Marketplace
@@ -75,7 +75,7 @@ def measure(market: Marketplace, case: str, count: int, cores: int, folder: Path
     )
     ids = np.where(np.arange(count) % 2, events["src"], events["dst"])
     queries = pa.table({"id": ids, "time": events["at"].to_numpy() + 1})
-    inputs = Inputs(folder / "graph", [folder / "events.parquet"], folder / "queries.parquet")
+    inputs = ReplayInputs(folder / "graph", [folder / "events.parquet"], folder / "queries.parquet")
     pq.write_table(events, inputs.events[0])
     target, firsts_s = folder / "out.parquet", dict[str, float]()
 

@@ -20,9 +20,9 @@ import numpy as np
 from graphtide.dataflow.exchange.routing import Routed, route
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.contents import contents_of
-from graphtide.graph.snapshot.pieces import Kind
+from graphtide.graph.snapshot.pieces import PieceKind
 from graphtide.graph.snapshot.restoring import restore
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import Save, snapshot_bytes
 from graphtide.kernels.threads import Pool
 from graphtide.node import tuning
@@ -76,17 +76,17 @@ def save(market: Marketplace, pool: Pool, window_count: int, path: Path) -> Iter
     )
     late_ms = 1e3 * np.median(beside[-11:] or 0)
     yield f"applying a window: {1e3 * np.median(alone):.1f} ms, and {late_ms:.1f} late in the save"
-    image = Image.open(InFile(path))
-    sizes = {kind: sum(place.size_bytes for place in image.find(kind)) for kind in Kind}
+    image = Snapshot.open(InFile(path))
+    sizes = {kind: sum(place.size_bytes for place in image.find(kind)) for kind in PieceKind}
     yield ", ".join(f"{kind.name.lower()} {size / 1e6:.0f} MB" for kind, size in sizes.items())
     yield (
         f"{sum(sizes.values()) / 1e6 / market.shares:.1f} MB a share, "
-        f"{2 * sizes[Kind.EDGES] / graph.arc_count:.2f} bytes an edge"
+        f"{2 * sizes[PieceKind.EDGES] / graph.arc_count:.2f} bytes an edge"
     )
 
 
 def read(market: Marketplace, pool: Pool, path: Path) -> Iterator[str]:
-    image, empty = Image.open(InFile(path)), partial(Partition, market.width, pool=pool)
+    image, empty = Snapshot.open(InFile(path)), partial(Partition, market.width, pool=pool)
     yield f"restored in {seconds(partial(restore, empty(), image)):.2f} s"
     yield f"read by id in {seconds(lambda: deque(contents_of(image, empty()), 0)):.2f} s"
 

@@ -38,7 +38,7 @@ from graphtide.metadata.membership import Assignment
 from graphtide.metadata.worker_status import MEMORY, WorkerStatus
 from graphtide.model import program as ops
 from graphtide.model.files import load_model, save_chain, save_program
-from graphtide.model.steps import Aggregate, Chain, Relu
+from graphtide.model.steps import AggregateStep, Chain, Relu
 from graphtide.node.worker.dumps import Begin, subject
 from graphtide.node.worker.warmup import compile_all
 from graphtide.protocol.schema import Schema
@@ -100,12 +100,12 @@ def sage(widths: tuple[int, ...], random: np.random.Generator) -> bytes:
     steps: list[Any] = []
     for inputs, outputs in pairwise(widths):
         weight = random.uniform(-1, 1, (outputs, 3 * inputs)) / (3 * inputs) ** 0.5
-        steps += [Aggregate(weight, np.zeros(outputs), ("mean", "max"), None), Relu()]
+        steps += [AggregateStep(weight, np.zeros(outputs), ("mean", "max"), None), Relu()]
     return save_chain(Chain(widths[0], "both", steps[:-1]))
 
 
 def encoded_model(case: Case, random: np.random.Generator) -> bytes:
-    operations: list[ops.Operation] = [ops.Features(0)]
+    operations: list[ops.Operation] = [ops.InputFeatures(0)]
 
     def add(operation: ops.Operation) -> int:
         operations.append(operation)
@@ -294,7 +294,7 @@ def run(root: Path, case: Case, seed: int, limit_bytes: int) -> dict[str, Any]:
     model.write_bytes(encoded_model(case, random) if is_encoded else sage(case.widths, random))
     compile_all()  # or the first worker would keep the compiler's memory
     compile_all(load_model(model.read_bytes()))
-    options = local.Options(
+    options = local.ClusterOptions(
         model=model,
         workers=case.workers,
         cores=case.cores,

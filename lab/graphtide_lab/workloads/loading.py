@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from graphtide import Op
-from graphtide.graph.loading import Source, load
+from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.updates import Batch
@@ -38,9 +38,9 @@ class GeneratedGraph:
         return self.market.vertices + self.market.edge_count
 
     @property
-    def source(self) -> Source:
+    def source(self) -> GraphSource:
         market, parts = self.market, -(-self.market.vertices * _EDGES_FOR_A_VERTEX // EDGES_AT_ONCE)
-        return Source(
+        return GraphSource(
             [partial(self._vertices, market.vertices, part, parts) for part in range(parts)],
             [
                 partial(self._edges, market.edge_count, part, self.count)

@@ -257,14 +257,14 @@ def dump(
 ) -> None:
     """Write the embedding of every vertex that has edges or features, all at one position."""
     from graphtide.cli.display import progress_bar
-    from graphtide.connectors.dump import Dumped, Limits
+    from graphtide.connectors.dump import Dumped, DumpLimits
     from graphtide.connectors.dump import dump as write_dump
 
     require_parquet_name(file, "a dump")
 
     async def run(report: "Report") -> Dumped:
         async with shared.connected(shared.access(folder, log, token), Role.ADMIN) as connection:
-            limits, progress = Limits(timeout, max_lag), partial(report, "dumping")
+            limits, progress = DumpLimits(timeout, max_lag), partial(report, "dumping")
             return await write_dump(connection, file, limits, progress, only_type)
 
     with progress_bar("copying the embeddings", PLAIN_PROGRESS_S) as report:

@@ -24,12 +24,12 @@ def compile(
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import checked_model
     from graphtide.model.files import limit_for, read_program
-    from graphtide.node.compiler.child import Compiler, Request
+    from graphtide.node.compiler.child import Compiler, CompileRequest
     from graphtide.system.cores import allowed_cores
 
     began_s, folder = time.monotonic(), _writable_cache()
     content = checked_model(model, None, feature_limit)
-    request = Request(
+    request = CompileRequest(
         cores or allowed_cores(),
         content,
         limit_for(read_program(content), feature_limit),

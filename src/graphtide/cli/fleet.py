@@ -210,7 +210,7 @@ def load(
 ) -> None:
     """Load this machine's part of the graph, together with the other loaders."""
     from graphtide.cluster import fleet
-    from graphtide.cluster.loading.loader import Part, load_part
+    from graphtide.cluster.loading.loader import LoaderPart, load_part
     from graphtide.node.tuning import keep_freed_memory
 
     access = shared.as_admin(log, token)
@@ -219,5 +219,5 @@ def load(
     keep_freed_memory()
     bucket = parsing.bucket(graph, s3_option) if graph.startswith("s3://") else None
     source = bucket or Path(graph)
-    load_part(access, Part(part, source, is_shared, host, scratch), timeout)
+    load_part(access, LoaderPart(part, source, is_shared, host, scratch), timeout)
     typer.echo("Loaded.")

@@ -14,7 +14,7 @@ from typing import Annotated, Any
 import typer
 
 from graphtide.cli import parsing
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.log.connection import Log, connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
@@ -199,9 +199,9 @@ def described(
     feature_limit: float | None,
     s3: str | None,
     s3_options: list[str] | None,
-) -> Options:
+) -> ClusterOptions:
     """What the log records of a cluster, wherever its nodes run."""
-    return Options(
+    return ClusterOptions(
         workers=workers,
         replicas=replicas,
         model=model,

@@ -72,7 +72,7 @@ def replay(
     bulk.require_parquet_name(target, "the output")
     choices = bulk.column_choices(columns or [], ignored or [], header, has_moments=True)
     events = _as_typed(events + more_events, context.meta[_WORDS])
-    inputs = command.Inputs(graph, events, queries, choices, finished, listed_once)
+    inputs = command.ReplayInputs(graph, events, queries, choices, finished, listed_once)
     began_s = time.monotonic()
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
         content = checked_model(model, graph, feature_limit, None, removals, is_replayed=True)

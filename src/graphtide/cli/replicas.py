@@ -93,7 +93,7 @@ def _replace(
     from graphtide.cluster.local import commands as local
     from graphtide.cluster.local.options import read_model_file
     from graphtide.cluster.replacement import Spares, Wish, replace_replicas
-    from graphtide.cluster.waiting import Patience
+    from graphtide.cluster.waiting import StepWaiter
 
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
@@ -105,7 +105,7 @@ def _replace(
         if folder is not None:
             serving = local.replace(folder, wish, report, timeout_s)
         else:
-            serving = replace_replicas(access, wish, Spares(), Patience(timeout_s, report))
+            serving = replace_replicas(access, wish, Spares(), StepWaiter(timeout_s, report))
     typer.echo(f"Serving model {serving.model} on {serving.workers} workers.")
 
 

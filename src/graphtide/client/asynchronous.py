@@ -22,7 +22,7 @@ from graphtide.client.read.follower import ReplicaSetFollower
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.min_positions import MinPositions
-from graphtide.client.read.questions import Questions
+from graphtide.client.read.queries import Questions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.read.slices import Slices
 from graphtide.client.target import Target, resolve

@@ -17,7 +17,7 @@ from graphtide.client.inputs import ArrowTable, as_updates, tables_of
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.questions import require_assumable
+from graphtide.protocol.queries import require_assumable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NOT_MANUAL, Time, Times, as_time
 from graphtide.protocol.type_names import embedding_width, vertex_type_number

@@ -18,7 +18,7 @@ import numpy as np
 from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
 from graphtide.graph.retention.times import times_in
-from graphtide.graph.snapshot.contents import Edges, Features
+from graphtide.graph.snapshot.contents import SnapshotEdges, SnapshotFeatures
 from graphtide.graph.snapshot.snapshot import in_groups
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths
@@ -205,12 +205,12 @@ def _convert(
     def note(done: float) -> None:
         progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + done) / workers)
 
-    def as_batch(part: Features | Edges) -> Batch:
-        if isinstance(part, Edges):
+    def as_batch(part: SnapshotFeatures | SnapshotEdges) -> Batch:
+        if isinstance(part, SnapshotEdges):
             return _edges(part, ranks, is_owned, widths)
         return _vertices(part, widths)
 
-    def write_file(numbered: tuple[int, list[Features | Edges]]) -> None:
+    def write_file(numbered: tuple[int, list[SnapshotFeatures | SnapshotEdges]]) -> None:
         number, parts = numbered
         name = f"{partition:05}" + f"-{number:05}" * (number > 0)
         write(name, concatenated([as_batch(parts.pop(0)) for _ in range(len(parts))]))
@@ -227,7 +227,7 @@ def _convert(
     note(1)
 
 
-def _vertices(part: Features, widths: Widths) -> Batch:
+def _vertices(part: SnapshotFeatures, widths: Widths) -> Batch:
     """Updates that set all features other than zeros."""
     ids = part.ids
     is_featured = np.zeros(len(ids), np.bool_)
@@ -241,7 +241,7 @@ def _vertices(part: Features, widths: Widths) -> Batch:
 
 
 def _edges(
-    part: Edges, split_ranks: Ranks, is_owned: Callable[[Int64s], Bools], widths: Widths
+    part: SnapshotEdges, split_ranks: Ranks, is_owned: Callable[[Int64s], Bools], widths: Widths
 ) -> Batch:
     """Each edge is written by one partition: that of its outranked end, or else of its source."""
     vertices, neighbours, tags, copies, attributes = part

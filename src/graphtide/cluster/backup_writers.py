@@ -10,7 +10,7 @@ import msgspec
 
 from graphtide.log.messages import Inherit
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer.inheritance import pieces_of
+from graphtide.log.sequencer.restored_writers import pieces_of
 from graphtide.log.sequencer.state import SequencerState, decode_state
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.metadata.topology import current_topology

@@ -13,15 +13,15 @@ from pathlib import Path
 
 import msgspec
 
-from graphtide.cluster.local.options import Options, read_model_file
+from graphtide.cluster.local.options import ClusterOptions, read_model_file
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
-from graphtide.cluster.waiting import CHECK_INTERVAL_S, Patience
+from graphtide.cluster.waiting import CHECK_INTERVAL_S, StepWaiter
 from graphtide.log.connection import connected
-from graphtide.log.copies import create_streams
-from graphtide.log.messages import Answer
+from graphtide.log.messages import SequencerAnswer
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import ask_about_clock
+from graphtide.log.stream_replicas import create_streams
 from graphtide.log.wall_clocks import real_time_ms
 from graphtide.metadata.description import (
     Description,
@@ -40,7 +40,7 @@ from graphtide.metadata.worker_status import (
     gather_status,
     without_room,
 )
-from graphtide.node.compiler.child import Compiler, Request
+from graphtide.node.compiler.child import Compiler, CompileRequest
 from graphtide.protocol.access import Access
 from graphtide.protocol.compatibility import as_loaded
 from graphtide.protocol.conventions import merged, require_agreement
@@ -91,7 +91,7 @@ def checked_model(
     return content
 
 
-def with_feature_limit(options: Options, model: bytes) -> Options:
+def with_feature_limit(options: ClusterOptions, model: bytes) -> ClusterOptions:
     """The options, with the limit that this model gives a new cluster if they name none."""
     from graphtide.model.files import limit_for, read_program
 
@@ -133,14 +133,18 @@ def compiling_kernels(
 
     Yields a function that tells whether that is done.
     """
-    request = Request(allowed_cores(), model, feature_limit or DEFAULT_FEATURE_LIMIT)
+    request = CompileRequest(allowed_cores(), model, feature_limit or DEFAULT_FEATURE_LIMIT)
     with Compiler().running(request) as is_done:
         yield is_done
         report("compiling kernels", None)
 
 
 def initialise(
-    access: Access, options: Options, model: bytes, scratch: Path | None, patience: Patience
+    access: Access,
+    options: ClusterOptions,
+    model: bytes,
+    scratch: Path | None,
+    patience: StepWaiter,
 ) -> None:
     """Create the log's streams, describe the cluster in its registry, and load the graph.
 
@@ -189,7 +193,7 @@ def initialise(
         load.from_nothing()
 
 
-def await_stores(access: Access, workers: int, patience: Patience) -> None:
+def await_stores(access: Access, workers: int, patience: StepWaiter) -> None:
     """Wait for the stores that the snapshots belong on, and not just for the first few to start."""
     needed, found = COPIES if workers <= FEW_WORKERS else workers, 0
 
@@ -206,7 +210,7 @@ def await_stores(access: Access, workers: int, patience: Patience) -> None:
     patience.wait(watch(), lambda: f"waiting for {needed} stores, of which {found} have started")
 
 
-def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER) -> None:
+def await_healthy(access: Access, patience: StepWaiter, roster: Roster = NO_ROSTER) -> None:
     """Wait until reads are fresh and every node that is not excused has caught up."""
     found: tuple[str | None, float | None] = "the log", None
 
@@ -218,7 +222,7 @@ def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER
     patience.wait(watch(), lambda: f"waiting for {found[0]}", lambda: found[1])
 
 
-def require_room(access: Access, patience: Patience, nodes: int | None, *, is_new: bool) -> None:
+def require_room(access: Access, patience: StepWaiter, nodes: int | None, *, is_new: bool) -> None:
     """Raise if a healthy cluster would refuse its first edge for lack of memory.
 
     One that has filled up in use must still start, to be read, emptied or resized. So must its
@@ -247,7 +251,7 @@ def require_room(access: Access, patience: Patience, nodes: int | None, *, is_ne
         )
 
 
-def await_upgrade(access: Access, patience: Patience, removals: RemovalOrder | None) -> None:
+def await_upgrade(access: Access, patience: StepWaiter, removals: RemovalOrder | None) -> None:
     """Wait until a sequencer of this release has raised the log's format, if that is older."""
 
     async def watch() -> None:
@@ -260,7 +264,7 @@ def await_upgrade(access: Access, patience: Patience, removals: RemovalOrder | N
 def why_clock_is_held(access: Access) -> str | None:
     """None too if the sequencer cannot tell, as while two log nodes are paused."""
 
-    async def ask() -> Answer | None:
+    async def ask() -> SequencerAnswer | None:
         async with connected(access) as log:
             return await if_answered(ask_about_clock(log), _CLOCK_ANSWER_S)
 
@@ -268,19 +272,19 @@ def why_clock_is_held(access: Access) -> str | None:
     return answer.reason if answer and answer.clock_leap_ms else None
 
 
-def require_model(access: Access, model: bytes, patience: Patience) -> None:
+def require_model(access: Access, model: bytes, patience: StepWaiter) -> None:
     """Raise unless a loaded cluster serves this model. After a rollout, only the log can tell."""
     _require_serving(ask_topology(access, patience), model)
 
 
-def require_graph(access: Access, graph: Path, patience: Patience) -> None:
+def require_graph(access: Access, graph: Path, patience: StepWaiter) -> None:
     """Raise if a loaded cluster began with other files than this folder has now."""
     from graphtide.cluster.loading import report
 
     patience.wait(report.require_graph(access, graph), lambda: "comparing the graph")
 
 
-def ask_topology(access: Access, patience: Patience) -> Topology:
+def ask_topology(access: Access, patience: StepWaiter) -> Topology:
     async def ask() -> Topology:
         async with connected(access) as log:
             return await current_topology(Registry(log))
@@ -296,7 +300,7 @@ def _require_serving(topology: Topology, model: bytes) -> None:
         )
 
 
-def _founding(options: Options, schema: Schema, recorded: int | None = None) -> Founding:
+def _founding(options: ClusterOptions, schema: Schema, recorded: int | None = None) -> Founding:
     from graphtide.tables.backups import is_backup
     from graphtide.tables.graph_files import find_pieces, fingerprint
 
@@ -320,7 +324,7 @@ async def _upgraded(registry: Registry, removals: RemovalOrder | None) -> Descri
     return description
 
 
-async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
+async def _prepare_log(access: Access, options: ClusterOptions, model: bytes) -> bool:
     """Returns whether the graph is still to be loaded."""
     async with connected(access) as log:
         await create_streams(log)
@@ -334,7 +338,9 @@ async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
         return False
 
 
-def _require_agreement(options: Options, description: Description, topology: Topology) -> None:
+def _require_agreement(
+    options: ClusterOptions, description: Description, topology: Topology
+) -> None:
     """A size may be the first or the present one: the same command may be run after a resize.
 
     Earlier releases recorded no first size. Once their first replicas have gone, it may be any.

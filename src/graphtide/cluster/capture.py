@@ -20,8 +20,13 @@ from graphtide.cluster.loading.spill import Spill
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import kind_in
 from graphtide.graph.retention.times import times_in
-from graphtide.graph.snapshot.contents import Edges, Features, contents_of, pieces_of
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.contents import (
+    SnapshotEdges,
+    SnapshotFeatures,
+    contents_of,
+    pieces_of,
+)
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import uncompiled
@@ -41,7 +46,7 @@ from graphtide.snapshots.content import InFile
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
-from graphtide.snapshots.stores.patience import run_in_thread
+from graphtide.snapshots.stores.retries import run_in_thread
 
 _POLL_S = 0.02
 _RETRY_PAUSE_S = 0.2
@@ -63,14 +68,16 @@ OVERTAKEN = (Trimmed, Outdated, Replaced)  # after which a new capture may succe
 class Captured(NamedTuple):
     """One partition: its snapshot, and the records that follow."""
 
-    image: Image
+    image: Snapshot
     spill: Spill
     partition: int
     empty: Callable[[], Partition]
     clock: int  # after those records
     folder: Path  # for scratch files
 
-    def contents(self, progress: Callable[[float], None]) -> Iterator[Features | Edges]:
+    def contents(
+        self, progress: Callable[[float], None]
+    ) -> Iterator[SnapshotFeatures | SnapshotEdges]:
         """As `contents_of`, without the edges that have expired.
 
         A long stretch of the log is applied in rounds, so that memory does not follow its length.
@@ -83,7 +90,7 @@ class Captured(NamedTuple):
         def note(done: float) -> None:
             progress((span.start + done * len(span)) / end if end else done)
 
-        def after_span(graph: Partition) -> Iterator[Features | Edges]:
+        def after_span(graph: Partition) -> Iterator[SnapshotFeatures | SnapshotEdges]:
             later = self.spill.read_in_order(self.partition, self.image.position, span)
             return contents_of(image, graph, later, note)
 
@@ -93,18 +100,18 @@ class Captured(NamedTuple):
             image = self._on_disk(after_span(self.empty()))
             span = span_from(span.stop)
         for part in after_span(graph := self.empty()):
-            if isinstance(part, Features) or not graph.expiry:
+            if isinstance(part, SnapshotFeatures) or not graph.expiry:
                 yield part
                 continue
             lifetimes = graph.lifetimes.take(uncompiled(kind_in)(part.tags))
             if (lasts := times_in(part.attributes) + lifetimes > self.clock).any():
                 yield part.select(lasts)
 
-    def _on_disk(self, contents: Iterator[Features | Edges]) -> Image:
+    def _on_disk(self, contents: Iterator[SnapshotFeatures | SnapshotEdges]) -> Snapshot:
         with tempfile.NamedTemporaryFile(dir=self.folder) as file:
             file.writelines(pieces_of(contents, self.image.summary))
             file.flush()
-            return Image.open(InFile(Path(file.name)))._replace(listed=self.image.listed)
+            return Snapshot.open(InFile(Path(file.name)))._replace(listed=self.image.listed)
 
 
 class Capture(NamedTuple):

@@ -9,13 +9,13 @@ from collections.abc import Callable, Iterable
 import numpy as np
 
 from graphtide.protocol.arrays import Bools, Float32s
-from graphtide.protocol.conventions import Lookup
+from graphtide.protocol.conventions import TableLookup
 
 
 class ChosenRows:
     """`read_folder` gives all of the type's features in the folder, some vertices at a time."""
 
-    def __init__(self, lookup: Lookup, read_folder: Callable[[], Iterable[Float32s]]) -> None:
+    def __init__(self, lookup: TableLookup, read_folder: Callable[[], Iterable[Float32s]]) -> None:
         self.by, self.table = list(lookup.by), slice(lookup.start, lookup.stop)
         self._read_folder = read_folder
         self._rows: dict[bytes, Float32s | None] = {}  # by category; None if the folder lacks it

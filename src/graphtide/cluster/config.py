@@ -42,11 +42,11 @@ class Node(msgspec.Struct, frozen=True):
     port: int  # the first of its ports
     assignment: tuple[int, int] | None = msgspec.field(default=None, name="seat")
     has_store: bool = True  # unless there is a bucket
-    cores: int | None = 1  # as in `Shape`; a spare has those of the newest workers
+    cores: int | None = 1  # as in `ClusterShape`; a spare has those of the newest workers
     first_replica: int = 0  # of the replicas that were added together with its own
 
 
-class Shape(msgspec.Struct, frozen=True):
+class ClusterShape(msgspec.Struct, frozen=True):
     """How many workers each replica has, and how many replicas, spares and relays there are."""
 
     workers: int = 1
@@ -81,7 +81,7 @@ class Shape(msgspec.Struct, frozen=True):
 
 class ClusterConfig(msgspec.Struct, frozen=True):
     token: str
-    shape: Shape
+    shape: ClusterShape
     log_nodes: list[Node]
     worker_nodes: list[Node]  # none on Ray, where the placer chooses them
     gateway: Node

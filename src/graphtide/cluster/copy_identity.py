@@ -22,7 +22,7 @@ from graphtide.metadata.topology import current_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.manifest import Manifest, SavedSnapshot
 from graphtide.snapshots.saving import open_storage
 from graphtide.snapshots.stores.blobs import Delivery, Storage, StorageError
 from graphtide.snapshots.stores.parts import count_parts
@@ -52,7 +52,7 @@ async def _await_identity(node: Access, identity: str) -> None:
             await asyncio.sleep(RETRY_PAUSE_S)
 
 
-async def _copy(storage: Storage, snapshot: Snapshot, identity: str) -> Snapshot:
+async def _copy(storage: Storage, snapshot: SavedSnapshot, identity: str) -> SavedSnapshot:
     blob = storage.marked(replace(snapshot.blob, cluster=identity))
     try:
         if blob.seed:
@@ -69,5 +69,5 @@ async def _copy(storage: Storage, snapshot: Snapshot, identity: str) -> Snapshot
     return replace(snapshot, blob=blob)
 
 
-def _saving(snapshot: Snapshot, manifest: Manifest) -> Manifest:
+def _saving(snapshot: SavedSnapshot, manifest: Manifest) -> Manifest:
     return replace(manifest, saved=snapshot)

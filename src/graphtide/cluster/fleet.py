@@ -11,7 +11,7 @@ from graphtide.cluster import bootstrap, programs, waiting
 from graphtide.cluster.cores import affordable_cores, divide_cores
 from graphtide.cluster.encryption import require_encryption
 from graphtide.cluster.layout import NodeFolder
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.metadata.description import Loaded
@@ -58,7 +58,7 @@ def become_node(node: NodeSettings, path: Path) -> NoReturn:
 
 
 def initialise(
-    access: Access, options: Options, report: Report = report_nothing, timeout_s: float = 300
+    access: Access, options: ClusterOptions, report: Report = report_nothing, timeout_s: float = 300
 ) -> Loaded | None:
     """Give the nodes their model and graph, unless they have them, and wait until they serve."""
     from graphtide.cluster.loading.report import ask_loaded
@@ -76,7 +76,7 @@ def initialise(
         options.removals,
         may_be_loaded=True,
     )
-    patience = waiting.Patience(timeout_s, report)
+    patience = waiting.StepWaiter(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)
     bootstrap.await_healthy(access, patience)
     bootstrap.require_room(access, patience, None, is_new=False)

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from graphtide.cluster.waiting import Patience
+from graphtide.cluster.waiting import StepWaiter
 from graphtide.log.connection import Log, connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
@@ -114,7 +114,7 @@ class Spares:
         return set()
 
 
-def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patience) -> Replica:
+def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: StepWaiter) -> Replica:
     """Returns one of the replicas that serve afterwards, once no other is left.
 
     Raises `InvalidInput` for a model that does not fit, or `ClusterError`. If that happens before

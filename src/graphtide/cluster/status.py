@@ -12,18 +12,18 @@ import msgspec
 
 from graphtide.cluster.settings import LOG_NAMES, ROUTE_OFFSET, log_addresses
 from graphtide.log.connection import Log
-from graphtide.log.copies import (
+from graphtide.log.health import HealthReport, gather_reports
+from graphtide.log.registry import Registry
+from graphtide.log.rollback import hearing_alarms
+from graphtide.log.rpc import if_answered
+from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
+from graphtide.log.stream_replicas import (
     STREAM_NAMES,
     LogNodes,
     StreamHealth,
     awaited_without_server,
     stream_health,
 )
-from graphtide.log.health import HealthReport, gather_reports
-from graphtide.log.registry import Registry
-from graphtide.log.rollback import hearing_alarms
-from graphtide.log.rpc import if_answered
-from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
 from graphtide.metadata.description import Description, read_description, require_upgraded
 from graphtide.metadata.membership import Member, read_membership
 from graphtide.metadata.skipped import read_skipped, skipped_warnings

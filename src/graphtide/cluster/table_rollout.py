@@ -37,7 +37,7 @@ from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
 from graphtide.graph.index import Index
 from graphtide.graph.records import featured_ids
-from graphtide.graph.snapshot.contents import Edges, Features, pieces_of
+from graphtide.graph.snapshot.contents import SnapshotEdges, SnapshotFeatures, pieces_of
 from graphtide.graph.snapshot.pieces import Summary
 from graphtide.graph.snapshot.snapshot import has_all_for
 from graphtide.graph.vertex_cut import Outdated
@@ -162,8 +162,11 @@ class TableRows:
         return found.hexdigest()
 
     def replacing(
-        self, contents: Iterable[Features | Edges], given: Routed, removed: Collection[int] = ()
-    ) -> Iterator[Features | Edges]:
+        self,
+        contents: Iterable[SnapshotFeatures | SnapshotEdges],
+        given: Routed,
+        removed: Collection[int] = (),
+    ) -> Iterator[SnapshotFeatures | SnapshotEdges]:
         """The same graph, in which vertices have these rows of tables, and their other features.
 
         Those that were `removed`, and have not come back, are not added.
@@ -171,10 +174,10 @@ class TableRows:
         """
         widths, ids = self._widths, featured_ids(given.records)
         in_order = last_places(ids)
-        new = Features(ids[in_order], widths.take(ids, given.features, in_order))
+        new = SnapshotFeatures(ids[in_order], widths.take(ids, given.features, in_order))
         starts, is_held = widths.starts(new.ids), np.zeros(len(new.ids), np.bool_)
 
-        def with_new_rows(part: Features) -> Features:
+        def with_new_rows(part: SnapshotFeatures) -> SnapshotFeatures:
             places, are_given = places_in(new.ids, part.ids)
             self._require_whole_x(part)
             others = part.select(~are_given, widths)
@@ -192,15 +195,15 @@ class TableRows:
                     self._choose(type, part.ids[due], stored[own_starts[due]], rows)
                     stored[np.ix_(own_starts[due], table)] = rows[:, table] + np.float32(0)
             is_held[places[are_given]] = True
-            return Features(part.ids, features)
+            return SnapshotFeatures(part.ids, features)
 
         index, has_edges = Index(), np.zeros(len(new.ids) + 1, np.bool_)
         numbers = index.add(new.ids)
         for part in contents:
-            if isinstance(part, Edges):
+            if isinstance(part, SnapshotEdges):
                 for ends in (part.vertices, part.neighbours):
                     has_edges[index.find(ends)] = True
-            yield with_new_rows(part) if isinstance(part, Features) else part
+            yield with_new_rows(part) if isinstance(part, SnapshotFeatures) else part
         is_due = has_edges[numbers]
         if self._adds_vertices:
             is_due |= ~np.isin(new.ids, np.fromiter(removed, np.int64))
@@ -213,7 +216,7 @@ class TableRows:
         size = 1 + _NUMBERS_AT_ONCE // widths.widest
         for first in range(0, len(missing), size):
             some = missing[first : first + size]
-            yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
+            yield with_new_rows(SnapshotFeatures(some, widths.zeros(widths.rows_for(some))))
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -265,7 +268,7 @@ class TableRows:
             has_row[some] = rows[np.ix_(starts[some], self._columns[type])].any(axis=1)
         return ids[has_row]
 
-    def _require_whole_x(self, part: Features) -> None:
+    def _require_whole_x(self, part: SnapshotFeatures) -> None:
         """The graph's record does not show that the columns which stay are x, so its rows must."""
         starts = self._widths.starts(part.ids)
         for type, some in self._widths.group(part.ids):

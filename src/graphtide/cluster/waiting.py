@@ -14,14 +14,14 @@ T = TypeVar("T")
 
 
 @dataclass(frozen=True)
-class Patience:
+class StepWaiter:
     """How long to wait for each step, whom to tell, and a check that raises if it is hopeless."""
 
     timeout_s: float
     report: Report
     check: Callable[[], None] = lambda: None
 
-    def checking(self, check: Callable[[], None]) -> "Patience":
+    def checking(self, check: Callable[[], None]) -> "StepWaiter":
         return replace(self, check=check)
 
     def wait(

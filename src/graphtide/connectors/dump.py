@@ -44,7 +44,7 @@ _answers: msgspec.msgpack.Decoder[Answer] = msgspec.msgpack.Decoder(Answer)
 logger = logging.getLogger(__name__)
 
 
-class Limits(NamedTuple):
+class DumpLimits(NamedTuple):
     timeout_s: float  # of each wait for a worker that makes no progress
     max_lag_s: float  # a replica that is further behind is not held up
 
@@ -88,7 +88,7 @@ class _Columns:
 async def dump(
     log: Log,
     path: Path,
-    limits: Limits,
+    limits: DumpLimits,
     report: Callable[[float], None],
     only_type: str | None = None,
 ) -> Dumped:
@@ -109,7 +109,7 @@ async def dump(
 
 
 async def _attempt_patiently(
-    log: Log, path: Path, limits: Limits, report: Callable[[float], None], only_type: str | None
+    log: Log, path: Path, limits: DumpLimits, report: Callable[[float], None], only_type: str | None
 ) -> Dumped:
     for attempt in range(1, ATTEMPTS + 1):
         try:
@@ -130,7 +130,7 @@ async def _attempt_patiently(
 class _Copies:
     """Those that one replica makes under one dump id."""
 
-    def __init__(self, log: Log, replica: Replica, columns: _Columns, limits: Limits) -> None:
+    def __init__(self, log: Log, replica: Replica, columns: _Columns, limits: DumpLimits) -> None:
         self.replica = replica
         self.columns = columns
         self.position: int | None = None  # known once there is a piece

@@ -14,7 +14,7 @@ import logging
 import time
 
 from graphtide.log.connection import Log
-from graphtide.log.messages import Enquiry, Identity, Verdict
+from graphtide.log.messages import AdmissionQuery, Identity, Verdict
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
@@ -83,7 +83,7 @@ class Sender:
         """How many edges or rows of features one batch may add. Waits until there is any room."""
         pauses = 0
         while True:
-            answer = await ask_until_answered(self.log, Enquiry())
+            answer = await ask_until_answered(self.log, AdmissionQuery())
             if answer.room and answer.outcomes[0].verdict is Verdict.DONE:
                 return answer.room
             if (pauses := pauses + 1) % _PAUSES_PER_WARNING == 0:
@@ -93,7 +93,7 @@ class Sender:
     async def accepts_time(self, time: int) -> bool:
         """Ask before a batch is bookmarked. The clock never goes back, so a yes holds for good."""
         while time > self.latest_time:
-            answer = await ask_until_answered(self.log, Enquiry())
+            answer = await ask_until_answered(self.log, AdmissionQuery())
             if answer.latest_time_ms != NO_TIME:
                 self.latest_time = max(self.latest_time, answer.latest_time_ms)
                 break

@@ -66,7 +66,7 @@ class MappingEntry:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Edges(MappingEntry):
+class EdgeMapping(MappingEntry):
     """Each row is one copy of an edge, unless either end is null."""
 
     src: str
@@ -97,7 +97,7 @@ class Edges(MappingEntry):
 
 
 @dataclass(frozen=True, kw_only=True)
-class Vertices(MappingEntry):
+class VertexMapping(MappingEntry):
     """Each row holds the features of a vertex, in columns of numbers or of arrays of numbers."""
 
     id: str
@@ -130,7 +130,7 @@ class Mapping:
 
 _BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
 _UNESCAPED = re.compile(r"[@/? ]|%(?![0-9A-Fa-f]{2})")  # a password may have been escaped already
-_SECTIONS = {"updates": MappingEntry, "edges": Edges, "vertices": Vertices}
+_SECTIONS = {"updates": MappingEntry, "edges": EdgeMapping, "vertices": VertexMapping}
 
 
 def read_mapping(path: Path) -> Mapping:
@@ -143,7 +143,7 @@ def read_mapping(path: Path) -> Mapping:
 
 def has_edges(entries: list[MappingEntry]) -> bool:
     """Whether it matters if their source is applied twice."""
-    return not all(isinstance(entry, Vertices) for entry in entries)
+    return not all(isinstance(entry, VertexMapping) for entry in entries)
 
 
 def keeps_state(entries: list[MappingEntry]) -> bool:
@@ -158,7 +158,7 @@ def key_of(entries: list[MappingEntry]) -> set[str]:
 
 def _lacks_time(entry: MappingEntry, schema: Schema) -> bool:
     """Whether the model counts its edges by their times, and it names none."""
-    if not isinstance(entry, Edges) or entry.time or not (rules := schema.keep):
+    if not isinstance(entry, EdgeMapping) or entry.time or not (rules := schema.keep):
         return False
     if schema.is_typed and not entry.kind_column:
         rules = (rules[edge_type_number(entry.kind, schema)],)
@@ -167,7 +167,9 @@ def _lacks_time(entry: MappingEntry, schema: Schema) -> bool:
 
 def may_come_to_lack_times(mapping: Mapping, schema: Schema) -> bool:
     """Whether a rollout could make `_lacks_time` true of another entry. It cannot add `keep`."""
-    edges = (x for entries in mapping.sources.values() for x in entries if isinstance(x, Edges))
+    edges = (
+        x for entries in mapping.sources.values() for x in entries if isinstance(x, EdgeMapping)
+    )
     unsaid = (x for x in edges if not x.time and not x.is_timeless)
     return schema.has_times and any(not _lacks_time(x, schema) for x in unsaid)
 
@@ -177,10 +179,10 @@ def check_mapping(mapping: Mapping, schema: Schema) -> None:
     for source, entries in mapping.sources.items():
         for entry in entries:
             try:
-                if isinstance(entry, Edges):
+                if isinstance(entry, EdgeMapping):
                     _check_edges(entry, schema)
                     _check_time(entry, schema)
-                elif isinstance(entry, Vertices):
+                elif isinstance(entry, VertexMapping):
                     vertex_type_number(entry.type, schema)
             except InvalidInput as error:
                 raise InvalidInput(f"the mapping of {source}: {error}") from error
@@ -216,7 +218,7 @@ def _mapping(document: dict[str, Any]) -> Mapping:
         raise InvalidInput(f"`beside` is a list of names: {error}") from error
     debezium = _settings(msgspec.convert(document.get("debezium", {}), dict))
     if changes := [x for shared in sources.values() for x in shared if x.format == "debezium"]:
-        topics = {(each.type, each.topic) for each in changes if isinstance(each, Vertices)}
+        topics = {(each.type, each.topic) for each in changes if isinstance(each, VertexMapping)}
         check_settings(debezium, has_shared_type=len(dict(topics)) < len(topics))
     has_snapshot = debezium.get(SNAPSHOT_MODE) not in WITHOUT_SNAPSHOT
     needs_schemas = debezium.get(TYPES_CHANGE) != "false"
@@ -241,7 +243,7 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
         raise InvalidInput("give a kind or a kind_column, not both")
     if "time_unit" in fields and "time" not in fields:
         raise InvalidInput("time_unit goes with time, which names the column")
-    if isinstance(entry, Edges) and entry.is_timeless and entry.has_deletes:
+    if isinstance(entry, EdgeMapping) and entry.is_timeless and entry.has_deletes:
         raise InvalidInput("time = false is for topics of plain rows")
     for name in fields.keys() & {"inserts_only", "keyed_by_id"}:
         if entry.table or entry.format == "debezium":
@@ -256,23 +258,23 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
 
 
 def _check_debezium(entry: MappingEntry) -> None:
-    if isinstance(entry, Edges) and not entry.key:
+    if isinstance(entry, EdgeMapping) and not entry.key:
         raise InvalidInput(
             "Debezium's edges need key = [...]: the columns of the table's primary key, which "
             "must be the records' key too. The graph holds the last row of each key"
         )
-    if isinstance(entry, Vertices) and (entry.key or [entry.id]) != [entry.id]:
+    if isinstance(entry, VertexMapping) and (entry.key or [entry.id]) != [entry.id]:
         raise InvalidInput(
             f"Debezium's vertices must have their id, {entry.id}, as their whole key"
         )
-    if isinstance(entry, Vertices) and entry.on_delete == "remove_vertex":
+    if isinstance(entry, VertexMapping) and entry.on_delete == "remove_vertex":
         raise InvalidInput(
             "Debezium repeats old deletes, so remove_vertex could take a vertex's newer edges. "
             "Leave on_delete out: the edges go when their own rows do"
         )
 
 
-def _check_edges(entry: Edges, schema: Schema) -> None:
+def _check_edges(entry: EdgeMapping, schema: Schema) -> None:
     widths = {each.attribute_width for each in schema.edge_types} or {schema.attribute_width}
     if schema.is_typed and not entry.kind_column:
         widths = {schema.edge_types[edge_type_number(entry.kind, schema)].attribute_width}
@@ -286,7 +288,7 @@ def _check_edges(entry: Edges, schema: Schema) -> None:
         raise InvalidInput("the model takes attributes of these edges: list them in `attributes`")
 
 
-def _check_time(entry: Edges, schema: Schema) -> None:
+def _check_time(entry: EdgeMapping, schema: Schema) -> None:
     if entry.time and not schema.keep:
         raise InvalidInput(NO_KEEP)
     if entry.has_deletes and _lacks_time(entry, schema):

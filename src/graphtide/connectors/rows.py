@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
@@ -230,7 +230,7 @@ class RowMapper:
     def __init__(self, entries: list[MappingEntry]) -> None:
         self.columns = list(dict.fromkeys(name for entry in entries for name in entry.columns))
         self.entries = entries
-        self.has_edges = any(isinstance(entry, Edges) for entry in entries)
+        self.has_edges = any(isinstance(entry, EdgeMapping) for entry in entries)
 
     def change(self, old: Row | None, new: Row | None, out: BatchBuilder) -> None:
         """Add all that is valid in an insert, update or delete. Then raise for what is not."""
@@ -238,9 +238,9 @@ class RowMapper:
         for entry in self.entries:
             for row, is_new in _steps(entry, old, new):
                 try:
-                    if isinstance(entry, Edges):
+                    if isinstance(entry, EdgeMapping):
                         _map_edge(entry, row, is_new, out)
-                    elif isinstance(entry, Vertices):
+                    elif isinstance(entry, VertexMapping):
                         _map_vertex(entry, row, is_new, out)
                 except KeyError as error:
                     problem = InvalidInput(f"there is no column {error}")
@@ -252,7 +252,7 @@ class RowMapper:
     def times_in(self, row: Row) -> Iterator[int]:
         """Those of its edges, as far as they are valid."""
         for entry in self.entries:
-            if isinstance(entry, Edges) and entry.time:
+            if isinstance(entry, EdgeMapping) and entry.time:
                 with suppress(KeyError, InvalidInput):
                     if None not in (row[entry.src], row[entry.dst]):
                         yield _time_of(entry, entry.time, row[entry.time])
@@ -270,12 +270,12 @@ def _steps(entry: MappingEntry, old: Row | None, new: Row | None) -> Sequence[tu
         return ((old, False),)
     if is_unchanged(entry, old, new):
         return ()
-    if isinstance(entry, Vertices) and old.get(entry.id) == new.get(entry.id):
+    if isinstance(entry, VertexMapping) and old.get(entry.id) == new.get(entry.id):
         return ((new, True),)
     return (old, False), (new, True)
 
 
-def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
+def _map_edge(entry: EdgeMapping, row: Row, is_new: bool, out: BatchBuilder) -> None:
     src, dst = row[entry.src], row[entry.dst]
     if src is not None and dst is not None:
         kind = row[entry.kind_column] if entry.kind_column else entry.kind or 0
@@ -287,7 +287,7 @@ def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
             out.add_edge_update(_REMOVE_EDGE, src, dst, kind, attributes, time, is_old_row=True)
 
 
-def _time_of(entry: Edges, column: str, cell: Any) -> int:
+def _time_of(entry: EdgeMapping, column: str, cell: Any) -> int:
     cell = cell.decode(errors="replace") if isinstance(cell, bytes) else cell
     try:
         time = time_in(column, cell, entry.time_unit)
@@ -298,7 +298,7 @@ def _time_of(entry: Edges, column: str, cell: Any) -> int:
     return time
 
 
-def _map_vertex(entry: Vertices, row: Row, is_new: bool, out: BatchBuilder) -> None:
+def _map_vertex(entry: VertexMapping, row: Row, is_new: bool, out: BatchBuilder) -> None:
     if is_new:
         out.set_features(row[entry.id], numbers_in(row, entry.features), entry.type)
     elif entry.on_delete == "remove_vertex":

@@ -10,7 +10,13 @@ import json
 from collections.abc import Collection, Mapping
 
 from graphtide.connectors.streams import Destination, SourceError, shortened
-from graphtide.log.messages import MAX_SOURCE_LENGTH, MAX_SOURCES, AddSources, Answer, Verdict
+from graphtide.log.messages import (
+    MAX_SOURCE_LENGTH,
+    MAX_SOURCES,
+    AddSources,
+    SequencerAnswer,
+    Verdict,
+)
 from graphtide.log.sequencer.sources import FILES
 from graphtide.log.sequencer_client import ask_until_answered
 
@@ -65,5 +71,5 @@ def require_beside(
         )
 
 
-def _ask(destination: Destination, request: AddSources) -> Answer:
+def _ask(destination: Destination, request: AddSources) -> SequencerAnswer:
     return destination.submit(ask_until_answered(destination.sender.log, request)).result()

@@ -13,16 +13,16 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import announcement, by_worker, scatter
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Feed
-from graphtide.dataflow.recovery import Trust
+from graphtide.dataflow.recovery import RecoveryLevel
 from graphtide.graph.vertex_cut import EDITS_SHIFT
 
 _NO_MARK = Audit(-1, 0, 0)
 
 
-class Standing(NamedTuple):
+class WorkerReport(NamedTuple):
     """What a worker tells the others of itself."""
 
-    trust: Trust
+    trust: RecoveryLevel
     is_dense: bool  # whether its last window ended with a dense pass
     dump_id: int
     split_version: int  # of the newest split list that it knows
@@ -32,7 +32,7 @@ class Standing(NamedTuple):
     intake_additions: int
 
 
-class Plan(NamedTuple):
+class WindowPlan(NamedTuple):
     """What all workers have agreed to take in next."""
 
     end: int
@@ -50,8 +50,14 @@ class Plan(NamedTuple):
 
 
 def agree(
-    grid: Grid, feed: Feed, router: Router, shares: Shares, standing: Standing, *, is_compared: bool
-) -> Generator[Round, None, Plan]:
+    grid: Grid,
+    feed: Feed,
+    router: Router,
+    shares: Shares,
+    standing: WorkerReport,
+    *,
+    is_compared: bool,
+) -> Generator[Round, None, WindowPlan]:
     """Go as far as the worker that has the least of its share of the log."""
     wanted, is_behind = _reach(feed, standing, is_compared=is_compared)
     reach = router.limit(feed, wanted, shares)
@@ -65,23 +71,23 @@ def agree(
     trusts, dense, dump_ids, versions, edits, must_gather, *intakes = standings
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
-    return Plan(
+    return WindowPlan(
         end,
         max(clock for reach, clock in zip(reaches, clocks, strict=True) if reach == end),
         None if mark == _NO_MARK else mark,
         is_behind=any(behind) or any(cut_short),
-        tops_up=(all(dense) or min(trusts) < Trust.EVERYTHING) and mark.position != end,
+        tops_up=(all(dense) or min(trusts) < RecoveryLevel.EVERYTHING) and mark.position != end,
         dump_id=max(dump_ids),
         trusts=trusts,
         split_versions=versions,
         routes_again=min(edits) < max(versions) >> EDITS_SHIFT,
-        gathers=any(must_gather) and min(trusts) == Trust.EVERYTHING,
+        gathers=any(must_gather) and min(trusts) == RecoveryLevel.EVERYTHING,
         intakes=intakes,
         is_cut_short=any(cut_short),
     )
 
 
-def _reach(feed: Feed, standing: Standing, *, is_compared: bool) -> tuple[int, bool]:
+def _reach(feed: Feed, standing: WorkerReport, *, is_compared: bool) -> tuple[int, bool]:
     """How far this worker would go, and whether the log goes well beyond that.
 
     A window ends exactly at a mark, so that replicas can compare their digests. But what is cut off
@@ -89,7 +95,7 @@ def _reach(feed: Feed, standing: Standing, *, is_compared: bool) -> tuple[int, b
     if no other replica would compare, a routine audit is made wherever the window ends.
     """
     offer, marks = feed.offer(), feed.marks()
-    is_costly = standing.is_dense or standing.trust < Trust.EVERYTHING
+    is_costly = standing.is_dense or standing.trust < RecoveryLevel.EVERYTHING
     stops_at_all = is_compared and not is_costly
     stops = [mark.position for mark in marks if mark.stripes < ROUTINE_STRIPES or stops_at_all]
     reach = min([offer.position, *stops])

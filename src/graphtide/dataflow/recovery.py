@@ -17,7 +17,7 @@ from graphtide.graph.queries import mirrored_by
 _MOST_NEWCOMERS = 0.25  # of the workers. Beyond that it is cheaper to send every row to all.
 
 
-class Trust(IntEnum):
+class RecoveryLevel(IntEnum):
     """How much of a worker's derived state is known to be right."""
 
     REFUTED = 0  # an audit or a row's check found some wrong, and the cause may lie anywhere
@@ -25,17 +25,17 @@ class Trust(IntEnum):
     MIRRORS = 2  # it was interrupted
     EVERYTHING = 3
 
-    def among(self, everyone: Sequence[int]) -> "Trust":
+    def among(self, everyone: Sequence[int]) -> "RecoveryLevel":
         """What is left of this worker's trust, once it has heard every worker's."""
         too_many = len(newcomers(everyone)) > max(1, _MOST_NEWCOMERS * len(everyone))
-        if too_many or Trust.REFUTED in everyone:
-            return min(self, Trust.NOTHING)
+        if too_many or RecoveryLevel.REFUTED in everyone:
+            return min(self, RecoveryLevel.NOTHING)
         return self
 
 
 def newcomers(everyone: Sequence[int]) -> list[int]:
-    """The workers that hold no rows, given the `Trust` of each."""
-    return [index for index, trust in enumerate(everyone) if trust <= Trust.NOTHING]
+    """The workers that hold no rows, given the `RecoveryLevel` of each."""
+    return [index for index, trust in enumerate(everyone) if trust <= RecoveryLevel.NOTHING]
 
 
 def introduce_to_newcomers(graph: Partition, changes: Changes, new_workers: Sequence[int]) -> None:

@@ -18,13 +18,13 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.records import VERTEX, featured_ids, ops_of, positions_of
 from graphtide.graph.snapshot.patches import sparing
 from graphtide.graph.snapshot.restoring import Patch, restore_patches
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op
 
 
-class Patchwork(NamedTuple):
+class SourcePositions(NamedTuple):
     """Where each patch of a graph is."""
 
     positions: Int64s  # by partition of the old size; 0 for those that it has nothing of
@@ -63,17 +63,17 @@ class Patchwork(NamedTuple):
 class Repartition(NamedTuple):
     """The snapshots of the old partitions that overlap a new one, all under one split list."""
 
-    images: Mapping[int, Image]  # by partition
-    patchwork: Patchwork
+    images: Mapping[int, Snapshot]  # by partition
+    patchwork: SourcePositions
 
     @classmethod
-    def of(cls, images: Mapping[int, Image], old_workers: int, partitioner: Partitioner) -> Self:
+    def of(cls, images: Mapping[int, Snapshot], old_workers: int, partitioner: Partitioner) -> Self:
         """Raises `Outdated`."""
         newest = max((image.listed for image in images.values()), key=lambda it: it.version)
         positions = np.zeros(old_workers, np.int64)
         positions[list(images)] = [image.position for image in images.values()]
         images = {partition: image.under(newest) for partition, image in images.items()}
-        return cls(images, Patchwork(positions, partitioner))
+        return cls(images, SourcePositions(positions, partitioner))
 
     @property
     def position(self) -> int:

@@ -16,13 +16,13 @@ from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
-from graphtide.graph.loading import Source, load
+from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.resolve_removals import compile_sifting
 from graphtide.graph.retention.times import FOR_EVER
 from graphtide.graph.snapshot.edge_pieces import sum_of_edges
-from graphtide.graph.snapshot.packing import Chunk
-from graphtide.graph.snapshot.pieces import Kind, edges_piece, words_of
+from graphtide.graph.snapshot.packing import PackingSpace
+from graphtide.graph.snapshot.pieces import PieceKind, edges_piece, words_of
 from graphtide.graph.snapshot.restoring import restore
 from graphtide.graph.snapshot.writing import Save
 from graphtide.kernels.crew import Crew
@@ -80,8 +80,8 @@ def compile_kernels(model: Model | None = None) -> None:
     nothing = Arcs.empty(1, workers[0].graph.widths.payload)
     nothing.copies[:] = 0
     Save(workers[0].graph, lambda _: None).arcs_changed(nothing)
-    words = words_of(edges_piece(Kind.EDGES, nothing.first(0)))
-    sum_of_edges(workers[0].graph.adjacency, words, Chunk.empty(0))
+    words = words_of(edges_piece(PieceKind.EDGES, nothing.first(0)))
+    sum_of_edges(workers[0].graph.adjacency, words, PackingSpace.empty(0))
     _remove_a_busy_vertex(model)
     _load_a_graph(model)
 
@@ -91,7 +91,7 @@ def _load_a_graph(model: Model) -> None:
     features, edges = (
         stamped(_batch(op, ids, 1 - ids, model.schema), 0) for op in (Op.SET_FEATURES, Op.ADD_EDGE)
     )
-    load(graph, Source([lambda: [features]], [lambda: [edges]]))
+    load(graph, GraphSource([lambda: [features]], [lambda: [edges]]))
 
 
 def _remove_a_busy_vertex(model: Model) -> None:

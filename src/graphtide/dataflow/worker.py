@@ -28,11 +28,11 @@ from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.operators.layer import build_layers
-from graphtide.dataflow.operators.scan import Inputs
+from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.dataflow.overlays.publication import Publication
 from graphtide.dataflow.ports import Audit, AuditReport, EmptyFeed, Feed
-from graphtide.dataflow.progress import Plan, Standing, agree
-from graphtide.dataflow.recovery import Trust, introduce_to_newcomers, newcomers
+from graphtide.dataflow.progress import WindowPlan, WorkerReport, agree
+from graphtide.dataflow.recovery import RecoveryLevel, introduce_to_newcomers, newcomers
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.serving.dump import Dump, Gathered, Sink
 from graphtide.dataflow.serving.reader import Reader
@@ -42,9 +42,9 @@ from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import HUB_ORDER, Partition
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.graph.snapshot.restoring import restore
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.graph.widths import Widths
@@ -133,7 +133,7 @@ class Worker:
         model: Model,
         index: int,
         workers: int,
-        start: Image | Repartition | Start | None,
+        start: Snapshot | Repartition | Start | None,
         tuning: Tuning | None = None,
         *,
         partitioner: Partitioner = UNKEYED,
@@ -172,7 +172,7 @@ class Worker:
         self._due_audit: Audit | None = None
         self._audit: StripeAudit | None = None  # waits for the next agreement
         self._is_refuted = False  # by an audit, which the peers have yet to hear of
-        self._trust = Trust.NOTHING
+        self._trust = RecoveryLevel.NOTHING
         self._failed_checks = 0  # that `_trust` takes account of
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
@@ -220,13 +220,13 @@ class Worker:
     @property
     def recovering(self) -> bool:
         """Whether the next window to be published has to restore derived state."""
-        return self._trust < Trust.EVERYTHING
+        return self._trust < RecoveryLevel.EVERYTHING
 
     def read(self, ids: Int64s) -> tuple[int, Float32s]:
         """The published position, and these owned ids' embeddings there. Any thread may call it."""
         return self.reader.read(ids)
 
-    def image(self) -> Image:
+    def image(self) -> Snapshot:
         """A copy of the graph at `position`."""
         assert not isinstance(self._unrestored, Start | Repartition)
         return self._unrestored or take_image(self.graph, self.position)
@@ -263,9 +263,13 @@ class Worker:
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin an epoch: go back in the log to the graph that is furthest behind."""
         self.graph.pool.abandon()  # what was left of the interrupted round
-        self._trust, self._due_audit, self._audit = min(self._trust, Trust.MIRRORS), None, None
+        self._trust, self._due_audit, self._audit = (
+            min(self._trust, RecoveryLevel.MIRRORS),
+            None,
+            None,
+        )
         if self.counters.failed_checks > self._failed_checks:
-            self._trust, self._failed_checks = Trust.REFUTED, self.counters.failed_checks
+            self._trust, self._failed_checks = RecoveryLevel.REFUTED, self.counters.failed_checks
         whole_at = self._patchwork.whole_at if self._patchwork else self.position
         graph, reads_log = self.graph, not isinstance(feed, EmptyFeed)
         own = (self.position, whole_at, reads_log, *self.budget.intake(self.graph))
@@ -300,7 +304,9 @@ class Worker:
         plan = yield from self._agree(feed)
         self._fit_caches()
         self._most_bytes = self._list_bytes + self.budget.old_bytes
-        if self._trust is not Trust.MIRRORS:  # all have what they were sent, or will get every row
+        if (
+            self._trust is not RecoveryLevel.MIRRORS
+        ):  # all have what they were sent, or will get every row
             self._changes = Changes()
         is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
         if not is_idle:
@@ -351,13 +357,13 @@ class Worker:
             if not self._audit.report.has_findings:
                 self.publication.begin_quiet()
         if self._is_refuted or (self._audit and self._audit.report.has_findings):
-            self._trust, self._is_refuted = Trust.REFUTED, False
+            self._trust, self._is_refuted = RecoveryLevel.REFUTED, False
 
-    def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
+    def _agree(self, feed: Feed) -> Generator[Round, None, WindowPlan]:
         self.on_phase("route")
         is_dense = self.layers[-1].density.is_dense
         cuts, intake = self.vertex_cuts.announce(), self.budget.intake(self.graph)
-        standing = Standing(self._trust, is_dense, self.dump_id, *cuts, *intake)
+        standing = WorkerReport(self._trust, is_dense, self.dump_id, *cuts, *intake)
         audit, self._audit = self._audit, None
         agreeing = agree(
             self.grid, feed, self._router, self._shares, standing, is_compared=self.is_compared
@@ -365,7 +371,9 @@ class Worker:
         plan = yield from carrying(agreeing, *(audit.exchanges() if audit else ()))
         if audit:
             self.audits.append(audit.report)
-            self._is_refuted = audit.report.has_findings and self._trust is not Trust.REFUTED
+            self._is_refuted = (
+                audit.report.has_findings and self._trust is not RecoveryLevel.REFUTED
+            )
         self._trust, self.dump_id = self._trust.among(plan.trusts), plan.dump_id
         self._shares = Shares.of(plan.intakes, self._log_readers, self.index)
         self.is_cut_short = plan.is_cut_short
@@ -390,7 +398,9 @@ class Worker:
             self.reader.publish(self.published, self._view, self.reader.clock)
         self._audit_reader.publish(self.published, view._replace(cached=cached.unnoticed()))
 
-    def _follow_split_list(self, feed: Feed, plan: Plan) -> Generator[Round, None, Plan]:
+    def _follow_split_list(
+        self, feed: Feed, plan: WindowPlan
+    ) -> Generator[Round, None, WindowPlan]:
         is_symmetric = not self._patchwork
         yield from self.vertex_cuts.adopt(
             plan.split_versions, self._changes, is_symmetric=is_symmetric
@@ -401,7 +411,7 @@ class Worker:
             self.on_phase("apply")
         return plan
 
-    def _advance_graph(self, feed: Feed, plan: Plan) -> None:
+    def _advance_graph(self, feed: Feed, plan: WindowPlan) -> None:
         end = plan.end
         self.graph.between_slices = self._keeps_view
         new = (batches.between(self.position, end) for batches in feed.take(end))
@@ -433,9 +443,9 @@ class Worker:
         self._release(self.graph.unseen_among(idle, is_symmetric=not self._patchwork))
 
     def _run_layers(self, new_workers: list[int]) -> Iterator[Round]:
-        if self._trust is Trust.MIRRORS:
+        if self._trust is RecoveryLevel.MIRRORS:
             introduce_to_newcomers(self.graph, self._changes, new_workers)
-        if self._trust is Trust.REFUTED:
+        if self._trust is RecoveryLevel.REFUTED:
             self.graph.encode_again(self.graph.owned())
             if self.graph.latest:
                 self.graph.latest.distrust()
@@ -451,7 +461,7 @@ class Worker:
                 yield from self._run_layers(new_workers)
                 return
 
-    def _keeps_view(self, rows: Rows | None = None, changing: int = 0) -> bool:
+    def _keeps_view(self, rows: VertexRows | None = None, changing: int = 0) -> bool:
         """Before so many of these rows change. False if it has had to give up the readers' view.
 
         It then goes on as if it had just started: it keeps no old value, answers no read, and
@@ -460,12 +470,12 @@ class Worker:
         if self._view is None or self.graph.workers > 1 or self._has_room(rows, changing):
             return True
         self.before_withdrawing()
-        self._trust = min(self._trust, Trust.NOTHING)
+        self._trust = min(self._trust, RecoveryLevel.NOTHING)
         self._withdraw_view()
         self.graph.withdraw(self._changes)
         return False
 
-    def _keeps_old_mirrors(self, rows: Rows, changing: int) -> bool:
+    def _keeps_old_mirrors(self, rows: VertexRows, changing: int) -> bool:
         """The same among peers, on any thread. They notice only a wait, and the window goes on."""
         with self._withdrawing:
             if self._view and not self._has_room(rows, changing):
@@ -478,7 +488,7 @@ class Worker:
         """As far as they count against the budget. Among peers all old lists are reserved for."""
         return self.graph.list_bytes * (self.graph.workers == 1)
 
-    def _has_room(self, rows: Rows | None, changing: int) -> bool:
+    def _has_room(self, rows: VertexRows | None, changing: int) -> bool:
         needed_bytes = self._list_bytes
         for each in (layer.rows for layer in self.layers):
             count = len(each.changed) + changing * (each is rows)
@@ -504,7 +514,7 @@ class Worker:
             versions = [layer.rows.publish() for layer in self.layers]
             table, lists, slots, *_ = shown = self.graph.publish()
             hubs = hub_outputs.publish(*self.graph.reassigned_slots)
-            inputs = Inputs(weights, lists, versions[-1])
+            inputs = LayerInputs(weights, lists, versions[-1])
             cached = self.layers[-1].cache.publish()
             view = View(0, table, inputs, slots, hubs, cached, self._blank_embeddings)
             self.reader.publish(self.position, view, self.clock)
@@ -513,7 +523,7 @@ class Worker:
         self._audit_reader.publish(self.position, view._replace(cached=cached.unnoticed()))
         self._view = view
         self._count_window()
-        self._trust = Trust.EVERYTHING
+        self._trust = RecoveryLevel.EVERYTHING
         self.graph.settle(self._changes)
         for layer in self.layers:
             layer.rows.settle()
@@ -549,8 +559,8 @@ class Worker:
 
     def _count_window(self) -> None:
         self.counters.windows += 1
-        self.counters.rebuilds += self._trust <= Trust.NOTHING
-        self.counters.resumptions += self._trust is Trust.MIRRORS
+        self.counters.rebuilds += self._trust <= RecoveryLevel.NOTHING
+        self.counters.resumptions += self._trust is RecoveryLevel.MIRRORS
 
     def _count_holdings(self) -> None:
         graph, counters = self.graph, self.counters

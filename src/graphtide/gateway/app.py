@@ -11,7 +11,7 @@ from starlette.responses import Response
 from starlette.routing import Route, Router
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from graphtide.client.read.questions import ORIGIN
+from graphtide.client.read.queries import ORIGIN
 from graphtide.gateway import messages
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.channel import Hold

@@ -22,7 +22,7 @@ from graphtide.node.startup import crash
 
 Offer = Callable[..., AbstractAsyncContextManager[Any]]
 Offers = dict[str, Offer]
-Hold = Offer  # like `Channel.hold`: its first argument names the offer
+Hold = Offer  # like `FrontChannel.hold`: its first argument names the offer
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +65,7 @@ async def _end_too() -> NoReturn:
     exit_at_once(os.EX_SOFTWARE)
 
 
-class Channel:
+class FrontChannel:
     """One end. Keep `serve` running, or no call is answered."""
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -74,7 +74,7 @@ class Channel:
         self._answers: dict[int, asyncio.Future[Any]] = {}
 
     @classmethod
-    async def over(cls, connection: socket.socket) -> "Channel":
+    async def over(cls, connection: socket.socket) -> "FrontChannel":
         return cls(*await asyncio.open_unix_connection(sock=connection))
 
     @asynccontextmanager

@@ -71,7 +71,7 @@ class _Output:
         self._transport.close()
 
 
-class Connection(HttpToolsProtocol):
+class HttpConnection(HttpToolsProtocol):
     """Each request's state is `state`, and `arrived_s`, before which it had not arrived.
 
     Its scope gets `has_arrived` once all of its body is here.

@@ -41,7 +41,7 @@ from graphtide.gateway.messages import (
     WriteRequest,
     Written,
 )
-from graphtide.gateway.read_room import Reservation
+from graphtide.gateway.read_room import ReadReservation
 from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
 from graphtide.protocol.errors import InvalidInput, Overloaded
@@ -186,7 +186,7 @@ class DataEndpoints:
 
     async def _receive_read(
         self, request: Request, is_arrow: bool, deadline: Deadline
-    ) -> tuple[_Asked, Reservation]:
+    ) -> tuple[_Asked, ReadReservation]:
         """Only what was asked takes room while it waits, and its body takes none."""
         async with self._read_bodies.receive(request, deadline) as body:
             ids, seen, assumed = _arrow_read(body) if is_arrow else _json_read(body)
@@ -195,12 +195,12 @@ class DataEndpoints:
                 schema = (await self._backend.client(deadline.left_s)).schema
                 asked = _Asked(ids, seen, updates_from_objects(assumed, schema))
                 size_bytes += 4 * len(body)  # two bytes of JSON may have become a float64
-            room = Reservation(self._backend.rooms, size_bytes, deadline)
+            room = ReadReservation(self._backend.rooms, size_bytes, deadline)
             await room.make_room_for_ids()
         return asked, room
 
     async def _answer(
-        self, ids: NDArray[Any], room: Reservation, read: _Read, is_arrow: bool
+        self, ids: NDArray[Any], room: ReadReservation, read: _Read, is_arrow: bool
     ) -> Response:
         found, seen = await room.fetch(read)
         if is_arrow:

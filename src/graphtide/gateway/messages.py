@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from graphtide.log.messages import MAX_SEQUENCE, MAX_WRITER_LENGTH
-from graphtide.protocol.questions import MAX_ASSUMED
+from graphtide.protocol.queries import MAX_ASSUMED
 from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.updates import MAX_ID
 from graphtide.tables.json_updates import Decimal, Int64, JsonTime, Kind, Update

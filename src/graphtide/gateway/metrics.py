@@ -24,7 +24,7 @@ from prometheus_client.registry import Collector
 from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, WorkerState, overview
-from graphtide.log.copies import REGISTRY_NAME
+from graphtide.log.stream_replicas import REGISTRY_NAME
 from graphtide.metadata.worker_faults import Cause
 from graphtide.metadata.worker_status import WorkerStatus, highest_fullness, shared_machines
 from graphtide.metadata.worker_totals import Connections, Port

@@ -10,11 +10,11 @@ from dataclasses import dataclass, field
 
 from graphtide.gateway.sharing import Shared
 from graphtide.log.connection import Log
-from graphtide.log.copies import StreamHealth, stream_health
 from graphtide.log.health import HealthReport, gather_reports
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
+from graphtide.log.stream_replicas import StreamHealth, stream_health
 from graphtide.metadata.description import wait_for_description
 from graphtide.metadata.skipped import read_skipped
 from graphtide.metadata.topology import Topology, read_topology

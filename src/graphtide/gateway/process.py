@@ -16,11 +16,11 @@ from graphtide.gateway.arrivals import Arrivals
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.channel import Hold, Offers, answering, ask
 from graphtide.gateway.config import GatewayConfig
-from graphtide.gateway.connection import Connection
+from graphtide.gateway.connection import HttpConnection
 from graphtide.gateway.https import RenewableContext
 from graphtide.gateway.metrics import Activity
 from graphtide.gateway.positions import SharedPositions
-from graphtide.gateway.requests import Admission
+from graphtide.gateway.requests import KnownCaller
 from graphtide.protocol.access import Access
 from graphtide.system import tls
 
@@ -79,8 +79,8 @@ class Process:
     async def serve(self, number: int, accepted: socket.socket) -> None:
         """Until the connection is lost, and closed. The front knows it by its number."""
         loop, context = asyncio.get_running_loop(), self._https.current() if self._https else None
-        state = {"admission": Admission(partial(ask, self._front, "admit", number))}
-        connection = Connection(self._server, self._arrivals, state)
+        state = {"admission": KnownCaller(partial(ask, self._front, "admit", number))}
+        connection = HttpConnection(self._server, self._arrivals, state)
         try:
             if not context:  # or the request comes only after a handshake
                 connection.unread_since_s = self._arrivals.of_unwatched(accepted)

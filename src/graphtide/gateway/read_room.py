@@ -65,7 +65,7 @@ class Rooms:
     paused_reads: int = 0  # that have dropped their rows, and are to begin again
 
 
-class Reservation:
+class ReadReservation:
     """One read's share of a room. Close it once its answer has been encoded."""
 
     def __init__(self, rooms: Rooms, size_bytes: int, deadline: Deadline) -> None:

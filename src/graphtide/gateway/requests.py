@@ -57,7 +57,7 @@ class Deadline(NamedTuple):
 
 
 @dataclass
-class Admission:
+class KnownCaller:
     """What is known of a connection, so that its later requests need not find it out again."""
 
     ask: Callable[[], Awaitable[bool]] | None = None  # for a place, until it has one
@@ -66,7 +66,7 @@ class Admission:
 
 
 async def authorize(request: Request, own_token: str, needed: Role) -> None:
-    admission = request.scope.get("state", {}).get("admission") or Admission()
+    admission = request.scope.get("state", {}).get("admission") or KnownCaller()
     credentials = request.headers.get("authorization", "")
     if not hmac.compare_digest(credentials.encode(), admission.credentials):
         admission.credentials, admission.role = credentials.encode(), _role(credentials, own_token)

@@ -16,7 +16,7 @@ import msgspec
 import pyarrow as pa
 import uvloop
 
-from graphtide.gateway.channel import Channel, Offers, nearby
+from graphtide.gateway.channel import FrontChannel, Offers, nearby
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.front import Fork, Front
 from graphtide.gateway.monitor import Monitor
@@ -46,7 +46,7 @@ async def _run_first(config: GatewayConfig, positions: SharedPositions, ends: li
     log, stopping = Log(config.log_urls, config.token), asyncio.Event()
     for number in _STOP_SIGNALS:
         asyncio.get_running_loop().add_signal_handler(number, stopping.set)
-    channels = {await Channel.over(each.calls): each.handover for each in ends}
+    channels = {await FrontChannel.over(each.calls): each.handover for each in ends}
     of_front: Offers = {}
     process = Process(config, nearby(of_front), positions)
     forks = (Fork(channel.hold, handover) for channel, handover in channels.items())
@@ -66,7 +66,7 @@ async def _run_first(config: GatewayConfig, positions: SharedPositions, ends: li
 async def _run_fork(config: GatewayConfig, positions: SharedPositions, ends: _Ends) -> None:
     for number in _STOP_SIGNALS:  # which a terminal sends to all. The first passes them on
         signal.signal(number, signal.SIG_IGN)
-    channel = await Channel.over(ends.calls)
+    channel = await FrontChannel.over(ends.calls)
     process = Process(config, channel.hold, positions, ends.handover)
     await asyncio.gather(process.run(), channel.serve(process.offers))
 

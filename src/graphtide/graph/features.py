@@ -13,7 +13,7 @@ import numpy as np
 from graphtide.graph.checksums import Checksums, Sums, note_row
 from graphtide.graph.columns import Column, last_places
 from graphtide.graph.index import Index
-from graphtide.graph.rows import Rows, Versions, write_row
+from graphtide.graph.rows import Versions, VertexRows, write_row
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import (
@@ -36,7 +36,7 @@ _AHEAD = 12
 _ZERO = np.float32(0)  # adding it leaves no negative zero
 
 
-class Encoder(Protocol):
+class FeatureEncoder(Protocol):
     """All that a model does to one vertex's features before any row travels."""
 
     @property
@@ -61,7 +61,7 @@ class PlainFeatures:
     """Features that are the first layer's `rows`. All methods are for owned vertices, by number."""
 
     def __init__(self, width: int, pool: Pool) -> None:
-        self.rows = Rows(np.zeros(padded(width), np.float32), pool)
+        self.rows = VertexRows(np.zeros(padded(width), np.float32), pool)
         self._width, self._pool, self.checksums = width, pool, Checksums(pool)
         self._padded = aligned_zeros((pool.cores, padded(width)), np.float32)  # a row each
 
@@ -112,8 +112,8 @@ class PlainFeatures:
 class EncodedFeatures:
     """The same methods. A vertex has a *slot* in its type's table, unless it has only zeros."""
 
-    def __init__(self, widths: Widths, encoder: Encoder, index: Index, pool: Pool) -> None:
-        self.rows = Rows(encoder.blanks, pool)
+    def __init__(self, widths: Widths, encoder: FeatureEncoder, index: Index, pool: Pool) -> None:
+        self.rows = VertexRows(encoder.blanks, pool)
         self._widths, self._encoder, self._index, self._pool = widths, encoder, index, pool
         self._tables = [_Table(width) for width in widths.of_types or (widths.unit,)]
         self._slots, self.checksums = Column(np.int32), Checksums(pool)
@@ -219,7 +219,7 @@ class _Table:
 
 
 def features_for(
-    widths: Widths, encoder: Encoder | None, index: Index, pool: Pool
+    widths: Widths, encoder: FeatureEncoder | None, index: Index, pool: Pool
 ) -> PlainFeatures | EncodedFeatures:
     """The cheaper of the two that can hold such a graph."""
     if encoder is None and not widths.of_types:

@@ -36,7 +36,7 @@ _FINISHING = 0.1  # of the work
 T = TypeVar("T")
 
 
-class Source(NamedTuple):
+class GraphSource(NamedTuple):
     """A partition's part of a graph."""
 
     vertices: Sequence[Chunk]  # set features of owned vertices. Where one repeats, the last wins
@@ -45,7 +45,7 @@ class Source(NamedTuple):
 
 def load(
     graph: Partition,
-    source: Source,
+    source: GraphSource,
     progress: Callable[[float], None] = lambda _: None,
     readers: int | None = None,
 ) -> None:
@@ -64,7 +64,7 @@ class _Loading:
     def __init__(
         self,
         graph: Partition,
-        source: Source,
+        source: GraphSource,
         progress: Callable[[float], None],
         threads: ThreadPoolExecutor,
         ahead: int,

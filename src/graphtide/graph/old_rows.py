@@ -7,7 +7,7 @@ own, once in each window. So it can be read only while no row is being written.
 import numpy as np
 
 from graphtide.graph.columns import room_for
-from graphtide.graph.rows import SLOTS_AT_ONCE, Rows, Versions, take_slot
+from graphtide.graph.rows import SLOTS_AT_ONCE, Versions, VertexRows, take_slot
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import copy_row, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
@@ -19,7 +19,7 @@ _ROWS_AT_ONCE = 1 << 13
 class OldRows:
     """The rows that are published now."""
 
-    def __init__(self, rows: Rows, pool: Pool) -> None:
+    def __init__(self, rows: VertexRows, pool: Pool) -> None:
         live, length = rows.versions, len(rows.array)
         capacity = length + SLOTS_AT_ONCE * (pool.cores + 1)
         self._rows, self._pool = rows, pool
@@ -41,7 +41,7 @@ class OldRows:
         return self._log._replace(rows=self._rows.versions.rows)
 
     def keep_changed(self) -> None:
-        """Call it before each `Rows.publish`."""
+        """Call it before each `VertexRows.publish`."""
         count = len(self._rows.changed)
         self._pool.share(count, _ROWS_AT_ONCE, _keep, self._rows.versions, self._log)
 

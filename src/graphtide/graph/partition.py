@@ -28,7 +28,7 @@ from graphtide.graph.adjacency.cells import Adjacency, length_of
 from graphtide.graph.adjacency.lists import ARCS_IN_A_SLICE, Lists
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, distinct, places_in
-from graphtide.graph.features import EncodedFeatures, Encoder, features_for
+from graphtide.graph.features import EncodedFeatures, FeatureEncoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
@@ -53,7 +53,7 @@ from graphtide.graph.retention.counted_hubs import CountedHubs
 from graphtide.graph.retention.expiry import Expiry
 from graphtide.graph.retention.latest import Latest
 from graphtide.graph.retention.times import FOR_EVER, lifetimes_of
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
 from graphtide.graph.views import (
     OWNED,
@@ -68,7 +68,7 @@ from graphtide.graph.views import (
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import Pool, Work, claims
-from graphtide.model.latest import Limits
+from graphtide.model.latest import LatestLimits
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
@@ -115,8 +115,8 @@ class Partition:
         pool: Pool | None = None,
         hub_order: int = HUB_ORDER,
         hash_key: int | None = None,
-        encoder: Encoder | None = None,
-        limits: Limits | None = None,
+        encoder: FeatureEncoder | None = None,
+        limits: LatestLimits | None = None,
     ) -> None:
         self.workers, self.worker, self.partitioner = workers, index, partitioner
         self.schema = schema if isinstance(schema, Schema) else Schema(schema)
@@ -286,10 +286,10 @@ class Partition:
         """Of those that come to hubs or go in one window. Beyond that, every hub is scanned."""
         return _LEAST_ARCS_KEPT // self.lists.arc_size + self.cell_count // 32
 
-    def new_rows(self, blanks: Floats) -> Rows:
+    def new_rows(self, blanks: Floats) -> VertexRows:
         """For a later layer, while the graph is empty. Each vertex starts as its type's blank."""
         assert len(self.index) == 0
-        self._all_rows.append(Rows(blanks, self.pool))
+        self._all_rows.append(VertexRows(blanks, self.pool))
         return self._all_rows[-1]
 
     def owned(self, wanted: Callable[[Int64s], Bools] | None = None) -> Int64s:

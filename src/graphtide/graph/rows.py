@@ -105,7 +105,7 @@ def write_row(versions: Versions, thread: int, vertex: int, source: Floats, row:
     copy_row(source, row, versions.rows, vertex)
 
 
-class Rows:
+class VertexRows:
     """Rows by vertex number, which start as a blank. That of number 0 stays so.
 
     `blanks` is one row, or one for each type of vertex. A row has the first until it is `reset`.

@@ -21,7 +21,7 @@ For any process:
 
 For those who watch it:
 
-- `copies`: making the streams, and how current each copy is
+- `stream_replicas`: making the streams, and how current each copy is
 - `greetings`: whether other log nodes have its token
 - `health`: the log nodes' disks and links
 - `places`: where the log runs

@@ -75,7 +75,7 @@ class NoAnswer(Exception):
     """A request got no usable answer. It may or may not have been acted on."""
 
 
-class Patience:
+class AdaptiveTimeout:
     """How long to wait for an answer, for requests that are worth repeating soon but not in vain.
 
     It follows the answers' latency, and grows during a silence. Without either, a log that is

@@ -14,7 +14,7 @@ from contextlib import AbstractContextManager
 import msgspec
 
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
-from graphtide.log.messages import HEARTBEAT_S, Cut, decode_cut
+from graphtide.log.messages import HEARTBEAT_S, OrderRecord, decode_cut
 from graphtide.log.nats.client.streams import (
     CUT_KEY,
     ORDER,
@@ -61,13 +61,13 @@ async def read_log_start(log: Log) -> LogStart:
 
 async def read_cuts(
     log: Log, index: int, count: int, timeout_s: float, max_bytes: int = SCAN_BYTES
-) -> list[Cut | None]:
+) -> list[OrderRecord | None]:
     """Consecutive records from `index`, with None for garbage. Raises `Trimmed` or `NoAnswer`.
 
     One attempt, at one copy: there may be more than this returns.
     """
     records = await ORDER.scan(log, index, count, timeout_s, max_bytes)
-    cuts: list[Cut | None] = []
+    cuts: list[OrderRecord | None] = []
     for expected, record in enumerate(records, index):
         if record.sequence != expected:
             break
@@ -125,8 +125,8 @@ async def confirm_cut(log: Log, index: int, clock_ms: int) -> None:
 
 
 async def follow(
-    log: Log, position: int, note_newest: Callable[[Cut], None], scan_bytes: int
-) -> AsyncGenerator[Cut, None]:
+    log: Log, position: int, note_newest: Callable[[OrderRecord], None], scan_bytes: int
+) -> AsyncGenerator[OrderRecord, None]:
     """Every cut that goes beyond `position`, in order, and perhaps some before. Raises `Trimmed`.
 
     `note_newest` hears of the log's end as it moves, however far behind the caller is. Old cuts are
@@ -149,7 +149,7 @@ async def follow(
                     yield last
 
 
-async def locate(log: Log, position: int, log_start: LogStart) -> Cut | None:
+async def locate(log: Log, position: int, log_start: LogStart) -> OrderRecord | None:
     """A late cut that starts at or before `position`, if one is found.
 
     It is the last such cut, unless the search meets garbage or a lagging copy.
@@ -190,7 +190,7 @@ async def _last_index(log: Log) -> int:
             return records[0].sequence if records else 0
 
 
-async def _cut_at(log: Log, index: int) -> Cut | None:
+async def _cut_at(log: Log, index: int) -> OrderRecord | None:
     """A few tries, so that one copy that is far behind does not mislead the search."""
     for _ in range(5):
         with contextlib.suppress(NoAnswer):  # the same as not finding it
@@ -206,7 +206,7 @@ class CutReader:
         self,
         log: Log,
         index: int,
-        note_newest: Callable[[Cut], None] = lambda _: None,
+        note_newest: Callable[[OrderRecord], None] = lambda _: None,
         scan_bytes: int = SCAN_BYTES,
         previous_ms: int = 0,
     ) -> None:
@@ -216,7 +216,7 @@ class CutReader:
         self._scan_bytes = scan_bytes
         self._log = log
         self._index = index  # of the next record to hand over
-        self._announced: deque[Cut] = deque(maxlen=_MAX_ANNOUNCED)
+        self._announced: deque[OrderRecord] = deque(maxlen=_MAX_ANNOUNCED)
         self._arrival = asyncio.Event()
         self._may_lag = True
         self._failures = 0  # in a row
@@ -227,7 +227,7 @@ class CutReader:
         with self._log.subscription(ORDER.announcements, self._on_announcement):
             yield self
 
-    async def read(self) -> list[Cut | None]:
+    async def read(self) -> list[OrderRecord | None]:
         """The next records, with None for garbage. Empty if none came soon.
 
         Raises `Trimmed` or `RolledBack`.
@@ -243,8 +243,8 @@ class CutReader:
             self._previous_ms = cut.clock_ms
         return cuts
 
-    def _take_announced(self) -> list[Cut | None]:
-        cuts: list[Cut | None] = []
+    def _take_announced(self) -> list[OrderRecord | None]:
+        cuts: list[OrderRecord | None] = []
         while self._announced and self._announced[0].index <= self._index:
             cut = self._announced.popleft()
             if cut.index == self._index:
@@ -253,7 +253,7 @@ class CutReader:
                 self._may_lag = False
         return cuts
 
-    async def _ask(self) -> list[Cut | None]:
+    async def _ask(self) -> list[OrderRecord | None]:
         timeout_s = READ_PATIENCE_S * min(1 + self._failures / 4, 20)
         try:
             cuts = await read_cuts(self._log, self._index, _SCAN_CUTS, timeout_s, self._scan_bytes)

@@ -33,7 +33,7 @@ from typing import NamedTuple
 from graphtide.dataflow.ports import Audit, Offer
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
-from graphtide.log.messages import Cut, Placement
+from graphtide.log.messages import BatchPlacement, OrderRecord
 from graphtide.log.nats.client.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import fetch, unpack
 from graphtide.protocol.batches import Batches
@@ -100,7 +100,7 @@ class _Taken(NamedTuple):
         return _HELD_OVERHEAD_BYTES + sum(each.cost_bytes for each in self.held)
 
 
-_Group = list[tuple[int, Placement]]  # each with its first position
+_Group = list[tuple[int, BatchPlacement]]  # each with its first position
 
 
 class _Step(NamedTuple):
@@ -117,7 +117,7 @@ class _Stretch:
     def __init__(self, position: int, max_held_bytes: int) -> None:
         self.taken = self.offered = position
         self.offered_ms = 0
-        self.newest: Cut | None = None
+        self.newest: OrderRecord | None = None
         self.held: deque[_Held] = deque()
         self.audits: deque[Audit] = deque()
         self.clocks = [(-1, NO_TIME)]  # each position from which on it shows another time
@@ -127,7 +127,7 @@ class _Stretch:
         self.holding = ByteBudget(max_held_bytes)
         self.fetching = ByteBudget(_MAX_FETCHING_BYTES)
 
-    def note_newest(self, cut: Cut) -> None:
+    def note_newest(self, cut: OrderRecord) -> None:
         if self.newest is None or cut.index > self.newest.index:
             self.newest = cut
 
@@ -172,7 +172,7 @@ class _Stretch:
         """In `clocks`. A position before them all has the first, which is no time."""
         return bisect_right(self.clocks, position, key=itemgetter(0)) - 1
 
-    def is_replay(self, cut: Cut) -> bool:
+    def is_replay(self, cut: OrderRecord) -> bool:
         return self.newest is None or self.newest.clock_ms - cut.clock_ms >= REPLAY_AGE_MS
 
 
@@ -328,7 +328,7 @@ class LogFeed:
     async def _request(
         self,
         stretch: _Stretch,
-        cuts: AsyncIterator[Cut],
+        cuts: AsyncIterator[OrderRecord],
         steps: asyncio.Queue[_Step],
         tasks: asyncio.TaskGroup,
     ) -> None:
@@ -360,7 +360,7 @@ class LogFeed:
                 await steps.put(_Step(reach, cut.clock_ms, tasks.create_task(fetching)))
             position = max(position, cut.end)
 
-    def _own_placements(self, cut: Cut, after: int) -> Iterator[tuple[int, Placement]]:
+    def _own_placements(self, cut: OrderRecord, after: int) -> Iterator[tuple[int, BatchPlacement]]:
         """This worker's batches beyond `after`, with the first position of each placement."""
         first = cut.first_batch
         for placement in cut.placements:
@@ -368,7 +368,7 @@ class LogFeed:
             if (location.shard + location.offset) % self._log_readers == self._index:
                 passed = max(0, after + 1 - first)
                 if slots := placement.slots[passed:]:
-                    yield first + passed, Placement(location, slots)
+                    yield first + passed, BatchPlacement(location, slots)
             first += len(placement.slots)
 
     async def _fetch(
@@ -441,7 +441,7 @@ def _at_its_size(held: _Held) -> _Held:
     return held._replace(cost_bytes=_HELD_OVERHEAD_BYTES + sum(each.nbytes for each in arrays))
 
 
-def _grouped(placements: Iterable[tuple[int, Placement]], most_bytes: int) -> Iterator[_Group]:
+def _grouped(placements: Iterable[tuple[int, BatchPlacement]], most_bytes: int) -> Iterator[_Group]:
     """A record batch that is larger than `most_bytes` is a group by itself."""
     group, size_bytes = _Group(), 0
     for each in placements:

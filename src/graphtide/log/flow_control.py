@@ -46,7 +46,7 @@ _EVIDENCE = 4
 _EVIDENCE_LIFE_S = 0.5
 
 
-class Crowd:
+class LingerPolicy:
     """The sequencer's side: how long to ask streams to hold their batches."""
 
     def __init__(self) -> None:
@@ -79,7 +79,7 @@ class Crowd:
         return min(max(LEAST_HOLD_S, min(wanted_s, _USUAL_HOLD_S), wanted_s / 2), MOST_HOLD_S)
 
 
-class Census:
+class WriterCount:
     """The sequencer's side: how many writers share the log, those who get nothing through too."""
 
     def __init__(self) -> None:

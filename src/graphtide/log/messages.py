@@ -22,7 +22,7 @@ WRITERS_SUBJECT = f"sequencer.{LOG_FORMAT}.writers"
 READERS_SUBJECT = f"sequencer.{LOG_FORMAT}.readers"
 NODES_SUBJECT = f"sequencer.{LOG_FORMAT}.nodes"  # apart, so that a writer can be denied it
 HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
-RECENT_STEP_S = 0.1  # between the moments in the answer to a `Recap`
+RECENT_STEP_S = 0.1  # between the moments in the answer to a `RecentPositionsQuery`
 MAX_BATCHES_PER_RECORD = 256
 MAX_WRITER_LENGTH = 200
 MAX_SOURCE_LENGTH = MAX_WRITER_LENGTH - 10  # leaves room for a prefix, or a partition's number
@@ -126,7 +126,7 @@ class Withdraw(msgspec.Struct, frozen=True, array_like=True, tag=1):
     ]
 
 
-class Enquiry(msgspec.Struct, frozen=True, array_like=True, tag=2):
+class AdmissionQuery(msgspec.Struct, frozen=True, array_like=True, tag=2):
     """Are writes being accepted?"""
 
 
@@ -136,7 +136,7 @@ class Probe(msgspec.Struct, frozen=True, array_like=True, tag=3):
     progress: Progress | None
 
 
-class Recap(msgspec.Struct, frozen=True, array_like=True, tag=7):
+class RecentPositionsQuery(msgspec.Struct, frozen=True, array_like=True, tag=7):
     """Which position is the newest, which was one step ago, and so on for 2 s? One outcome each."""
 
     is_awaited: bool = True  # by a read. Otherwise it brings no cut forward
@@ -207,8 +207,8 @@ class AcceptClock(msgspec.Struct, frozen=True, array_like=True, tag=24):
 
 
 Request = (
-    Commit | Withdraw | Enquiry | Probe | Recap | Mark | Forget | MoveBookmark | AddSources
-    | Inherit | Advance | FenceTables | AcceptClock
+    Commit | Withdraw | AdmissionQuery | Probe | RecentPositionsQuery | Mark | Forget | MoveBookmark
+    | AddSources | Inherit | Advance | FenceTables | AcceptClock
 )  # fmt: skip
 
 
@@ -240,7 +240,7 @@ class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
     tables: str = ""  # those that serve, if it named others
 
 
-class Usage(msgspec.Struct, frozen=True):
+class SequencerUsage(msgspec.Struct, frozen=True):
     """How much a sequencer holds of each thing that has a limit."""
 
     names: int = 0
@@ -251,7 +251,7 @@ class Usage(msgspec.Struct, frozen=True):
     queued_requests: int = 0  # when the cut was begun
 
 
-class Answer(msgspec.Struct, frozen=True, array_like=True):
+class SequencerAnswer(msgspec.Struct, frozen=True, array_like=True):
     """Sent only after a cut that was made after the request arrived is on two disks."""
 
     outcomes: list[
@@ -261,7 +261,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     sequencer: str
     # for how long a stream of writes should fill a record batch; 0 if the log is quiet
     hold_s: float
-    usage: Usage | None = None  # for an enquiry
+    usage: SequencerUsage | None = None  # for an enquiry
     room: int = ANY_ROOM  # a write with more additions than this has to wait
     reason: str = ""  # why writes have to wait, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
@@ -277,7 +277,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     clock_leap_ms: int = 0  # how far the only machine's clock is ahead, if that holds the log's
 
 
-class Run(msgspec.Struct, array_like=True, gc=False):
+class SequenceRun(msgspec.Struct, array_like=True, gc=False):
     """Consecutive sequences of one writer, at consecutive positions."""
 
     writer: str
@@ -285,14 +285,14 @@ class Run(msgspec.Struct, array_like=True, gc=False):
     count: int
 
 
-class Placement(msgspec.Struct, frozen=True, array_like=True):
+class BatchPlacement(msgspec.Struct, frozen=True, array_like=True):
     """Batches of one record batch, at consecutive positions."""
 
     location: Location
     slots: list[int]
 
 
-class Cut(msgspec.Struct, frozen=True, array_like=True):
+class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     """One record of the order stream. A mark or tick, then each batch, takes the next position."""
 
     index: int  # its sequence in the stream, so that a stray copy is not taken for a cut
@@ -301,8 +301,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     start: int  # the newest position before this cut
     end: int  # and after it
     mark: Mark | None
-    runs: list[Run]  # whose the batches are, in order
-    placements: list[Placement]  # where they are, in order
+    runs: list[SequenceRun]  # whose the batches are, in order
+    placements: list[BatchPlacement]  # where they are, in order
     withdrawn: list[Identity]
     trim_offsets: list[int]  # for each shard: neither this cut nor a later one names a lower offset
     stored_bytes: int  # in the shards since the log began, committed or not
@@ -339,9 +339,9 @@ class ReplyTo(NamedTuple):
 
 
 _CHECKSUM_BYTES = _NONCE_BYTES = 8
-_cut_decoder = msgspec.msgpack.Decoder(Cut)
+_cut_decoder = msgspec.msgpack.Decoder(OrderRecord)
 _request_decoder = msgspec.msgpack.Decoder(Request)
-_answer_decoder = msgspec.msgpack.Decoder(Answer)
+_answer_decoder = msgspec.msgpack.Decoder(SequencerAnswer)
 
 
 def _with_checksum(body: bytes) -> bytes:
@@ -354,12 +354,12 @@ def _checked(message: bytes) -> bytes:
     return body if checksum(body) == int.from_bytes(message[:_CHECKSUM_BYTES], "little") else b""
 
 
-def encode_cut(cut: Cut) -> bytes:
+def encode_cut(cut: OrderRecord) -> bytes:
     """The cut as a record of the order stream."""
     return _with_checksum(with_log_format(msgspec.msgpack.encode(cut)))
 
 
-def decode_cut(record: bytes, index: int) -> Cut | None:
+def decode_cut(record: bytes, index: int) -> OrderRecord | None:
     """The cut that the record at `index` holds, or None for garbage. Raises `UnknownFormat`."""
     if not (body := _checked(record)):
         return None
@@ -369,7 +369,7 @@ def decode_cut(record: bytes, index: int) -> Cut | None:
 
 def subject_for(request: Request) -> str:
     """Where to send the request."""
-    if isinstance(request, Recap):
+    if isinstance(request, RecentPositionsQuery):
         return READERS_SUBJECT
     if isinstance(request, MoveBookmark) and request.is_import:
         return NODES_SUBJECT
@@ -395,12 +395,12 @@ def decode_request(subject: str, body: bytes) -> Request | None:
     return request if subject_for(request) == subject else None
 
 
-def encode_answer(answer: Answer, nonce: bytes) -> bytes:
+def encode_answer(answer: SequencerAnswer, nonce: bytes) -> bytes:
     """The answer to the request that had this nonce."""
     return _with_checksum(nonce + msgspec.msgpack.encode(answer))
 
 
-def decode_answer(message: bytes, nonce: bytes) -> Answer | None:
+def decode_answer(message: bytes, nonce: bytes) -> SequencerAnswer | None:
     """None if it is damaged, or if a damaged subject has brought it here from another request."""
     body = _checked(message)
     return _answer_decoder.decode(body[_NONCE_BYTES:]) if body[:_NONCE_BYTES] == nonce else None

@@ -19,7 +19,7 @@ from graphtide.log.messages import (
     MAX_SOURCE_LENGTH,
     MAX_WRITER_LENGTH,
     AddSources,
-    Enquiry,
+    AdmissionQuery,
     Forget,
     MoveBookmark,
     Verdict,
@@ -191,7 +191,7 @@ async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:
 
 async def current_state(log: Log) -> SequencerState:
     """It reads the log, so that a long list of writers does not hold up the sequencer."""
-    return await read_state(log, (await ask_until_answered(log, Enquiry())).clock_ms)
+    return await read_state(log, (await ask_until_answered(log, AdmissionQuery())).clock_ms)
 
 
 @asynccontextmanager

@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager
 
 from graphtide.log.connection import Log
 from graphtide.log.nats.client.streams import COPIES
-from graphtide.log.rpc import answering, canvass
+from graphtide.log.rpc import answering, scatter_gather
 
 _SUBJECT = "log.place"
 _REPEAT_AFTER_S = 0.35
@@ -30,5 +30,5 @@ async def ask_places(
         places.add(answer.decode())
         return len(places) == COPIES or bool(places & sought)
 
-    await canvass(log, [_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
+    await scatter_gather(log, [_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
     return frozenset(places)

@@ -14,7 +14,7 @@ from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.client.link import HANDSHAKE_S, Link
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.appends import Appends
-from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend
+from graphtide.log.nats.proxy.connection import AcceptedConnection, ProxyConnection, attend
 from graphtide.log.nats.proxy.guest import Guest
 from graphtide.log.nats.proxy.parties import Parties
 from graphtide.protocol.access import Address, host_and_port
@@ -73,7 +73,7 @@ class Proxy:
         """Serve one connection to its end."""
         await attend(caller, self._tls, self._converse)
 
-    async def _converse(self, caller: AcceptedConnection, connection: Connection) -> None:
+    async def _converse(self, caller: AcceptedConnection, connection: ProxyConnection) -> None:
         if self._tls:
             connection.send(self._info)
         line = await connection.read_line()
@@ -91,12 +91,12 @@ class Proxy:
             raise wire.Violation("Authorization Violation")
         return role
 
-    async def _pass_through(self, login: bytes, host: str, connection: Connection) -> None:
+    async def _pass_through(self, login: bytes, host: str, connection: ProxyConnection) -> None:
         async with asyncio.timeout(None) as stay:
             with self._parties.joined(Role.ADMIN, host, _Admin(stay)):
                 await connection.splice(login, self._server, HANDSHAKE_S)
 
-    async def _serve_guest(self, role: Role, host: str, connection: Connection) -> None:
+    async def _serve_guest(self, role: Role, host: str, connection: ProxyConnection) -> None:
         login = USERS[Role.ADMIN], password(self._token)
         link = Link(*login, lambda _, reason: connection.send(wire.error(reason)))
         guest = Guest(role, connection, link, self._appends)

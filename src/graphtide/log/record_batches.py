@@ -19,7 +19,7 @@ from typing import Annotated
 
 import msgspec
 
-from graphtide.log.connection import MOST_PATIENCE_S, Log, Message, NoAnswer, Patience
+from graphtide.log.connection import MOST_PATIENCE_S, AdaptiveTimeout, Log, Message, NoAnswer
 from graphtide.log.cuts import Trimmed, read_log_start
 from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
@@ -156,7 +156,7 @@ class Uploader:
         self._pacer = _Pacer()
         self._record_batch: _RecordBatch | None = None
         self._record_batch_bytes = 0
-        self._patience = Patience(PATIENCE_S)
+        self._patience = AdaptiveTimeout(PATIENCE_S)
         self._shunned_until = [0.0] * len(SHARDS)
 
     async def store(

@@ -44,7 +44,7 @@ async def if_answered(question: Awaitable[T], timeout_s: float = 1.0) -> T | Non
         return None
 
 
-async def canvass(
+async def scatter_gather(
     log: Log,
     subjects: Sequence[str],
     take: Callable[[bytes], bool],

@@ -14,13 +14,13 @@ from graphtide.log.cuts import read_log_start
 from graphtide.log.messages import (
     ANY_ROOM,
     AcceptClock,
-    Answer,
-    Enquiry,
+    AdmissionQuery,
     Probe,
     Progress,
-    Recap,
+    RecentPositionsQuery,
     Request,
-    Usage,
+    SequencerAnswer,
+    SequencerUsage,
     Verdict,
     decode_answer,
     encode_request,
@@ -34,7 +34,7 @@ from graphtide.protocol.schema import NO_TIME
 logger = logging.getLogger(__name__)
 
 
-async def ask(log: Log, request: Request, timeout_s: float = PATIENCE_S) -> Answer:
+async def ask(log: Log, request: Request, timeout_s: float = PATIENCE_S) -> SequencerAnswer:
     """Send one request to the active sequencer. Raises `NoAnswer`."""
     encoded = encode_request(request)
     reply = await log.request(subject_for(request), encoded, timeout_s)
@@ -44,7 +44,7 @@ async def ask(log: Log, request: Request, timeout_s: float = PATIENCE_S) -> Answ
     raise NoAnswer("the sequencer's answer was damaged on its way")
 
 
-async def ask_until_answered(log: Log, request: Request, timeout_s: float = 1.0) -> Answer:
+async def ask_until_answered(log: Log, request: Request, timeout_s: float = 1.0) -> SequencerAnswer:
     """For a request that is safe to repeat."""
     while True:
         try:
@@ -81,7 +81,7 @@ async def recent_positions(log: Log, is_awaited: bool) -> tuple[list[int], int]:
 
     With them comes what the log's clock showed at that moment. Raises `NoAnswer`.
     """
-    answer = await ask(log, Recap(is_awaited))
+    answer = await ask(log, RecentPositionsQuery(is_awaited))
     return [each.position for each in answer.outcomes], answer.clock_ms
 
 
@@ -92,19 +92,19 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     position: int
     trimmed_position: int
     accepts_writes: bool
-    usage: Usage | None = None
+    usage: SequencerUsage | None = None
     room: int = ANY_ROOM  # for additions
     reason: str = ""  # what holds writes back, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
-    relapsing: tuple[str, ...] = ()  # as in `Answer`, like the next
+    relapsing: tuple[str, ...] = ()  # as in `SequencerAnswer`, like the next
     clock_errors_ms: dict[str, int] = {}
     time_ms: int | None = None  # the clock by which edges expire, if the model has `keep`
-    clock_leap_ms: int = 0  # as in `Answer`
+    clock_leap_ms: int = 0  # as in `SequencerAnswer`
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
     """Ask once. Raises `NoAnswer` if no sequencer is active."""
-    answer = await ask(log, Enquiry(), timeout_s=1.0)
+    answer = await ask(log, AdmissionQuery(), timeout_s=1.0)
     [outcome] = answer.outcomes
     trimmed = (await read_log_start(log)).position
     return SequencerStatus(
@@ -123,15 +123,15 @@ async def sequencer_status(log: Log) -> SequencerStatus:
     )
 
 
-async def ask_about_clock(log: Log) -> Answer:
+async def ask_about_clock(log: Log) -> SequencerAnswer:
     """An answer that tells whether the clock is held, which a new sequencer cannot at once."""
-    while (answer := await ask_until_answered(log, Enquiry())).reason == NO_AGREEMENT:  # noqa: ASYNC110
+    while (answer := await ask_until_answered(log, AdmissionQuery())).reason == NO_AGREEMENT:  # noqa: ASYNC110
         await asyncio.sleep(RETRY_PAUSE_S)
     return answer
 
 
 async def accept_clock(log: Log) -> int:
-    """Follow any leap that holds the clock. Returns its `Answer.clock_leap_ms`, or 0."""
+    """Follow any leap that holds the clock. Returns its `SequencerAnswer.clock_leap_ms`, or 0."""
     leap_ms = 0
     while (answer := await ask_about_clock(log)).clock_leap_ms:
         leap_ms = answer.clock_leap_ms

@@ -11,7 +11,7 @@ import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.nats.client.streams import COPIES
-from graphtide.log.rpc import answering, canvass
+from graphtide.log.rpc import answering, scatter_gather
 from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
 
 ASKING_INTERVAL_S = 0.15
@@ -44,7 +44,9 @@ async def ask_clocks(
 ) -> None:
     """`take` the log nodes' answers until it says enough, or the time is up."""
     decode = msgspec.msgpack.Decoder(Reading).decode
-    await canvass(log, [_SUBJECT], lambda body: take(decode(body)), timeout_s, repeat_after_s)
+    await scatter_gather(
+        log, [_SUBJECT], lambda body: take(decode(body)), timeout_s, repeat_after_s
+    )
 
 
 async def read_clocks(log: Log) -> list[Reading]:

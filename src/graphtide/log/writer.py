@@ -20,23 +20,23 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 from graphtide.log.clock import LogClock
-from graphtide.log.connection import Log, NoAnswer, Patience
+from graphtide.log.connection import AdaptiveTimeout, Log, NoAnswer
 from graphtide.log.flow_control import LEAST_HOLD_S, Cadence, CongestionWindow, stretched_hold_s
 from graphtide.log.messages import (
     ANY_ROOM,
     MAX_BATCHES_PER_RECORD,
     MAX_SEQUENCE,
     MAX_WRITER_LENGTH,
+    AdmissionQuery,
     Advance,
-    Answer,
     Claim,
     Commit,
-    Enquiry,
     Identity,
     Location,
     Mark,
     Outcome,
     Request,
+    SequencerAnswer,
     Verdict,
     Withdraw,
 )
@@ -109,14 +109,16 @@ class _Gate:
         self._spare_bytes = 0
         self._reason = self._reason_to_wait = ""
         self._log = log
-        self._commits: dict[Location, RequestGroup[Claim, Answer | None]] = {}  # not yet sent
-        self._withdrawals: RequestGroup[Identity, Answer] | None = None  # likewise
+        self._commits: dict[
+            Location, RequestGroup[Claim, SequencerAnswer | None]
+        ] = {}  # not yet sent
+        self._withdrawals: RequestGroup[Identity, SequencerAnswer] | None = None  # likewise
         self._is_open = False
         self._told_to_wait = False
         self._waiters: dict[_Waiter, asyncio.Future[bool]] = {}  # whether each may pass
         self._enquirer: asyncio.Task[None] | None = None
         self._silences = 0
-        self._patience = Patience(PATIENCE_S)
+        self._patience = AdaptiveTimeout(PATIENCE_S)
 
     @property
     def room(self) -> int:
@@ -132,12 +134,14 @@ class _Gate:
     def _has_an_answer(self) -> bool:
         return self._told_to_wait or self._is_open
 
-    async def ask(self, request: Request) -> Answer | None:
+    async def ask(self, request: Request) -> SequencerAnswer | None:
         """One attempt, with None for no answer."""
         loop = asyncio.get_running_loop()
         asked_s = loop.time()
         timeout_s = self._patience.timeout_s(asked_s)
-        if isinstance(request, Enquiry):  # all writes wait for it, and a slow sequencer may be gone
+        if isinstance(
+            request, AdmissionQuery
+        ):  # all writes wait for it, and a slow sequencer may be gone
             timeout_s = self._patience.brief_timeout_s(asked_s)
         try:
             answer = await ask(self._log, request, timeout_s)
@@ -160,7 +164,7 @@ class _Gate:
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait, self._reason_to_wait = True, self._reason
             self._is_open = False
-        elif isinstance(request, Enquiry):
+        elif isinstance(request, AdmissionQuery):
             self._told_to_wait = False
             self._is_open = True
         return answer
@@ -189,12 +193,12 @@ class _Gate:
         answer, place = await group.join(identity)
         return answer.outcomes[place]
 
-    async def insist(self, request: Withdraw | Mark | Advance) -> Answer:
+    async def insist(self, request: Withdraw | Mark | Advance) -> SequencerAnswer:
         while True:
             if answer := await self.ask(request):
                 return answer
 
-    async def _ask_and_pause(self, commit: Commit) -> Answer | None:
+    async def _ask_and_pause(self, commit: Commit) -> SequencerAnswer | None:
         """Paced claims wait together, since their record batch can be committed only once."""
         answer = await self.ask(commit)
         for outcome in answer.outcomes if answer else ():
@@ -289,7 +293,7 @@ class _Gate:
             while not all(each.done() for each in self._waiters.values()):
                 if self._has_an_answer:
                     await asyncio.sleep(_ENQUIRY_INTERVAL_S)
-                await self.ask(Enquiry())
+                await self.ask(AdmissionQuery())
                 self._judge_waiters()
         except Exception as error:  # noqa: BLE001 - each caller raises it
             for each in self._waiters.values():

@@ -12,7 +12,7 @@ import msgspec
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.ports import AuditReport
 from graphtide.log.connection import Log
-from graphtide.log.rpc import canvass
+from graphtide.log.rpc import scatter_gather
 from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Topology
@@ -213,7 +213,7 @@ async def gather_status(log: Log, expected: int | None, timeout_s: float) -> lis
         answers[status.node] = status
         return len(answers) == expected
 
-    await canvass(log, [STATUS_SUBJECT], take, timeout_s)
+    await scatter_gather(log, [STATUS_SUBJECT], take, timeout_s)
     return sorted(answers.values(), key=lambda status: status.node)
 
 

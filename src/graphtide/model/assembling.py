@@ -12,19 +12,27 @@ import numpy as np
 from graphtide.kernels.lanes import LANES, aligned_zeros, padded
 from graphtide.model.program import Apply, Combine, Normalize, Value
 from graphtide.model.scheduling import needed_for
-from graphtide.model.simplifying import Affine, Block, Graph, Node, inputs_of, rows_of, side_by_side
-from graphtide.model.update import Code, Instruction, Routine, Update
+from graphtide.model.simplifying import (
+    Affine,
+    Block,
+    Node,
+    ShapedProgram,
+    inputs_of,
+    rows_of,
+    side_by_side,
+)
+from graphtide.model.update import Code, Instruction, Routine, UpdateProgram
 from graphtide.protocol.arrays import Float64s
 
 
 def assemble(
-    graph: Graph,
+    graph: ShapedProgram,
     given: Mapping[Value, int],
     results: Sequence[Sequence[Value]],
     own: range,
     output_width: int,
     output_step: float,
-) -> Update:
+) -> UpdateProgram:
     """An update that gives each type's `results` side by side.
 
     `given` has the column of each value that is staged. The vertex's `own` row comes last.
@@ -34,7 +42,7 @@ def assemble(
     parameters = aligned_zeros((max(1, assembler.parameter_count), LANES), np.float64)
     if assembler.parameters:
         np.concatenate(assembler.parameters, out=parameters)
-    return Update(
+    return UpdateProgram(
         np.array(routines, np.int64),
         np.array(assembler.instructions, np.int64).reshape(-1, len(Instruction._fields)),
         parameters,
@@ -49,7 +57,7 @@ def assemble(
 class _Assembler:
     """Intermediate values lie from `first_free` on, each in whole lanes. Their room is reused."""
 
-    def __init__(self, graph: Graph, given: Mapping[Value, int], first_free: int) -> None:
+    def __init__(self, graph: ShapedProgram, given: Mapping[Value, int], first_free: int) -> None:
         self.instructions: list[Instruction] = []
         self.parameters: list[Float64s] = []
         self.parameter_count = 0

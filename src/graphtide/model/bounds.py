@@ -12,8 +12,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.model.program import Aggregate, Apply, Attend, Combine, Features, Normalize, Value
-from graphtide.model.simplifying import Affine, Graph, Node, inputs_of
+from graphtide.model.program import (
+    Aggregate,
+    Apply,
+    Attend,
+    Combine,
+    InputFeatures,
+    Normalize,
+    Value,
+)
+from graphtide.model.simplifying import Affine, Node, ShapedProgram, inputs_of
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 
@@ -53,7 +61,7 @@ class Span(NamedTuple):
 class Bounds:
     """Of a graph whose features and attributes are within `limit`. It may raise `InvalidInput`."""
 
-    def __init__(self, graph: Graph, limit: float) -> None:
+    def __init__(self, graph: ShapedProgram, limit: float) -> None:
         self._graph, self._limit = graph, limit
         self.spans: list[Span] = []
         self._sizes: list[Bound] = []
@@ -270,7 +278,7 @@ class Bounds:
 
     def _span(self, node: Node, value: Value) -> Span:
         match node:
-            case Features():
+            case InputFeatures():
                 return Span(-self._limit, self._limit, _LEAST_FLOAT32)
             case Affine():
                 return _affine_span(node, self.spans)

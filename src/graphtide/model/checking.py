@@ -14,17 +14,17 @@ from graphtide.model.program import (
     Aggregate,
     Apply,
     Attend,
+    AttentionSource,
     Combine,
     Concatenate,
     Constant,
-    Features,
+    InputFeatures,
     Linear,
     Normalize,
     Operation,
     Program,
     Relation,
     Select,
-    Source,
     Value,
 )
 from graphtide.protocol import conventions as words
@@ -38,7 +38,7 @@ MAX_OPERATIONS = 1 << 14
 _MOST_COLUMNS = 1 << 22  # of all values together
 
 
-class Shape(NamedTuple):
+class ValueShape(NamedTuple):
     """A value has a row of `width` numbers for every vertex of a type."""
 
     type: int
@@ -53,7 +53,7 @@ class Ends(NamedTuple):
     attribute_width: int | None  # None if its kinds differ in that
 
 
-def shapes_of(program: Program) -> list[Shape]:
+def shapes_of(program: Program) -> list[ValueShape]:
     """That of each operation's value. Raises `InvalidInput` if the program makes no sense."""
     _check_types(program)
     _check_conventions(program)
@@ -61,7 +61,7 @@ def shapes_of(program: Program) -> list[Shape]:
     rules = len(program.edge_types) if program.vertex_types else 1
     _require(len(program.keep) in (0, rules), "keep needs one entry for each type of edge")
     _require(len(program.operations) <= MAX_OPERATIONS, "it has too many operations")
-    shapes: list[Shape] = []
+    shapes: list[ValueShape] = []
     for number, operation in enumerate(program.operations):
         try:
             _require(all(0 <= each < number for each in inputs_of(operation)), "an input is later")
@@ -78,7 +78,7 @@ def shapes_of(program: Program) -> list[Shape]:
 def inputs_of(operation: Operation) -> tuple[Value, ...]:
     """The values that an operation reads, of its own vertex or of others."""
     match operation:
-        case Features() | Constant():
+        case InputFeatures() | Constant():
             return ()
         case Concatenate():
             return operation.inputs
@@ -212,34 +212,34 @@ def _check_conventions(program: Program) -> None:
         _require(words.is_known(name, decision), f"{name!r} as {decision!r} is not understood")
 
 
-def _check_outputs(program: Program, shapes: list[Shape]) -> None:
+def _check_outputs(program: Program, shapes: list[ValueShape]) -> None:
     _require(len(program.outputs) == len(feature_widths(program)), "each type needs an output")
     _require(any(output is not None for output in program.outputs), "it has no output")
     for number, output in enumerate(program.outputs):
         _require(output is None or 0 <= output < len(shapes), "an output is not an operation")
-        shape = Shape(number, 0) if output is None else shapes[output]
+        shape = ValueShape(number, 0) if output is None else shapes[output]
         _require(shape.type == number, "an output is for another type of vertex")
         if program.vertex_types:
             declared = program.vertex_types[number].output_width
             _require(shape.width == declared, "an output is not as wide as its type says")
 
 
-def _shape(program: Program, operation: Operation, shapes: list[Shape]) -> Shape:
+def _shape(program: Program, operation: Operation, shapes: list[ValueShape]) -> ValueShape:
     match operation:
-        case Features() | Constant():
+        case InputFeatures() | Constant():
             widths = feature_widths(program)
             _require(0 <= operation.type < len(widths), "there is no such type of vertex")
-            if isinstance(operation, Features):
-                return Shape(operation.type, widths[operation.type])
+            if isinstance(operation, InputFeatures):
+                return ValueShape(operation.type, widths[operation.type])
             _require_shape(operation.row, operation.row.size)
-            return Shape(operation.type, operation.row.size)
+            return ValueShape(operation.type, operation.row.size)
         case Aggregate():
             return _aggregate_shape(program, operation, shapes)
         case Attend():
             return _attend_shape(program, operation, shapes)
     inputs = [shapes[each] for each in inputs_of(operation)]
     _require(len({each.type for each in inputs}) == 1, "its inputs must be of one type of vertex")
-    return Shape(inputs[0].type, _width(operation, [each.width for each in inputs]))
+    return ValueShape(inputs[0].type, _width(operation, [each.width for each in inputs]))
 
 
 def _width(operation: Operation, inputs: list[int]) -> int:
@@ -264,24 +264,26 @@ def _width(operation: Operation, inputs: list[int]) -> int:
     return sum(inputs)
 
 
-def _aggregate_shape(program: Program, operation: Aggregate, shapes: list[Shape]) -> Shape:
+def _aggregate_shape(
+    program: Program, operation: Aggregate, shapes: list[ValueShape]
+) -> ValueShape:
     ends, message = ends_of(program, operation.relation), operation.message
     _require((operation.input is None) == (message in ("one", "weight")), "it has the wrong input")
     _require((operation.edge_weight is None) != (message == "gine"), "only GINE has an edge_weight")
     _require(message in ("row", "one") or ends.attribute_width, "its edges lack the attributes")
     if operation.input is None:
-        return Shape(ends.receiver, 1)
+        return ValueShape(ends.receiver, 1)
     sent = shapes[operation.input]
     _require(sent.type == ends.sender, "its input is not of the type that sends")
     if message == "gine":
         _require_shape(operation.edge_weight, sent.width, ends.attribute_width)
-    return Shape(ends.receiver, sent.width)
+    return ValueShape(ends.receiver, sent.width)
 
 
-def _attend_shape(program: Program, operation: Attend, shapes: list[Shape]) -> Shape:
+def _attend_shape(program: Program, operation: Attend, shapes: list[ValueShape]) -> ValueShape:
     query, heads = shapes[operation.query], operation.heads
     _require(operation.sources, "it has no sources")
-    result = Shape(query.type, shapes[operation.sources[0].value].width)
+    result = ValueShape(query.type, shapes[operation.sources[0].value].width)
     _require(heads > 0 and query.width % heads == 0 == result.width % heads, "heads do not divide")
     _require(operation.logit != "gat" or query.width == heads, "a head's query is one number")
     _require(math.isfinite(operation.slope), "its slope must be finite")
@@ -298,7 +300,11 @@ def _attend_shape(program: Program, operation: Attend, shapes: list[Shape]) -> S
 
 
 def _check_source(
-    program: Program, source: Source, shapes: list[Shape], query: Shape, result: Shape
+    program: Program,
+    source: AttentionSource,
+    shapes: list[ValueShape],
+    query: ValueShape,
+    result: ValueShape,
 ) -> Ends:
     ends = ends_of(program, source.relation)
     _require(ends.receiver == query.type, "its query is not of the type that receives")

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from graphtide.kernels.lanes import CACHE_LINE_BYTES, LANES, padded
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.update import Code, Instruction, Routine, Update
+from graphtide.model.update import Code, Instruction, Routine, UpdateProgram
 from graphtide.model.weights import Model, Weights
 
 STAND_IN_BYTES = 128  # of a vertex's rows, at the width for which loads are rated
@@ -83,7 +83,7 @@ def _words(aggregation: Aggregation) -> int:
     return (words + digits) * aggregation.width
 
 
-def _multiplications(update: Update) -> int:
+def _multiplications(update: UpdateProgram) -> int:
     instructions = map(Instruction._make, update.instructions.tolist())
     counts = [each.width * (LANES if each.code <= Code.DIAGONAL else 1) for each in instructions]
     routines = map(Routine._make, update.routines.tolist())

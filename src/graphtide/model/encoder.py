@@ -1,6 +1,7 @@
 """All that a model does to one vertex's features before any row travels.
 
-It runs once, on the vertex's owner, when they are set. It is an `Update` with nothing aggregated.
+It runs once, on the vertex's owner, when they are set. It is an `UpdateProgram` with nothing
+aggregated.
 """
 
 from collections.abc import Sequence
@@ -10,7 +11,7 @@ import numpy as np
 
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import PerThread, Pool, Work, claims
-from graphtide.model.update import GROUP, Group, Update, empty_group, run_update
+from graphtide.model.update import GROUP, Group, UpdateProgram, empty_group, run_update
 from graphtide.protocol.arrays import Float32s, Floats
 
 _PARAMETERS_FOR_A_THREAD = 1 << 19  # rows of them, for all its vertices: about half a millisecond
@@ -19,7 +20,9 @@ _PARAMETERS_FOR_A_THREAD = 1 << 19  # rows of them, for all its vertices: about 
 class Encoder:
     """From the features of each type, of these widths, to the first layer's input rows."""
 
-    def __init__(self, update: Update, widths: Sequence[int], row_type: type[np.floating]) -> None:
+    def __init__(
+        self, update: UpdateProgram, widths: Sequence[int], row_type: type[np.floating]
+    ) -> None:
         self.update, self._widths, self._row_type = update, widths, row_type
         self._blanks: Floats | None = None
         self._groups: WeakKeyDictionary[Pool, PerThread] = WeakKeyDictionary()
@@ -47,7 +50,12 @@ class Encoder:
 
 @kernel
 def _encode(
-    work: Work, update: Update, group: Group, vertex_type: int, features: Float32s, rows: Floats
+    work: Work,
+    update: UpdateProgram,
+    group: Group,
+    vertex_type: int,
+    features: Float32s,
+    rows: Floats,
 ) -> None:
     group.types[:] = vertex_type
     for some in claims(work):

@@ -20,7 +20,7 @@ from graphtide.model.checking import schema_of, shapes_of
 from graphtide.model.lowering import lower
 from graphtide.model.migrations import migrated
 from graphtide.model.program import Program
-from graphtide.model.steps import Aggregate, Aggregator, Chain, Relu, Step, program_of
+from graphtide.model.steps import AggregateStep, Aggregator, Chain, Relu, Step, program_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions
@@ -232,11 +232,11 @@ def _read_sage(tensors: _Tensors, description: dict[str, Any]) -> Program:
     return msgspec.structs.replace(program, keep=rules)
 
 
-def _take_conv(tensors: _Tensors, prefix: str, aggr: tuple[Aggregator, ...]) -> Aggregate:
+def _take_conv(tensors: _Tensors, prefix: str, aggr: tuple[Aggregator, ...]) -> AggregateStep:
     left, bias, own = (
         _take(tensors, f"{prefix}.{name}")
         for name in ("lin_l.weight", "lin_l.bias", "lin_r.weight")
     )
     if own.ndim != 2 or left.size == 0 or left.shape != (len(own), own.shape[1] * len(aggr)):
         raise InvalidInput(f"the shapes of the model's {prefix} do not fit aggr {list(aggr)}")
-    return Aggregate(np.hstack([left, own]), bias, aggr)
+    return AggregateStep(np.hstack([left, own]), bias, aggr)

@@ -20,7 +20,7 @@ from graphtide.protocol.type_names import triple
 UNLIMITED, UNUSED = -1, -2  # in place of a group: all such arcs count, or none carries a message
 
 
-class Limits(NamedTuple):
+class LatestLimits(NamedTuple):
     """How many arcs into one vertex count."""
 
     group_of: Int32s  # [tags]
@@ -32,7 +32,7 @@ class Limits(NamedTuple):
         return np.inf if UNLIMITED in self.group_of else int(self.most.sum())
 
 
-def limits_of(model: Model) -> Limits | None:
+def limits_of(model: Model) -> LatestLimits | None:
     """None for a model without `latest`."""
     schema = model.schema
     if not any(rule.latest for rule in schema.keep):
@@ -45,7 +45,7 @@ def limits_of(model: Model) -> Limits | None:
         for tags in _groups(kind, edges, is_used, has_loops_once):
             group_of[tags] = len(most) if rule.latest else UNLIMITED
             most += [rule.latest] * bool(rule.latest)
-    return Limits(group_of, np.array(most, np.int64)) if most else None
+    return LatestLimits(group_of, np.array(most, np.int64)) if most else None
 
 
 def _groups(kind: int, edges: EdgeType | None, is_used: Bools, has_loops_once: bool) -> list[Bools]:

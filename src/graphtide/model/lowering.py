@@ -17,9 +17,9 @@ from graphtide.model.assembling import assemble
 from graphtide.model.checking import feature_widths, schema_of, shapes_of
 from graphtide.model.encoder import Encoder
 from graphtide.model.precision import Precision, choose_precision
-from graphtide.model.program import Features, Program, Value
+from graphtide.model.program import InputFeatures, Program, Value
 from graphtide.model.scheduling import Stage, schedule
-from graphtide.model.simplifying import Graph, simplify
+from graphtide.model.simplifying import ShapedProgram, simplify
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.errors import InvalidInput
 
@@ -53,7 +53,7 @@ def lower(program: Program, feature_limit: float) -> Model:
     return Model(layers, schema_of(program, feature_limit), output_widths, encoder, program.name)
 
 
-def _lay_out(graph: Graph, stage: Stage) -> _Layout:
+def _lay_out(graph: ShapedProgram, stage: Stage) -> _Layout:
     """An aggregator may read beyond a narrow value, so mirrors need those columns too."""
     types, sent = range(len(graph.outputs)), stage.plan.sent
     values = [[each for each in stage.row if graph.shapes[each].type == type] for type in types]
@@ -66,7 +66,7 @@ def _lay_out(graph: Graph, stage: Stage) -> _Layout:
 
 
 def _layer(
-    graph: Graph,
+    graph: ShapedProgram,
     stage: Stage,
     precision: Precision,
     layout: _Layout,
@@ -88,9 +88,9 @@ def _layer(
 
 
 def _encoder(
-    program: Program, graph: Graph, layout: _Layout, precision: Precision
+    program: Program, graph: ShapedProgram, layout: _Layout, precision: Precision
 ) -> Encoder | None:
-    features = [value for value, node in enumerate(graph.nodes) if isinstance(node, Features)]
+    features = [value for value, node in enumerate(graph.nodes) if isinstance(node, InputFeatures)]
     is_plain = not program.vertex_types and precision.row_type == np.float32
     if is_plain and layout.values[0] == features and layout.width == padded(program.width):
         return None

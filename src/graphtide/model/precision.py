@@ -12,9 +12,9 @@ import numpy as np
 
 from graphtide.model.aggregation import LIMB
 from graphtide.model.bounds import Bounds, row_sums
-from graphtide.model.program import Aggregate, Attend, Combine, Features, Value
+from graphtide.model.program import Aggregate, Attend, Combine, InputFeatures, Value
 from graphtide.model.scheduling import Stage
-from graphtide.model.simplifying import Affine, Gather, Graph, Node, inputs_of
+from graphtide.model.simplifying import Affine, Gather, Node, ShapedProgram, inputs_of
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 
@@ -49,7 +49,9 @@ class Precision(NamedTuple):
     floor: float
 
 
-def choose_precision(graph: Graph, stages: Sequence[Stage], limit: float) -> list[Precision]:
+def choose_precision(
+    graph: ShapedProgram, stages: Sequence[Stage], limit: float
+) -> list[Precision]:
     """For each layer, the cheapest precision that is exact enough and holds any input."""
     with np.errstate(over="ignore", invalid="ignore"):  # what overflows is refused
         if not (_gain_of_weights(graph) <= _FLOAT64_GAIN and limit <= _LARGEST_FLOAT32):
@@ -68,7 +70,7 @@ def choose_precision(graph: Graph, stages: Sequence[Stage], limit: float) -> lis
         ]
 
 
-def _gain_of_weights(graph: Graph) -> float:
+def _gain_of_weights(graph: ShapedProgram) -> float:
     """How much they magnify float64's own rounding. Its errors are many, and add up as squares."""
     gains: list[float] = []
     for node in graph.nodes:
@@ -83,14 +85,16 @@ def _gain_of_weights(graph: Graph) -> float:
 
 
 def _choose_float32(
-    graph: Graph, bounds: Bounds, stages: Sequence[Stage]
+    graph: ShapedProgram, bounds: Bounds, stages: Sequence[Stage]
 ) -> tuple[list[bool], float]:
     """Which layers' rows can be float32, and what all their rounding is then multiplied by."""
     chosen, total, sizes = [], 0.0, _relative_sizes(graph, bounds)
     for stage in reversed(stages):
         # Features are float32 to begin with. Only a later layer's are rounded to its step.
         is_first = stage is stages[0]
-        rounded = [v for v in stage.row if not (is_first and isinstance(graph.nodes[v], Features))]
+        rounded = [
+            v for v in stage.row if not (is_first and isinstance(graph.nodes[v], InputFeatures))
+        ]
         gain = bounds.spread({value: max(1.0, sizes[value]) for value in rounded})
         fits = all(bounds.spans[value].size <= _LARGEST_FLOAT32 for value in rounded)
         has_jump = bool(rounded) and _reaches_a_cutoff(graph, rounded)
@@ -100,7 +104,7 @@ def _choose_float32(
     return chosen[::-1], total
 
 
-def _reaches_a_cutoff(graph: Graph, values: list[Value]) -> bool:
+def _reaches_a_cutoff(graph: ShapedProgram, values: list[Value]) -> bool:
     """Std jumps to 0 at a small variance, and only float64's rounding may decide the side."""
     reached = set(values)
     for value, node in enumerate(graph.nodes):
@@ -111,7 +115,7 @@ def _reaches_a_cutoff(graph: Graph, values: list[Value]) -> bool:
     return False
 
 
-def _relative_sizes(graph: Graph, bounds: Bounds) -> list[float]:
+def _relative_sizes(graph: ShapedProgram, bounds: Bounds) -> list[float]:
     """Each value's largest size, over the magnitude that the tolerance is in proportion to.
 
     That covers features, messages and their aggregates. But a message that is a linear map may have
@@ -127,7 +131,7 @@ def _relative_sizes(graph: Graph, bounds: Bounds) -> list[float]:
     }
     for value, node in enumerate(graph.nodes):
         size = bounds.spans[value].size / _PLAIN_SIZE
-        if isinstance(node, Features) or value in messages:
+        if isinstance(node, InputFeatures) or value in messages:
             size = min(size, 1.0)
         elif isinstance(node, Aggregate) and node.message == "row" and node.input in messages:
             size = size if node.aggregator in ("sum", "var") else min(size, 1.0)
@@ -145,7 +149,7 @@ def _may_be_a_term(node: Node) -> bool:
 
 
 def _precision(
-    graph: Graph, bounds: Bounds, stage: Stage, allowed: float, is_float32: bool
+    graph: ShapedProgram, bounds: Bounds, stage: Stage, allowed: float, is_float32: bool
 ) -> Precision:
     gathers = [node for value in stage.gathers if isinstance(node := graph.nodes[value], Gather)]
     largest = max(map(bounds.largest_message, gathers))

@@ -24,7 +24,7 @@ class _Operation(_Strict, tag_field="op", tag=str.lower, frozen=True):
     pass
 
 
-class Features(_Operation, frozen=True):
+class InputFeatures(_Operation, tag="features", frozen=True):
     """All the features of a type's vertices."""
 
     type: int
@@ -121,7 +121,7 @@ class Aggregate(_Operation, frozen=True):
     edge_weight: Float64s | None = None
 
 
-class Source(_Strict, frozen=True):
+class AttentionSource(_Strict, frozen=True):
     """What the senders of one relation offer to attention: a key and a value, head by head.
 
     The edge's attributes a add `edge_key @ a` to the key, and `edge_value @ a` to the value.
@@ -149,7 +149,7 @@ class Attend(_Operation, frozen=True):
     """
 
     query: Value
-    sources: tuple[Source, ...]
+    sources: tuple[AttentionSource, ...]
     heads: int
     logit: Literal["gat", "gatv2", "dot"]
     slope: float = 0.0
@@ -159,7 +159,7 @@ class Attend(_Operation, frozen=True):
 
 
 Operation = (
-    Features | Constant | Linear | Select | Concatenate | Apply | Combine | Normalize
+    InputFeatures | Constant | Linear | Select | Concatenate | Apply | Combine | Normalize
     | Aggregate | Attend
 )  # fmt: skip
 

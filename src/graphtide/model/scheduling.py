@@ -8,8 +8,8 @@ of several values, so the narrowest is kept. A degree is not kept by a layer tha
 from typing import NamedTuple
 
 from graphtide.model.aggregation import AggregationPlan, fit_together
-from graphtide.model.program import Aggregate, Features, Value
-from graphtide.model.simplifying import Gather, Graph, inputs_of
+from graphtide.model.program import Aggregate, InputFeatures, Value
+from graphtide.model.simplifying import Gather, ShapedProgram, inputs_of
 from graphtide.protocol.errors import InvalidInput
 
 MAX_LAYERS = 256  # lowering takes a time that grows with the square of them
@@ -27,7 +27,7 @@ class Stage(NamedTuple):
         return [*self.plan.sent, *self.kept]
 
 
-def schedule(graph: Graph) -> list[Stage]:
+def schedule(graph: ShapedProgram) -> list[Stage]:
     """The layers in order."""
     layers, ready = _assign(graph)
     stages: list[Stage] = []
@@ -38,7 +38,7 @@ def schedule(graph: Graph) -> list[Stage]:
     return stages
 
 
-def needed_for(graph: Graph, targets: list[Value], given: set[Value]) -> list[Value]:
+def needed_for(graph: ShapedProgram, targets: list[Value], given: set[Value]) -> list[Value]:
     """In order, the targets and all that they are made of, back to the values that are given."""
     needed = set(targets)
     for value in reversed(range(len(graph.nodes))):
@@ -47,7 +47,7 @@ def needed_for(graph: Graph, targets: list[Value], given: set[Value]) -> list[Va
     return sorted(needed)
 
 
-def _assign(graph: Graph) -> tuple[list[list[Value]], list[int]]:
+def _assign(graph: ShapedProgram) -> tuple[list[list[Value]], list[int]]:
     """Each layer's gathers, and for each value how many layers come before it is ready."""
     layers: list[list[Value]] = []
     ready, depths = [0] * len(graph.nodes), graph.depths()
@@ -68,11 +68,13 @@ def _assign(graph: Graph) -> tuple[list[list[Value]], list[int]]:
     return layers, ready
 
 
-def _after(graph: Graph, value: Value, ready: list[int]) -> int:
+def _after(graph: ShapedProgram, value: Value, ready: list[int]) -> int:
     return max((ready[each] for each in inputs_of(graph.nodes[value])), default=0)
 
 
-def _place(graph: Graph, layers: list[list[Value]], gathers: list[Value], earliest: int) -> int:
+def _place(
+    graph: ShapedProgram, layers: list[list[Value]], gathers: list[Value], earliest: int
+) -> int:
     for number in range(earliest, len(layers)):
         if _fit(graph, layers[number] + gathers):
             layers[number] += gathers
@@ -83,21 +85,23 @@ def _place(graph: Graph, layers: list[list[Value]], gathers: list[Value], earlie
     return len(layers) - 1
 
 
-def _operations(graph: Graph, gathers: list[Value]) -> list[Gather]:
+def _operations(graph: ShapedProgram, gathers: list[Value]) -> list[Gather]:
     return [node for each in gathers if isinstance(node := graph.nodes[each], Gather)]
 
 
-def _fit(graph: Graph, gathers: list[Value]) -> bool:
+def _fit(graph: ShapedProgram, gathers: list[Value]) -> bool:
     return fit_together(_operations(graph, gathers), [shape.width for shape in graph.shapes])
 
 
-def _plan(graph: Graph, gathers: list[Value]) -> AggregationPlan:
+def _plan(graph: ShapedProgram, gathers: list[Value]) -> AggregationPlan:
     receivers = [graph.shapes[each].type for each in gathers]
     widths = [shape.width for shape in graph.shapes]
     return AggregationPlan(_operations(graph, gathers), receivers, widths)
 
 
-def _stage(graph: Graph, gathers: list[Value], is_early: list[bool], targets: list[Value]) -> Stage:
+def _stage(
+    graph: ShapedProgram, gathers: list[Value], is_early: list[bool], targets: list[Value]
+) -> Stage:
     early = {value for value, flag in enumerate(is_early) if flag}
     wanted = early.intersection(needed_for(graph, targets, early | {*gathers}))
     countable = [
@@ -115,16 +119,16 @@ def _stage(graph: Graph, gathers: list[Value], is_early: list[bool], targets: li
 
 
 def _narrowest(
-    graph: Graph, early: list[Value], wanted: set[Value], free: set[Value]
+    graph: ShapedProgram, early: list[Value], wanted: set[Value], free: set[Value]
 ) -> set[Value]:
     """Few columns from which, with the free values, the wanted ones follow. It chooses greedily."""
     present, cheapest = set(free), dict[Value, set[Value]]()
     for value in early:
         node, choice = graph.nodes[value], {value}
-        if not isinstance(node, Features | Gather):
+        if not isinstance(node, InputFeatures | Gather):
             sources = {source for each in inputs_of(node) for source in cheapest[each]} - present
             saved = graph.shapes[value].width - sum(graph.shapes[each].width for each in sources)
-            are_features = all(isinstance(graph.nodes[each], Features) for each in sources)
+            are_features = all(isinstance(graph.nodes[each], InputFeatures) for each in sources)
             choice = sources if saved > 0 or (saved == 0 and are_features) else choice
         cheapest[value] = choice if value not in free else set()
         present |= cheapest[value] if value in wanted else set()

@@ -15,7 +15,7 @@ from msgspec import Struct, structs
 
 from graphtide.kernels.lanes import LANES, padded
 from graphtide.model import checking
-from graphtide.model.checking import Shape
+from graphtide.model.checking import ValueShape
 from graphtide.model.program import (
     Aggregate,
     Apply,
@@ -23,7 +23,7 @@ from graphtide.model.program import (
     Combine,
     Concatenate,
     Constant,
-    Features,
+    InputFeatures,
     Linear,
     Normalize,
     Operation,
@@ -63,14 +63,14 @@ class Affine(Struct, frozen=True):
 
 
 Gather = Aggregate | Attend
-Node = Features | Affine | Apply | Combine | Normalize | Gather
+Node = InputFeatures | Affine | Apply | Combine | Normalize | Gather
 
 
-class Graph(NamedTuple):
+class ShapedProgram(NamedTuple):
     """As a `Program`, with the shape of each value. All of them lead to an output."""
 
     nodes: list[Node]
-    shapes: list[Shape]
+    shapes: list[ValueShape]
     outputs: tuple[Value | None, ...]
 
     def depths(self) -> list[int]:
@@ -101,7 +101,7 @@ def inputs_of(node: Node | Operation) -> list[Value]:
 
 
 @np.errstate(over="ignore", invalid="ignore")  # what overflows is refused later
-def simplify(program: Program, shapes: list[Shape]) -> Graph:
+def simplify(program: Program, shapes: list[ValueShape]) -> ShapedProgram:
     """The graph of a checked program."""
     new = _Builder()
     for operation, shape in zip(program.operations, shapes, strict=True):
@@ -111,7 +111,7 @@ def simplify(program: Program, shapes: list[Shape]) -> Graph:
     return _split(_fuse(_narrow(fused, is_typed=bool(program.vertex_types))))
 
 
-def side_by_side(inputs: Iterable[Value], shapes: Sequence[Shape]) -> Affine:
+def side_by_side(inputs: Iterable[Value], shapes: Sequence[ValueShape]) -> Affine:
     """The concatenation of some values."""
     blocks, at = [], 0
     for value in inputs:
@@ -125,11 +125,11 @@ class _Builder:
 
     def __init__(self) -> None:
         self.nodes: list[Node] = []
-        self.shapes: list[Shape] = []
+        self.shapes: list[ValueShape] = []
         self.new_of: list[Value] = []
         self._known: dict[object, Value] = {}
 
-    def add(self, node: Node, shape: Shape) -> Value:
+    def add(self, node: Node, shape: ValueShape) -> Value:
         if isinstance(node, Affine) and _is_identity(node, self.shapes):
             return node.blocks[0].input
         value = self._known.setdefault((shape, _key_of(node)), len(self.nodes))
@@ -138,19 +138,19 @@ class _Builder:
             self.shapes.append(shape)
         return value
 
-    def replace_next(self, node: Node, shape: Shape) -> None:
+    def replace_next(self, node: Node, shape: ValueShape) -> None:
         self.new_of.append(self.add(node, shape))
 
     def renumbered(self, node: _Part) -> _Part:
         return _with_inputs(node, self.new_of.__getitem__)  # type: ignore[no-any-return]
 
-    def finish(self, outputs: Sequence[Value | None]) -> Graph:
+    def finish(self, outputs: Sequence[Value | None]) -> ShapedProgram:
         """Without what leads to no output. `outputs` are values of the old graph."""
         used = {self.new_of[each] for each in outputs if each is not None}
         for value in reversed(range(len(self.nodes))):
             used.update(inputs_of(self.nodes[value]) if value in used else ())
         places = {value: place for place, value in enumerate(sorted(used))}
-        return Graph(
+        return ShapedProgram(
             [_with_inputs(self.nodes[value], places.__getitem__) for value in places],
             [self.shapes[value] for value in places],
             tuple(None if each is None else places[self.new_of[each]] for each in outputs),
@@ -179,14 +179,14 @@ def _key_of(part: object) -> object:
     return tuple(map(_key_of, part)) if isinstance(part, tuple) else part
 
 
-def _is_identity(affine: Affine, shapes: list[Shape]) -> bool:
+def _is_identity(affine: Affine, shapes: list[ValueShape]) -> bool:
     if len(affine.blocks) != 1 or affine.bias.any():
         return False
     weight, width = affine.blocks[0].weight, shapes[affine.blocks[0].input].width
     return weight.shape == affine.bias.shape == (width,) and bool((weight == 1).all())
 
 
-def _as_node(operation: Operation, shape: Shape, new: _Builder) -> Node:
+def _as_node(operation: Operation, shape: ValueShape, new: _Builder) -> Node:
     zeros = np.zeros(shape.width)
     match operation:
         case Constant():
@@ -226,7 +226,7 @@ def _runs(select: Select) -> tuple[Block, ...]:
     )
 
 
-def _fuse(graph: Graph, *, only_copies: bool = False) -> Graph:
+def _fuse(graph: ShapedProgram, *, only_copies: bool = False) -> ShapedProgram:
     """Put an affine input's own inputs in its place, unless it must be computed anyway."""
     new, readers = _Builder(), graph.readers()
     for node, shape in zip(graph.nodes, graph.shapes, strict=True):
@@ -315,7 +315,7 @@ def _product(a: Float64s, b: Float64s) -> Float64s:
     return product
 
 
-def _narrow(graph: Graph, *, is_typed: bool) -> Graph:
+def _narrow(graph: ShapedProgram, *, is_typed: bool) -> ShapedProgram:
     """Send `weight @ x` in place of x, where all that is made of x's aggregates is narrower."""
     new, maps = _Builder(), _maps_to_move(graph, is_typed)
     for value, (node, shape) in enumerate(zip(graph.nodes, graph.shapes, strict=True)):
@@ -323,8 +323,12 @@ def _narrow(graph: Graph, *, is_typed: bool) -> Graph:
             assert isinstance(node, Aggregate) and node.input is not None
             node, (moved, _) = new.renumbered(node), maps[value]
             moved = _with_inputs(moved, {value: node.input}.__getitem__)  # type: ignore[arg-type]
-            sent = new.add(moved, Shape(new.shapes[moved.blocks[0].input].type, len(moved.bias)))
-            new.replace_next(structs.replace(node, input=sent), Shape(shape.type, len(moved.bias)))
+            sent = new.add(
+                moved, ValueShape(new.shapes[moved.blocks[0].input].type, len(moved.bias))
+            )
+            new.replace_next(
+                structs.replace(node, input=sent), ValueShape(shape.type, len(moved.bias))
+            )
             continue
         if isinstance(node, Affine):
             blocks = [block for block in node.blocks if block.input not in maps]
@@ -335,7 +339,7 @@ def _narrow(graph: Graph, *, is_typed: bool) -> Graph:
     return new.finish(graph.outputs)
 
 
-def _maps_to_move(graph: Graph, is_typed: bool) -> dict[Value, tuple[Affine, int]]:
+def _maps_to_move(graph: ShapedProgram, is_typed: bool) -> dict[Value, tuple[Affine, int]]:
     """By aggregate: the part of its only reader that reads it, and where that part writes."""
     readers, maps = graph.readers(), {}
     for value, node in enumerate(graph.nodes):
@@ -350,7 +354,9 @@ def _maps_to_move(graph: Graph, is_typed: bool) -> dict[Value, tuple[Affine, int
         }
         before = padded(graph.shapes[value].width)
         after = sum(padded(len(part.bias)) for part, _ in found.values())
-        if isinstance(node, Features) and not is_typed:  # they are float32, and need no encoder
+        if (
+            isinstance(node, InputFeatures) and not is_typed
+        ):  # they are float32, and need no encoder
             is_worth_it = before > _NARROW_FEATURES and before >= 2 * after
         else:
             is_worth_it = before > after
@@ -371,7 +377,7 @@ def _part(affine: Affine, inputs: Sequence[Value]) -> tuple[Affine, int]:
     return Affine(np.zeros(stop - first), moved), first
 
 
-def _split(graph: Graph) -> Graph:
+def _split(graph: ShapedProgram) -> ShapedProgram:
     """Make a value of what wide, early inputs add to an affine one, which rows may then carry."""
     new, depths = _Builder(), graph.depths()
     for node, shape, depth in zip(graph.nodes, graph.shapes, depths, strict=True):
@@ -386,10 +392,10 @@ def _split(graph: Graph) -> Graph:
     return new.finish(graph.outputs)
 
 
-def _split_off(affine: Affine, inputs: list[Value], shape: Shape, new: _Builder) -> Affine:
+def _split_off(affine: Affine, inputs: list[Value], shape: ValueShape, new: _Builder) -> Affine:
     part, at = _part(affine, inputs)
     if sum(new.shapes[each].width for each in inputs) <= len(part.bias):
         return affine
-    value = new.add(part, Shape(shape.type, len(part.bias)))
+    value = new.add(part, ValueShape(shape.type, len(part.bias)))
     others = (block for block in affine.blocks if block.input not in inputs)
     return structs.replace(affine, blocks=(*others, Block(value, 0, at, np.ones(len(part.bias)))))

@@ -1,7 +1,7 @@
 """A model as older files describe it: a chain of steps, each from a vertex's row to its next row.
 
-Only `Aggregate` and `Smooth` look at other vertices. A weight is [outputs, inputs], and a bias is
-[outputs]. A chain is served as the `Program` that `program_of` makes of it.
+Only `AggregateStep` and `Smooth` look at other vertices. A weight is [outputs, inputs], and a bias
+is [outputs]. A chain is served as the `Program` that `program_of` makes of it.
 """
 
 from typing import Annotated, Literal
@@ -25,7 +25,7 @@ class _Step(Struct, tag_field="op", tag=str.lower, forbid_unknown_fields=True, f
     pass
 
 
-class Aggregate(_Step, frozen=True):
+class AggregateStep(_Step, tag="aggregate", frozen=True):
     """`weight @ concat(each aggregate of each relation's messages, own row) + bias`.
 
     With `relations`, an edge's kind is its relation, and higher kinds carry no message. Without,
@@ -50,7 +50,7 @@ class Smooth(_Step, frozen=True):
     self_loops: bool
 
 
-class Linear(_Step, frozen=True):
+class LinearStep(_Step, tag="linear", frozen=True):
     """`weight @ row + bias`. Batch norm in eval mode is one too."""
 
     weight: Float64s
@@ -61,11 +61,11 @@ class Relu(_Step, frozen=True):
     """`max(row, 0)`."""
 
 
-class Normalize(_Step, frozen=True):
+class NormalizeStep(_Step, tag="normalize", frozen=True):
     """`row / max(length of row, 1e-12)`."""
 
 
-Step = Aggregate | Smooth | Linear | Relu | Normalize
+Step = AggregateStep | Smooth | LinearStep | Relu | NormalizeStep
 
 
 class Chain(Struct, forbid_unknown_fields=True, frozen=True):
@@ -78,15 +78,15 @@ class Chain(Struct, forbid_unknown_fields=True, frozen=True):
     version: Literal[1] = 1
 
     def __post_init__(self) -> None:
-        if not any(isinstance(step, Aggregate | Smooth) for step in self.steps):
+        if not any(isinstance(step, AggregateStep | Smooth) for step in self.steps):
             raise InvalidInput("the model has no graph convolution")
         width = self.width
         for number, step in enumerate(self.steps):
-            if isinstance(step, Aggregate):
+            if isinstance(step, AggregateStep):
                 width *= (step.relations or 1) * len(step.aggr) + 1
                 if self.direction == "inverse" and (step.relations or 0) % 2:
                     raise InvalidInput("inverse relations need an even number of relations")
-            if not isinstance(step, Relu | Normalize):
+            if not isinstance(step, Relu | NormalizeStep):
                 outputs = step.bias.size
                 if step.weight.shape != (outputs, width) or step.bias.ndim != 1 or not outputs:
                     raise InvalidInput(f"the shapes of the model's step {number} do not fit")
@@ -95,10 +95,10 @@ class Chain(Struct, forbid_unknown_fields=True, frozen=True):
 
 def program_of(chain: Chain) -> Program:
     """The same model as a graph of operations."""
-    operations: list[Operation] = [program.Features(0)]
+    operations: list[Operation] = [program.InputFeatures(0)]
     for step in chain.steps:
         row = len(operations) - 1
-        if isinstance(step, Aggregate):
+        if isinstance(step, AggregateStep):
             parts = [
                 _add(operations, program.Aggregate(relation, row, aggregator))
                 for relation in _relations(chain.direction, step.relations)
@@ -109,7 +109,7 @@ def program_of(chain: Chain) -> Program:
             row = _smooth(operations, row, chain.direction, step.self_loops)
         if isinstance(step, Relu):
             _add(operations, program.Apply(row, "relu"))
-        elif isinstance(step, Normalize):
+        elif isinstance(step, NormalizeStep):
             _add(operations, program.Normalize(row, "l2", 1e-12))
         else:
             _add(operations, program.Linear(row, step.weight, step.bias))

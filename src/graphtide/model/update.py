@@ -98,7 +98,7 @@ class Routine(NamedTuple):
     width: int
 
 
-class Update(NamedTuple):
+class UpdateProgram(NamedTuple):
     """Kernels check none of its numbers: `graphtide.model.assembling` keeps them in bounds."""
 
     routines: Int64s  # [types, `Routine`]
@@ -119,7 +119,7 @@ class Group(NamedTuple):
     members: Int64s  # those of one type
 
 
-def empty_group(update: Update) -> Group:
+def empty_group(update: UpdateProgram) -> Group:
     """Lanes may be loaded from just before a staged row, so the first has another before it."""
     # An odd number of cache lines, or the same column of every row would compete for one cache set.
     staged = aligned_zeros((1 + GROUP, update.staged_width + LANES + LANES // 2), np.float64)
@@ -127,13 +127,13 @@ def empty_group(update: Update) -> Group:
 
 
 @inline
-def type_of(update: Update, vertex_id: int) -> int:
+def type_of(update: UpdateProgram, vertex_id: int) -> int:
     """Whatever the id is, it is a type that has a routine."""
     return max(0, min(vertex_id >> TYPE_SHIFT, len(update.routines) - 1))
 
 
 @kernel
-def run_update(update: Update, group: Group, count: int, outputs: Floats) -> None:
+def run_update(update: UpdateProgram, group: Group, count: int, outputs: Floats) -> None:
     """Compute `outputs[i]` from the staged row and the type of each of the first `count`.
 
     An output is never infinite, and never negative zero.
@@ -153,7 +153,7 @@ def run_update(update: Update, group: Group, count: int, outputs: Floats) -> Non
 
 @inline
 def _write_out(
-    update: Update, rows: Float64s, row: int, result: int, width: int, outputs: Floats
+    update: UpdateProgram, rows: Float64s, row: int, result: int, width: int, outputs: Floats
 ) -> None:
     # Hidden rows stay finite even beyond the limit on edges, since the next layer sums them. An
     # embedding that float32 cannot hold becomes infinite, which no reader takes for a value.

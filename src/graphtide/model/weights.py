@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.encoder import Encoder
-from graphtide.model.update import Update
+from graphtide.model.update import UpdateProgram
 from graphtide.protocol.schema import Schema
 
 
@@ -16,7 +16,7 @@ class Weights(NamedTuple):
     """One layer. Its update starts from the *staged* row: the aggregates, and then the own row."""
 
     aggregation: Aggregation
-    update: Update
+    update: UpdateProgram
     sent_width: int  # of the columns that mirrors need
 
     @property

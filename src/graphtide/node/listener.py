@@ -21,7 +21,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Self
 
 from graphtide.metadata.worker_totals import Connections, Port
-from graphtide.node.stalled_clients import Stalls
+from graphtide.node.stalled_clients import StalledClients
 from graphtide.system.connecting import family_of
 from graphtide.system.tls import as_server
 
@@ -98,7 +98,7 @@ class Listener:
         self._events.register(listening, select.EPOLLIN)
         self._silent: dict[int, Caller] = {}  # by descriptor
         self._counts = CONNECTIONS[port]
-        self._stalls = Stalls(MAX_STALLED[port]) if port in MAX_STALLED else None
+        self._stalls = StalledClients(MAX_STALLED[port]) if port in MAX_STALLED else None
         self._clients: set[Caller] = set()
         # Oldest first, each with its socket, or once it has spoken a duplicate. Shutting that down
         # ends the connection, whether a thread, a TLS handshake or a transport has the original.

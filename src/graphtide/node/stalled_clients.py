@@ -13,7 +13,7 @@ LEAST_TAKEN_BYTES = 64 << 10  # between two looks
 _BYTES_ACKED = struct.Struct("120xQ")  # in Linux's `tcp_info`
 
 
-class Stalls:
+class StalledClients:
     """A connection is *stalled* if its socket was full at two looks, and next to nothing left."""
 
     def __init__(self, most: int) -> None:

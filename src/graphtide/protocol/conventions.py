@@ -41,14 +41,14 @@ _DECISIONS = {
 }
 
 
-class Part(NamedTuple):
+class FeaturePart(NamedTuple):
     """Consecutive columns of a type's features."""
 
     width: int
     source: str
 
 
-class Lookup(NamedTuple):
+class TableLookup(NamedTuple):
     """Consecutive columns of a table, which depend on nothing but the columns `by` of x."""
 
     start: int
@@ -103,24 +103,26 @@ def was_saved_as_undirected(record: Conventions) -> bool:
     return (EDGES, UNDIRECTED) in record and (KINDS, LEFT_OUT) in record
 
 
-def name_parts(parts: Iterable[Part]) -> str:
+def name_parts(parts: Iterable[FeaturePart]) -> str:
     """The decision about a type's features."""
     return ", then ".join(f"{width} of {source}" for width, source in parts) or NONE
 
 
-def parts_of(record: Conventions, type: object) -> list[Part]:
+def parts_of(record: Conventions, type: object) -> list[FeaturePart]:
     found = re.findall(r"(\d+) of ([^,]+)", dict(record).get(topic(FEATURES, type), ""))
-    return [Part(int(width), source) for width, source in found]
+    return [FeaturePart(int(width), source) for width, source in found]
 
 
-def name_lookups(lookups: Iterable[Lookup]) -> str:
+def name_lookups(lookups: Iterable[TableLookup]) -> str:
     """The decision about a type's lookups."""
     return ", ".join(f"columns {a}:{b} by x {' '.join(map(str, by))}" for a, b, by in lookups)
 
 
-def lookups_of(record: Conventions, type: object) -> list[Lookup]:
+def lookups_of(record: Conventions, type: object) -> list[TableLookup]:
     found = re.findall(r"(\d+):(\d+) by x ([^,]+)", dict(record).get(topic(LOOKUPS, type), ""))
-    return [Lookup(int(start), int(stop), tuple(map(int, by.split()))) for start, stop, by in found]
+    return [
+        TableLookup(int(start), int(stop), tuple(map(int, by.split()))) for start, stop, by in found
+    ]
 
 
 def table_widths(record: Conventions, type: object) -> list[int]:

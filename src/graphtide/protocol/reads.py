@@ -81,7 +81,7 @@ class Answer(IntEnum):
     SOME_ROWS = 3  # from a relay: an array of `relayed_row` follows
     LAST_ROWS = 4  # the same, perhaps empty, and the ticket is done with
     EXPIRED = 5  # from a worker, in place of `ROWS`
-    REPLY = 6  # to a question: see `graphtide.protocol.questions`
+    REPLY = 6  # to a question: see `graphtide.protocol.queries`
 
 
 def relayed_row(width: int) -> np.dtype[np.void]:

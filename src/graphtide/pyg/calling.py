@@ -18,7 +18,7 @@ from torch_geometric.data import Data, HeteroData
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS
 from graphtide.pyg.borrowing import tensors_of
-from graphtide.pyg.example import ATTRIBUTES, Example, Slot
+from graphtide.pyg.example import ATTRIBUTES, Example, TensorSlot
 from graphtide.pyg.tracing.authors import is_librarys
 from graphtide.pyg.tracing.symbols import leaves
 
@@ -96,8 +96,8 @@ def dtype_of(model: torch.nn.Module, example: Example) -> torch.dtype:
 
 
 def moved(
-    tensors: Mapping[Slot, Tensor], model: torch.nn.Module, example: Example
-) -> dict[Slot, Tensor]:
+    tensors: Mapping[TensorSlot, Tensor], model: torch.nn.Module, example: Example
+) -> dict[TensorSlot, Tensor]:
     """On the model's device, and floats in its dtype."""
     device = next((each.device for each in model.parameters()), "cpu")
     dtype = dtype_of(model, example)

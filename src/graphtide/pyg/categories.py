@@ -12,10 +12,10 @@ import numpy as np
 from graphtide.model.categories import pair_digests
 from graphtide.model.program import Categories
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.protocol.conventions import Lookup
+from graphtide.protocol.conventions import TableLookup
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.example import Owner
-from graphtide.pyg.layout import Identity, Layout
+from graphtide.pyg.layout import FeatureLayout, Identity
 from graphtide.pyg.tracing.integers import Choice
 
 _MOST_UNUSED_ROWS = 1 << 16  # in a larger table, only the example's categories are listed
@@ -36,7 +36,7 @@ class _Field(NamedTuple):
     table: Float64s | None = None  # in which the one integer is the number of the row
 
 
-def of_model(layout: Layout, choices: Choices) -> Iterator[Categories]:
+def of_model(layout: FeatureLayout, choices: Choices) -> Iterator[Categories]:
     """But for those in a stored x. Raises `InvalidInput` for an identity that chooses no row."""
     _require_known_identities(layout, choices)
     for field in _fields(layout, choices):
@@ -47,7 +47,7 @@ def of_model(layout: Layout, choices: Choices) -> Iterator[Categories]:
             yield Categories(*place, _NO_CATEGORY, is_identity=True)
 
 
-def describe(layout: Layout, choices: Choices) -> list[str]:
+def describe(layout: FeatureLayout, choices: Choices) -> list[str]:
     """A line for each type that has categories."""
     found: dict[Owner, dict[_Source, None]] = {}
     for field in _fields(layout, choices):
@@ -62,7 +62,7 @@ def describe(layout: Layout, choices: Choices) -> list[str]:
     ]
 
 
-def _fields(layout: Layout, choices: Choices) -> Iterator[_Field]:
+def _fields(layout: FeatureLayout, choices: Choices) -> Iterator[_Field]:
     for number, type in enumerate(layout.example.counts):
         start, tables = 0, layout.choices.tables.get(type, {})
         for name, width in layout.widths(type).items():
@@ -75,7 +75,7 @@ def _fields(layout: Layout, choices: Choices) -> Iterator[_Field]:
             start += width
 
 
-def _chosen(whole: _Field, choice: Choice, lookups: Collection[Lookup]) -> Iterator[_Field]:
+def _chosen(whole: _Field, choice: Choice, lookups: Collection[TableLookup]) -> Iterator[_Field]:
     """Each integer chooses columns of its own, or else all choose the row together, as a bag."""
 
     def sources(start: int, stop: int) -> tuple[_Source, ...]:
@@ -112,7 +112,7 @@ def _digests(field: _Field) -> Float64s:
     return pair_digests(listed[:, np.newaxis], table[listed])
 
 
-def _categories_of(field: _Field, layout: Layout) -> list[_Source]:
+def _categories_of(field: _Field, layout: FeatureLayout) -> list[_Source]:
     """Those of its sources that are not declared to be identities."""
     declared = _declared(layout.choices.identity, list(layout.example.counts)[field.type])
     return [each for each in field.sources if not _names_for(each) & declared]
@@ -131,7 +131,7 @@ def _named(source: _Source) -> str:
     return source if isinstance(source, str) else f"column {source} of x"
 
 
-def _require_known_identities(layout: Layout, choices: Choices) -> None:
+def _require_known_identities(layout: FeatureLayout, choices: Choices) -> None:
     identity, types = layout.choices.identity, list(layout.example.counts)
     fields = list(_fields(layout, choices))
     for type in identity if isinstance(identity, Mapping) else [None]:

@@ -6,11 +6,11 @@ from itertools import compress
 from graphtide.protocol import conventions as words
 from graphtide.protocol.conventions import Conventions, topic
 from graphtide.pyg.directions import Direction
-from graphtide.pyg.example import Owner, Slot
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.example import Owner, TensorSlot
+from graphtide.pyg.layout import FeatureLayout
 
 
-def of_model(layout: Layout, has_example: bool) -> Conventions:
+def of_model(layout: FeatureLayout, has_example: bool) -> Conventions:
     """Its operations tell the rest: how it counts self loops, and whether it needs kinds.
 
     Without an example nothing says that (a, b) is (b, a), so a removal must find its own order.
@@ -24,7 +24,7 @@ def of_model(layout: Layout, has_example: bool) -> Conventions:
     return (*_features(layout), *_lookups(layout), *directions, *loops)
 
 
-def of_graph(layout: Layout) -> Conventions:
+def of_graph(layout: FeatureLayout) -> Conventions:
     """It is silent on what it has none of, since any model reads that alike."""
     example, decided = layout.example, list(_features(layout))
     for edge_type, direction in layout.directions.of.items():
@@ -33,7 +33,7 @@ def of_graph(layout: Layout) -> Conventions:
             decided.append(_direction(layout, edge_type))
         if direction.way == "both" and (src == dst).any():
             decided.append(_self_loops(direction))
-        if len(src) and edge_type is None and Slot(None, "edge_type") not in example.tensors:
+        if len(src) and edge_type is None and TensorSlot(None, "edge_type") not in example.tensors:
             decided.append((words.KINDS, words.LEFT_OUT))
     return words.merged(tuple(decided))
 
@@ -43,7 +43,7 @@ def _self_loops(direction: Direction) -> tuple[str, str]:
     return topic(words.SELF_LOOPS, direction.written), count
 
 
-def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:
+def _direction(layout: FeatureLayout, edge_type: Owner) -> tuple[str, str]:
     written, way, _ = layout.directions.of[edge_type]
     if written != edge_type:
         decision = f"the reverse of {written!r}"
@@ -54,14 +54,16 @@ def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:
     return topic(words.EDGES, edge_type), decision
 
 
-def _features(layout: Layout) -> Iterator[tuple[str, str]]:
+def _features(layout: FeatureLayout) -> Iterator[tuple[str, str]]:
     for type in layout.example.counts:
         steps = {name: x for (owner, name), x in layout.choices.made_of_x.items() if owner == type}
         tables = {n: x for n, x in layout.choices.tables.get(type, {}).items() if n not in steps}
         sources = {name: f"{words.MADE_OF_X} {each}" for name, each in steps.items()}
         sources |= dict.fromkeys(tables, words.A_TABLE)
         widths = layout.widths(type)
-        parts = [words.Part(width, sources.get(name, words.X)) for name, width in widths.items()]
+        parts = [
+            words.FeaturePart(width, sources.get(name, words.X)) for name, width in widths.items()
+        ]
         yield topic(words.FEATURES, type), words.name_parts(parts)
         if tables:
             yield topic(words.TABLES, type), words.name_rows(tables.values())
@@ -69,13 +71,13 @@ def _features(layout: Layout) -> Iterator[tuple[str, str]]:
             yield topic(words.INTEGERS, type), words.NONE
 
 
-def _lookups(layout: Layout) -> Iterator[tuple[str, str]]:
+def _lookups(layout: FeatureLayout) -> Iterator[tuple[str, str]]:
     """Those by an x that is stored. `graphtide.pyg.categories` has the others."""
     for type in layout.example.counts:
         found, first, tables = [], 0, layout.choices.tables.get(type, {})
         for name, width in layout.widths(type).items() if type in layout.choices.with_x else ():
             for start, stop, by in layout.choices.lookups.get((type, name), ()):
-                found.append(words.Lookup(first + start, first + stop, by))
+                found.append(words.TableLookup(first + start, first + stop, by))
             first += width
         if any((type, name) not in layout.choices.made_of_x for name in tables):
             yield topic(words.LOOKUPS, type), words.name_lookups(found) or words.NONE

@@ -23,7 +23,7 @@ _MISNAMED = {"weight", "weights", "edge_weights", "edge_attrs", "edge_feat", "ed
 _OF_SAMPLES = {"e_id", "input_id", "batch_size", "num_sampled_nodes"}
 
 
-class Slot(NamedTuple):
+class TensorSlot(NamedTuple):
     """A tensor's place."""
 
     owner: Owner
@@ -52,11 +52,11 @@ class Example:
         self._times: dict[Owner, Tensor] = {}  # even if the model is not given them
         self.is_call = isinstance(example, tuple | list)
         self._arguments = list(example) if self.is_call else [example]
-        self.tensors: dict[Slot, Tensor] = {}
+        self.tensors: dict[TensorSlot, Tensor] = {}
         self.matrices: dict[Owner, torch.layout] = {}  # the edges that are given as an adj_t
-        self._places: dict[Slot, int] = {}  # among the arguments
+        self._places: dict[TensorSlot, int] = {}  # among the arguments
         self.data = next((x for x in self._arguments if isinstance(x, Data | HeteroData)), None)
-        self._omitted: set[Slot] = set()
+        self._omitted: set[TensorSlot] = set()
         self._find_tensors([*names, *[""] * len(self._arguments)], omit)
         self.edge_types = [slot.owner for slot in self.tensors if slot.name == "edge_index"]
         self.edge_types.sort(key=str)  # types are numbered by name, so that all exports agree
@@ -80,19 +80,19 @@ class Example:
         return self._stated_count(type) is not None
 
     def features(self, type: Owner) -> Tensor | None:
-        x = self.tensors.get(Slot(type, "x"))
+        x = self.tensors.get(TensorSlot(type, "x"))
         return x if x is not None and x.is_floating_point() else None
 
     def attribute_widths(self, edge_type: Owner) -> dict[str, int]:
-        tensors = {name: self.tensors.get(Slot(edge_type, name)) for name in ATTRIBUTES}
+        tensors = {name: self.tensors.get(TensorSlot(edge_type, name)) for name in ATTRIBUTES}
         return {name: x.shape[1:].numel() for name, x in tensors.items() if x is not None}
 
     def edges(self, edge_type: Owner) -> tuple[Int64s, Float64s]:
         """[n, 3], whose kinds are a plain graph's edge_type or else 0, and their attributes."""
-        ends = self.tensors[Slot(edge_type, "edge_index")].numpy().T
-        kinds = self.tensors.get(Slot(None, "edge_type"), torch.zeros(len(ends)))
+        ends = self.tensors[TensorSlot(edge_type, "edge_index")].numpy().T
+        kinds = self.tensors.get(TensorSlot(None, "edge_type"), torch.zeros(len(ends)))
         columns = [
-            self.tensors[Slot(edge_type, name)].reshape(len(ends), width).float().numpy()
+            self.tensors[TensorSlot(edge_type, name)].reshape(len(ends), width).float().numpy()
             for name, width in self.attribute_widths(edge_type).items()
         ]
         edges = np.column_stack([ends, kinds.long().numpy()])
@@ -102,12 +102,12 @@ class Example:
         """Those of its `edges`, in milliseconds. An adj_t does not say which entry has which."""
         if edge_type not in self._times or edge_type in self.matrices:
             return None
-        count = self.tensors[Slot(edge_type, "edge_index")].shape[1]
+        count = self.tensors[TensorSlot(edge_type, "edge_index")].shape[1]
         return milliseconds(self._times[edge_type], count)
 
     def has_negative_weights(self, edge_type: Owner, name: str) -> bool:
         """In the first column of these attributes."""
-        attributes = self.tensors[Slot(edge_type, name)]
+        attributes = self.tensors[TensorSlot(edge_type, name)]
         return bool((attributes.reshape(-1, attributes.shape[1:].numel())[:, 0] < 0).any())
 
     def with_a_heavier_loop_than_the_last(self, edge_type: Owner) -> Int64s:
@@ -118,7 +118,9 @@ class Example:
         _, lasts, owners = np.unique(vertices, return_index=True, return_inverse=True)
         return np.unique(vertices[weights > weights[lasts][owners]])
 
-    def arguments(self, tensors: Mapping[Slot, Tensor], counts: Mapping[Owner, int]) -> list[Any]:
+    def arguments(
+        self, tensors: Mapping[TensorSlot, Tensor], counts: Mapping[Owner, int]
+    ) -> list[Any]:
         """The same arguments with other tensors. An adj_t is whatever its edge_index is."""
         arguments = [
             copy.copy(x) if isinstance(x, Data | HeteroData | dict) else x for x in self._arguments
@@ -149,10 +151,10 @@ class Example:
         for place, owner, name, tensor in found:
             if not name and self.data is None and is_typed == (owner is not None):
                 name = self._name_by_shape(owner, tensor, names[place])
-            slot = Slot(owner, name or f"argument {names[place] or place}")
-            if name == "adj_t" and Slot(owner, "edge_index") not in self.tensors:
+            slot = TensorSlot(owner, name or f"argument {names[place] or place}")
+            if name == "adj_t" and TensorSlot(owner, "edge_index") not in self.tensors:
                 self._add_matrix(owner, tensor, is_weighted="edge_weight" not in omit)
-                self._places[Slot(owner, "edge_index")] = place
+                self._places[TensorSlot(owner, "edge_index")] = place
                 continue
             self._places[slot] = place
             if slot.name == EDGE_TIME and self._has_times:
@@ -164,7 +166,7 @@ class Example:
                 self.tensors[slot] = tensor.to_dense() if is_served else tensor
 
     def _name_by_shape(self, owner: Owner, tensor: Tensor, parameter: str) -> str:
-        index, name = self.tensors.get(Slot(owner, "edge_index")), ""
+        index, name = self.tensors.get(TensorSlot(owner, "edge_index")), ""
         may_be_edges = index is None and not isinstance(owner, str) and tensor.dim() == 2
         if "label" in parameter or parameter == "batch" or not tensor.dim():
             return ""
@@ -179,18 +181,18 @@ class Example:
             name = parameter if parameter in ATTRIBUTES else name
         elif not isinstance(owner, tuple) and (index is None or tensor.is_floating_point()):
             name = "x"
-        return "" if Slot(owner, name) in self._places else name
+        return "" if TensorSlot(owner, name) in self._places else name
 
     def _add_matrix(self, owner: Owner, matrix: Tensor, is_weighted: bool) -> None:
         self.matrices[owner] = matrix.layout
         entries = matrix.to_sparse(layout=torch.sparse_coo).transpose(0, 1).coalesce()
-        self.tensors[Slot(owner, "edge_index")] = entries.indices()
+        self.tensors[TensorSlot(owner, "edge_index")] = entries.indices()
         if is_weighted and (entries.values() != 1).any():
-            self.tensors[Slot(owner, "edge_weight")] = entries.values()
+            self.tensors[TensorSlot(owner, "edge_weight")] = entries.values()
 
     def _stated_count(self, type: Owner) -> int | None:
         store = {} if self.data is None else _store(self.data, type, may_add=False)
-        sized = (self.tensors.get(Slot(type, name)) for name in ("x", "node_id", "n_id"))
+        sized = (self.tensors.get(TensorSlot(type, name)) for name in ("x", "node_id", "n_id"))
         first = next((len(tensor) for tensor in sized if tensor is not None), None)
         return store.get("num_nodes") if first is None else first
 
@@ -199,7 +201,7 @@ class Example:
         if isinstance(self.data, HeteroData):
             counts = dict.fromkeys(self.data.node_types, 0)
         for edge_type in self.edge_types:
-            index = self.tensors[Slot(edge_type, "edge_index")]
+            index = self.tensors[TensorSlot(edge_type, "edge_index")]
             if (
                 index.dim() != 2
                 or len(index) != 2
@@ -222,7 +224,7 @@ class Example:
         if self.is_typed and not all(isinstance(x, tuple) and len(x) == 3 for x in self.edge_types):
             raise InvalidInput("the example's types of edge must be triples (src, name, dst)")
         for (owner, name), tensor in self.tensors.items():
-            index = self.tensors.get(Slot(owner, "edge_index"))
+            index = self.tensors.get(TensorSlot(owner, "edge_index"))
             is_of_edges = index is not None and name in (*ATTRIBUTES, "edge_type")
             if is_of_edges and index is not None and tensor.shape[:1] != index.shape[1:]:
                 raise InvalidInput(f"the example's {name} must have a row for each edge")

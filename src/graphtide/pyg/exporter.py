@@ -23,9 +23,9 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT, KeepRul
 from graphtide.protocol.table_names import NO_TABLES, tables_name
 from graphtide.pyg.borrowing import exporting
 from graphtide.pyg.layout import batches_of, remember
-from graphtide.pyg.reference import Graph
-from graphtide.pyg.subject import require_equal
-from graphtide.pyg.translation import Options, Translation, translate
+from graphtide.pyg.model_copy import require_equal
+from graphtide.pyg.reference import ReferenceGraph
+from graphtide.pyg.translation import ExportOptions, Translation, translate
 from graphtide.system.cores import allowed_cores
 
 
@@ -41,7 +41,7 @@ def export(
     model: torch.nn.Module,
     path: str | os.PathLike[str],
     example: object = None,
-    **options: Unpack[Options],
+    **options: Unpack[ExportOptions],
 ) -> None:
     """Write the file that a cluster needs to serve `model` in eval mode, and describe it.
 
@@ -76,7 +76,7 @@ def export(
 
 @exporting()
 def checked(
-    model: torch.nn.Module, example: object, options: Options, most_bytes: float = np.inf
+    model: torch.nn.Module, example: object, options: ExportOptions, most_bytes: float = np.inf
 ) -> Exported:
     """Translate a model, and hold the real dataflow to it on a trial and on the example."""
     translation = translate(model, example, **options)
@@ -90,7 +90,7 @@ def checked(
     program, limit = read_program(content), options.get("feature_limit", DEFAULT_FEATURE_LIMIT)
     loaded = _loaded(model, program, limit)
 
-    def fit_for(graph: Graph) -> Model:
+    def fit_for(graph: ReferenceGraph) -> Model:
         """The example may be meant for a cluster with a higher limit. Trials have its integers."""
         largest = max(float(np.abs(x).max(initial=0)) for x in (*graph.features, graph.attributes))
         return loaded if largest <= limit else _loaded(model, program, largest)
@@ -115,7 +115,10 @@ def _loaded(model: torch.nn.Module, program: Program, limit: float) -> Model:
 
 
 def _served(
-    model: Model, graph: Graph, keep: tuple[KeepRule, ...] = (), times: Int64s | None = None
+    model: Model,
+    graph: ReferenceGraph,
+    keep: tuple[KeepRule, ...] = (),
+    times: Int64s | None = None,
 ) -> dict[int, Float32s]:
     """The embeddings of each type that has any, with this `keep` in place of the model's."""
     model = model._replace(schema=model.schema._replace(keep=keep))

@@ -15,7 +15,7 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KeepRule
 from graphtide.pyg import trials
 from graphtide.pyg.example import Owner
-from graphtide.pyg.subject import SIZES, Expectation, Subject
+from graphtide.pyg.model_copy import SIZES, Expectation, ModelCopy
 from graphtide.pyg.tracing.builder import DST
 
 _MOST = 3  # in place of k, so that most vertices of a trial have more arcs
@@ -28,7 +28,7 @@ class _Timed(NamedTuple):
     times: Float64s
 
 
-def expectation(subject: Subject, program: Program, limit: float) -> Expectation:
+def expectation(subject: ModelCopy, program: Program, limit: float) -> Expectation:
     """Raises `InvalidInput` for a model that aggregates a limited list of edges at both ends."""
     directions, trial = subject.directions, subject.random_trial(SIZES[0], limit)
     rules = dict(zip(directions.written, program.keep, strict=True))
@@ -54,7 +54,7 @@ def expectation(subject: Subject, program: Program, limit: float) -> Expectation
     return Expectation(subject.graph_of(trial), rows, keep, np.concatenate([*times.values()]))
 
 
-def _end(subject: Subject, edge_type: Owner, ends: Mapping[Owner, set[int]]) -> int:
+def _end(subject: ModelCopy, edge_type: Owner, ends: Mapping[Owner, set[int]]) -> int:
     if len(ends[edge_type]) > 1:
         raise InvalidInput(
             f"cannot export the model ({type(subject.original).__name__}) with `latest`: it "
@@ -66,7 +66,7 @@ def _end(subject: Subject, edge_type: Owner, ends: Mapping[Owner, set[int]]) -> 
     return min(ends[edge_type], default=DST)
 
 
-def _kinds(subject: Subject, edge_type: Owner) -> int:
+def _kinds(subject: ModelCopy, edge_type: Owner) -> int:
     """From this edge_type on, arcs are the inverses of others."""
     directions = subject.directions
     return directions.inverse_kinds if directions.of[edge_type].way == "inverse" else 1 << 62

@@ -9,15 +9,15 @@ import xxhash
 from torch import Tensor
 
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
-from graphtide.protocol.conventions import Lookup
+from graphtide.protocol.conventions import TableLookup
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.keep import Keeps, rules_of
 from graphtide.protocol.schema import KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Op, Updates, check, type_tables
 from graphtide.pyg import edge_times
 from graphtide.pyg.directions import Directions, Override
-from graphtide.pyg.example import Example, Owner, Slot, tensors_in
-from graphtide.pyg.reference import Graph
+from graphtide.pyg.example import Example, Owner, TensorSlot, tensors_in
+from graphtide.pyg.reference import ReferenceGraph
 
 _BATCH_NUMBERS = 1 << 24
 _remembered: dict[tuple[int, ...], "Choices"] = {}  # by the ids of an example's tensors
@@ -36,13 +36,15 @@ class Choices(NamedTuple):
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
     with_x: Collection[Owner] = ()  # the types whose x the model is known to compute with
     made_of_x: Mapping[tuple[Owner, str], str] = {}  # of the tables that are not trained, the steps
-    lookups: Mapping[tuple[Owner, str], Sequence[Lookup]] = {}  # within each table's own columns
-    sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
+    lookups: Mapping[
+        tuple[Owner, str], Sequence[TableLookup]
+    ] = {}  # within each table's own columns
+    sources: Mapping[TensorSlot, int] = {}  # digests of the integers that the tables were made of
     keep: Keeps | None = None
     identity: Identity = ()  # the integers that choose a vertex's own row, and are no category
 
 
-class Layout:
+class FeatureLayout:
     """A type's features are its x, what the model makes of an integer x, and its rows of tables."""
 
     def __init__(self, example: object, choices: Choices) -> None:
@@ -76,7 +78,7 @@ class Layout:
         parts = self._parts(type, self.example.tensors, np.arange(0))
         return {name: part.shape[1] for name, part in parts.items()}
 
-    def graph(self) -> Graph:
+    def graph(self) -> ReferenceGraph:
         """The example's own."""
         every = {type: np.arange(count) for type, count in self.example.counts.items()}
         return self.graph_of(self.example.tensors, every, self.written())
@@ -98,10 +100,10 @@ class Layout:
 
     def graph_of(
         self,
-        tensors: Mapping[Slot, Tensor],
+        tensors: Mapping[TensorSlot, Tensor],
         used: Mapping[Owner, Int64s],
         written: Mapping[Owner, tuple[Int64s, Float64s]],
-    ) -> Graph:
+    ) -> ReferenceGraph:
         """That of other tensors and edges of the example's form, on the `used` vertices."""
         features = [
             np.hstack(
@@ -116,19 +118,21 @@ class Layout:
             ends = [np.searchsorted(used[type], edges[:, end]) for end, type in enumerate(types)]
             all_edges.append(np.column_stack([*ends, edges[:, 2] + kind]))
             all_attributes.append(np.pad(attributes, [(0, 0), (0, widest - attributes.shape[1])]))
-        return Graph(features, np.vstack(all_edges), np.vstack(all_attributes))
+        return ReferenceGraph(features, np.vstack(all_edges), np.vstack(all_attributes))
 
     def _parts(
-        self, type: Owner, tensors: Mapping[Slot, Tensor], rows: Int64s
+        self, type: Owner, tensors: Mapping[TensorSlot, Tensor], rows: Int64s
     ) -> dict[str, Float32s]:
         parts: dict[str, Any] = dict(self.choices.tables.get(type, {}))
         if type in self.choices.with_x or not (parts or self.example.features(type) is None):
-            x = tensors[Slot(type, "x")]
+            x = tensors[TensorSlot(type, "x")]
             parts = {"x": x.reshape(len(x), x.shape[1:].numel()).float().numpy(), **parts}
         return {name: part[rows].astype(np.float32) for name, part in parts.items()}
 
 
-def batches_of(graph: Graph, schema: Schema, times: Int64s | None = None) -> Iterator[Batch]:
+def batches_of(
+    graph: ReferenceGraph, schema: Schema, times: Int64s | None = None
+) -> Iterator[Batch]:
     """Checked updates that make the graph. A vertex's id is its number."""
     for type, features in enumerate(graph.features):
         for ids in _pieces(np.arange(len(features) if features.size else 0), features.shape[1]):

@@ -29,7 +29,7 @@ _NOISE = 4  # in units of the last place, which every operation is given
 _TERMS_FOR_A_UNIT = 32  # of more noise, since a hub's sum is rounded at each of its terms
 
 
-class Place(NamedTuple):
+class OutputPlace(NamedTuple):
     """Where a type's embeddings are: in this leaf of the result, or else given to a decoder."""
 
     leaf: int | None
@@ -42,7 +42,7 @@ class OwnOutput(NamedTuple):
     model: torch.nn.Module
     invocation: calling.Invocation
     trial: Trial
-    places: Mapping[int, Place]  # by type
+    places: Mapping[int, OutputPlace]  # by type
 
     def require_equal(self, served: Mapping[int, Float32s]) -> None:
         """Raises `InvalidInput` unless its own rounding explains how far these rows are from it."""

@@ -9,19 +9,19 @@ import torch
 from msgspec import Struct, structs
 from torch import Tensor
 
-from graphtide.model.program import Aggregate, Constant, Features, Program
+from graphtide.model.program import Aggregate, Constant, InputFeatures, Program
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import calling, reference, trials
+from graphtide.pyg.model_copy import SIZES, ModelCopy, TracedRun
 from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
-from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.builder import with_inputs
 from graphtide.pyg.tracing.gate import Line, is_raised_by_the_model
 from graphtide.pyg.tracing.paths import Path
 from graphtide.pyg.tracing.picks import Pick
-from graphtide.pyg.tracing.poles import poles_of, reaches
 from graphtide.pyg.tracing.symbols import Refused, leaves
 from graphtide.pyg.tracing.tracer import InvalidCall, Setting
+from graphtide.pyg.tracing.zero_division import poles_of, reaches
 from graphtide.pyg.trials import Trial
 
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
@@ -60,7 +60,7 @@ _CANCELS = (
 )
 
 
-def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
+def probe(subject: ModelCopy, program: Program, trial: Trial, run: TracedRun, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
     paths = _check_other_settings(subject, program, trial, run)
     _check_its_precision(subject, program, trial, run, paths)
@@ -72,7 +72,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
 
 
 def _check_other_settings(
-    subject: Subject, program: Program, trial: Trial, run: Run
+    subject: ModelCopy, program: Program, trial: Trial, run: TracedRun
 ) -> dict[Setting, Path]:
     """The model is given each other answer to what it asks, and must yield the same program."""
     settings, asked = [Setting()], [run.tracer.asked]
@@ -115,7 +115,7 @@ def _difference_in(setting: Setting) -> str:
 
 
 def _check_its_precision(
-    subject: Subject, program: Program, trial: Trial, run: Run, paths: dict[Setting, Path]
+    subject: ModelCopy, program: Program, trial: Trial, run: TracedRun, paths: dict[Setting, Path]
 ) -> None:
     """In its real dtype, it must take a path that was translated, and yield the same program."""
     dtype = calling.dtype_of(subject.original, subject.example)
@@ -156,7 +156,7 @@ def _are_alike(one: Any, other: Any, rounding: float = _ROUNDING) -> bool:
     return type(one) is type(other) and not isinstance(one, np.ndarray) and bool(one == other)
 
 
-def _check_labels(subject: Subject, trial: Trial, run: Run) -> None:
+def _check_labels(subject: ModelCopy, trial: Trial, run: TracedRun) -> None:
     """They are left out, which is right if they are for a loss, and not if they are an input."""
     if not (labels := subject.optional_labels()):
         return
@@ -170,7 +170,7 @@ def _check_labels(subject: Subject, trial: Trial, run: Run) -> None:
             raise run.tracer.refusal(Refused(_BY_LABELS.format(" and ".join(labels), labels)))
 
 
-def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+def _check_a_lone_edge(subject: ModelCopy, program: Program, trial: Trial, run: TracedRun) -> None:
     """A `squeeze` then drops the axis of the edges. It is tried for each type, and for all."""
     if not run.tracer.sizes.has_squeezed or run.has_decoder:
         return
@@ -185,7 +185,9 @@ def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Ru
             raise run.tracer.refusal(Refused(_SQUEEZED))
 
 
-def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, result: object) -> bool:
+def _is_served(
+    subject: ModelCopy, program: Program, trial: Trial, run: TracedRun, result: object
+) -> bool:
     """Whether the program gives the embeddings that another call has, in the run's places."""
     results: Any = leaves(result)
     try:
@@ -199,7 +201,7 @@ def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, resul
     return True
 
 
-def _check_divisions(subject: Subject, program: Program, run: Run, limit: float) -> None:
+def _check_divisions(subject: ModelCopy, program: Program, run: TracedRun, limit: float) -> None:
     """The program takes 1 / 0 for 0. Where that is not refused, torch has the same rows or NaN."""
     builder, outputs = run.tracer.builder, [pick.rows.value for pick in run.outputs.values()]
     poles = poles_of(builder, outputs)
@@ -210,7 +212,9 @@ def _check_divisions(subject: Subject, program: Program, run: Run, limit: float)
         subject.check(program, trial, subject.trace(trial))
 
 
-def _check_terms_that_cancel(subject: Subject, program: Program, run: Run, limit: float) -> None:
+def _check_terms_that_cancel(
+    subject: ModelCopy, program: Program, run: TracedRun, limit: float
+) -> None:
     """The model never computes those terms, so the tolerance must not grow with them.
 
     Only the program is run, since the model cannot be given other rows of tables or any integers.
@@ -230,21 +234,21 @@ def _check_terms_that_cancel(subject: Subject, program: Program, run: Run, limit
 
 
 def _rounding_errors(
-    program: Program, graph: reference.Graph, random: np.random.Generator
-) -> Iterator[tuple[reference.Rows, Float64s]]:
+    program: Program, graph: reference.ReferenceGraph, random: np.random.Generator
+) -> Iterator[tuple[reference.ReferenceRows, Float64s]]:
     """The embeddings, and how far float64 moves them, as measured by rounding far more coarsely."""
-    evaluate, noisy = reference.evaluator(program), dict[int, reference.Rows]()
+    evaluate, noisy = reference.evaluator(program), dict[int, reference.ReferenceRows]()
     for number, operation in enumerate(program.operations):
         value = evaluate(graph, number, noisy)
         noise = random.uniform(-_NOISE, _NOISE, value.rows.shape)
-        is_exact = isinstance(operation, Features | Constant)
+        is_exact = isinstance(operation, InputFeatures | Constant)
         noisy[number] = value if is_exact else value._replace(rows=value.rows * (1 + noise))
     for output, rows in zip(program.outputs, reference.forward(program, graph), strict=True):
         if output is not None and rows is not None:
             yield rows, (noisy[output].rows - rows.rows) * _USUAL_ROUNDING / _NOISE
 
 
-def _check_order_of_loops(subject: Subject, program: Program) -> None:
+def _check_order_of_loops(subject: ModelCopy, program: Program) -> None:
     """Of a vertex's self loops, PyG's GCN takes the last, and ours the heaviest."""
     looped = {
         each.relation.kinds

@@ -22,7 +22,7 @@ _STD_CUTOFF = math.sqrt(1e-5)  # PyG's std is 0 up to here
 _ROUNDING = 1e-7  # of a float32, relative
 
 
-class Graph(NamedTuple):
+class ReferenceGraph(NamedTuple):
     """A graph in which each type's vertices are numbered from 0."""
 
     features: Sequence[Floats]  # for each type, [vertices, width]
@@ -31,7 +31,7 @@ class Graph(NamedTuple):
     counted: Bools | None = None  # [copies, 2]: whether each counts at its dst and at its src
 
 
-class Rows(NamedTuple):
+class ReferenceRows(NamedTuple):
     """A value of a program: a row for each vertex of one type."""
 
     type: int
@@ -43,13 +43,13 @@ class Rows(NamedTuple):
         """How far each row may be off."""
         return TOLERANCE * np.maximum(1, self.largest / PLAIN_MAGNITUDE)
 
-    def without_products(self, limit: float) -> "Rows":
+    def without_products(self, limit: float) -> "ReferenceRows":
         """With an m that only the features' limit and these rows raise, unless it is infinite."""
         largest = np.minimum(self.largest, np.maximum(_magnitudes(self.rows), limit))
         return self._replace(largest=np.where(np.isinf(self.largest), np.inf, largest))
 
 
-_Values = Mapping[int, Rows]
+_Values = Mapping[int, ReferenceRows]
 
 
 class _Arcs(NamedTuple):
@@ -59,19 +59,19 @@ class _Arcs(NamedTuple):
     attributes: Float64s
 
 
-def forward(program: Program, graph: Graph) -> list[Rows | None]:
+def forward(program: Program, graph: ReferenceGraph) -> list[ReferenceRows | None]:
     """Each type's embeddings, or None for a type that has none."""
-    evaluate, values = evaluator(program), dict[int, Rows]()
+    evaluate, values = evaluator(program), dict[int, ReferenceRows]()
     for number in range(len(program.operations)):
         values[number] = evaluate(graph, number, values)
     return [None if output is None else values[output] for output in program.outputs]
 
 
-def evaluator(program: Program) -> Callable[[Graph, int, _Values], Rows]:
+def evaluator(program: Program) -> Callable[[ReferenceGraph, int, _Values], ReferenceRows]:
     """A function that gives one operation's value on a graph, from those of its inputs."""
     unmeasured = _unmeasured(program)
 
-    def evaluate(graph: Graph, number: int, values: _Values) -> Rows:
+    def evaluate(graph: ReferenceGraph, number: int, values: _Values) -> ReferenceRows:
         value = _evaluate(program, graph, program.operations[number], values)
         if number in unmeasured:
             return value
@@ -90,7 +90,7 @@ def embeddings(
 ) -> tuple[Float64s, Float64s]:
     """The embeddings of `ids` and their tolerances, where all ids are the engine's.
 
-    The others are as in a `Graph`. Narrow types' embeddings are padded with zeros.
+    The others are as in a `ReferenceGraph`. Narrow types' embeddings are padded with zeros.
     """
     ids, edges = np.asarray(ids, np.int64), np.asarray(edges, np.int64).reshape(-1, 3)
     known = np.unique(np.concatenate([ids, np.fromiter(features, np.int64), *edges.T[:2]]))
@@ -104,7 +104,9 @@ def embeddings(
     if attributes is None or not len(edges):
         widest = max([program.attribute_width, *(t.attribute_width for t in program.edge_types)])
         attributes = np.zeros((len(edges), widest))
-    outputs = forward(program, Graph(tables, edges, np.asarray(attributes, np.float64), counted))
+    outputs = forward(
+        program, ReferenceGraph(tables, edges, np.asarray(attributes, np.float64), counted)
+    )
     served = [output for output in outputs if output is not None]
     rows = np.zeros((len(known), max(output.rows.shape[1] for output in served)))
     tolerances = np.full(len(known), TOLERANCE)
@@ -117,7 +119,7 @@ def embeddings(
 
 def inputs_of(operation: ops.Operation) -> Sequence[int]:
     match operation:
-        case ops.Features() | ops.Constant():
+        case ops.InputFeatures() | ops.Constant():
             return ()
         case ops.Concatenate():
             return operation.inputs
@@ -140,7 +142,7 @@ def _counts(program: Program) -> set[int]:
     """The values that are computed from no features."""
     counts: set[int] = set()
     for number, operation in enumerate(program.operations):
-        if counts.issuperset(inputs_of(operation)) and not isinstance(operation, ops.Features):
+        if counts.issuperset(inputs_of(operation)) and not isinstance(operation, ops.InputFeatures):
             counts.add(number)
     return counts
 
@@ -168,14 +170,16 @@ def _magnitudes(rows: Float64s) -> Float64s:
     return largest
 
 
-def _evaluate(program: Program, graph: Graph, operation: ops.Operation, values: _Values) -> Rows:
+def _evaluate(
+    program: Program, graph: ReferenceGraph, operation: ops.Operation, values: _Values
+) -> ReferenceRows:
     match operation:
-        case ops.Features(type):
+        case ops.InputFeatures(type):
             rows = graph.features[type].astype(np.float64)
-            return Rows(type, rows, np.zeros(len(rows)))
+            return ReferenceRows(type, rows, np.zeros(len(rows)))
         case ops.Constant(type, row):
             count = len(graph.features[type])
-            return Rows(type, np.tile(row, (count, 1)), np.zeros(count))
+            return ReferenceRows(type, np.tile(row, (count, 1)), np.zeros(count))
         case ops.Aggregate():
             return _aggregate(program, graph, operation, values)
         case ops.Attend():
@@ -183,7 +187,7 @@ def _evaluate(program: Program, graph: Graph, operation: ops.Operation, values: 
     inputs = [values[value] for value in inputs_of(operation)]
     assert len({each.type for each in inputs}) == 1, "an operation on rows keeps to one type"
     rows = _on_rows(operation, [each.rows for each in inputs])
-    return Rows(inputs[0].type, rows, np.max([each.largest for each in inputs], axis=0))
+    return ReferenceRows(inputs[0].type, rows, np.max([each.largest for each in inputs], axis=0))
 
 
 def _on_rows(operation: ops.Operation, inputs: list[Float64s]) -> Any:
@@ -236,7 +240,7 @@ def _normalize(function: str, x: Float64s, epsilon: float) -> Any:
     return np.exp(logarithms) if function == "softmax" else logarithms
 
 
-def _arcs(program: Program, graph: Graph, relation: ops.Relation) -> _Arcs:
+def _arcs(program: Program, graph: ReferenceGraph, relation: ops.Relation) -> _Arcs:
     src, dst, kinds = graph.edges.T
     chosen = np.full(len(src), True) if relation.kinds is None else np.isin(kinds, relation.kinds)
     type, is_loop = 0, src == dst
@@ -293,14 +297,16 @@ def _messages(operation: ops.Aggregate, arcs: _Arcs, values: _Values) -> tuple[A
     return messages, np.maximum(sent.largest[arcs.senders], _magnitudes(messages))
 
 
-def _aggregate(program: Program, graph: Graph, operation: ops.Aggregate, values: _Values) -> Rows:
+def _aggregate(
+    program: Program, graph: ReferenceGraph, operation: ops.Aggregate, values: _Values
+) -> ReferenceRows:
     arcs = _arcs(program, graph, operation.relation)
     receivers, count = arcs.receivers, len(graph.features[arcs.type])
     messages, magnitudes = _messages(operation, arcs, values)
     largest = _reduce(np.maximum, magnitudes, receivers, count)
     functions: dict[str, np.ufunc] = {"sum": np.add, "max": np.maximum, "min": np.minimum}
     if function := functions.get(operation.aggregator):
-        return Rows(arcs.type, _reduce(function, messages, receivers, count), largest)
+        return ReferenceRows(arcs.type, _reduce(function, messages, receivers, count), largest)
     rows = _mean(messages, receivers, count)
     if operation.aggregator != "mean":
         rows = _mean((messages - rows[receivers]) ** 2, receivers, count)
@@ -309,7 +315,7 @@ def _aggregate(program: Program, graph: Graph, operation: ops.Aggregate, values:
         distances = np.abs(rows - _STD_CUTOFF).min(axis=1)
         largest[distances < np.minimum(_ROUNDING * largest, _STD_CUTOFF / 2)] = np.inf
         rows[rows <= _STD_CUTOFF] = 0
-    return Rows(arcs.type, rows, largest)
+    return ReferenceRows(arcs.type, rows, largest)
 
 
 def _with_loops(arcs: _Arcs, count: int, attributes: Float64s | None) -> _Arcs:
@@ -328,7 +334,9 @@ def _logits(operation: ops.Attend, queries: Float64s, keys: Float64s) -> Any:
     return (activated * (1 if operation.vector is None else operation.vector)).sum(axis=2)
 
 
-def _attend(program: Program, graph: Graph, operation: ops.Attend, values: _Values) -> Rows:
+def _attend(
+    program: Program, graph: ReferenceGraph, operation: ops.Attend, values: _Values
+) -> ReferenceRows:
     query, parts = values[operation.query], []
     count = len(query.rows)
     for number, source in enumerate(operation.sources):
@@ -346,4 +354,4 @@ def _attend(program: Program, graph: Graph, operation: ops.Attend, values: _Valu
     weights /= _reduce(np.add, weights, receivers, count)[receivers]
     messages = offered * np.repeat(weights, offered.shape[1] // operation.heads, axis=1)
     largest = np.maximum(query.largest, _reduce(np.maximum, largest, receivers, count))
-    return Rows(query.type, _reduce(np.add, messages, receivers, count), largest)
+    return ReferenceRows(query.type, _reduce(np.add, messages, receivers, count), largest)

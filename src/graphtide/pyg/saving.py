@@ -12,8 +12,8 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema, VertexType
 from graphtide.pyg import conventions
 from graphtide.pyg.exporter import only_invalid_input
-from graphtide.pyg.layout import Layout, batches_of, remembered
-from graphtide.pyg.translation import Options, translate
+from graphtide.pyg.layout import FeatureLayout, batches_of, remembered
+from graphtide.pyg.translation import ExportOptions, translate
 from graphtide.system.local_paths import require_local
 from graphtide.tables.graph_files import TABLES, write_batch
 from graphtide.tables.inventory import SAVED_LIST, list_files, new_list_id
@@ -25,7 +25,7 @@ def save_graph(
     example: object,
     folder: str | os.PathLike[str],
     model: torch.nn.Module | None = None,
-    **options: Unpack[Options],
+    **options: Unpack[ExportOptions],
 ) -> None:
     """Write the example's features and edges, in place of any that were saved there before.
 
@@ -51,7 +51,7 @@ def save_graph(
         (root / SAVED_LIST).write_bytes(msgspec.json.format(msgspec.json.encode(listed)))
 
 
-def _layout(example: object, options: Options) -> Layout:
+def _layout(example: object, options: ExportOptions) -> FeatureLayout:
     choices, omit = remembered(example), options.get("omit")
     if unused := sorted({*options} - {"direction", "omit", "keep", "identity"}):
         raise InvalidInput(f"{unused[0]} says how to export a model: pass model= too")
@@ -61,7 +61,7 @@ def _layout(example: object, options: Options) -> Layout:
     choices = choices._replace(keep=options.get("keep", choices.keep))
     if choices.direction == "inverse" and not choices.kinds:
         raise InvalidInput('the direction "inverse" depends on the model: pass model= too')
-    layout = Layout(example, choices)
+    layout = FeatureLayout(example, choices)
     layout.require_unchanged_sources()
     for type in layout.example.counts:
         if not layout.widths(type) and not choices.names:
@@ -72,7 +72,7 @@ def _layout(example: object, options: Options) -> Layout:
     return layout
 
 
-def _schema(layout: Layout) -> Schema:
+def _schema(layout: FeatureLayout) -> Schema:
     """With no limits: the cluster that loads the graph has its own."""
     widths = {type: sum(layout.widths(type).values()) for type in layout.example.counts}
     edges = map(layout.example.attribute_widths, layout.directions.written)

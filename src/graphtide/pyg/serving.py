@@ -39,14 +39,14 @@ from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
-from graphtide.protocol.questions import MAX_QUESTION_IDS
+from graphtide.protocol.queries import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.table_names import require_serving, tables_name
 from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far_ahead, time_text
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
 from graphtide.pyg.layout import batches_of
-from graphtide.pyg.translation import Options
+from graphtide.pyg.translation import ExportOptions
 
 T = TypeVar("T")
 
@@ -58,7 +58,7 @@ def serve(
     example: object,
     *,
     clock: ClockMode = "real",
-    **options: Unpack[Options],
+    **options: Unpack[ExportOptions],
 ) -> "LocalClient":
     """Serve the model on the example's graph, where a vertex's id is its row number.
 

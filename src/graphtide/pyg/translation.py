@@ -20,15 +20,15 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.pyg import calling, latest_trial, reference, trials
 from graphtide.pyg.borrowing import borrowed, exporting
 from graphtide.pyg.directions import Override
-from graphtide.pyg.layout import Choices, Identity, Layout
+from graphtide.pyg.layout import Choices, FeatureLayout, Identity
+from graphtide.pyg.model_copy import SIZES, Expectation, ModelCopy
 from graphtide.pyg.own_output import OwnOutput
 from graphtide.pyg.probes import probe
-from graphtide.pyg.subject import SIZES, Expectation, Subject
 
 _MOST_NUMBERS = 5_000_000  # in the example's messages, for it to be a trial too
 
 
-class Options(TypedDict, total=False):
+class ExportOptions(TypedDict, total=False):
     """The keywords of `export`, which `serve` and `save_graph` take too."""
 
     direction: Override
@@ -43,7 +43,7 @@ class Options(TypedDict, total=False):
 
 class Translation(NamedTuple):
     program: Program
-    layout: Layout
+    layout: FeatureLayout
     decisions: list[str]  # for people
     expectations: list[Expectation]  # that the engine has yet to meet
     own: OwnOutput
@@ -83,14 +83,16 @@ def translate(
         raise InvalidInput('the direction "inverse" is for a model with R-GCN; pass "both"')
     called = calling.Method(model, method)
     choices = Choices(direction, called.names, omit, kinds or 0, keep=keep, identity=identity)
-    layout = Layout(_invented(width or 0, bool(kinds)) if example is None else example, choices)
+    layout = FeatureLayout(
+        _invented(width or 0, bool(kinds)) if example is None else example, choices
+    )
     output = calling.usual_output(model, method) if output is None else output
     invocation = calling.Invocation(layout.example, called.name, output, omit, example is None)
     while True:
         try:
             _size_lazy_modules(model, layout, invocation)
             with borrowed(model):
-                return _translation(Subject(model, layout, invocation), feature_limit)
+                return _translation(ModelCopy(model, layout, invocation), feature_limit)
         except InvalidInput as failure:
             if not (fewer := invocation.without_what_it_rejects(failure.__cause__)):
                 raise
@@ -98,17 +100,17 @@ def translate(
 
 
 def _size_lazy_modules(
-    model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
+    model: torch.nn.Module, layout: FeatureLayout, invocation: calling.Invocation
 ) -> None:
     if calling.lazy_weights(model):
         with borrowed(model):
-            subject = Subject(model, layout, invocation)
+            subject = ModelCopy(model, layout, invocation)
             needs_sizes = subject.uses_lazy_weights()
         if needs_sizes:
             subject.initialise()
 
 
-def _translation(subject: Subject, limit: float) -> Translation:
+def _translation(subject: ModelCopy, limit: float) -> Translation:
     first, second = (subject.random_trial(size, limit) for size in SIZES)
     run = subject.trace_in_any_order(first)
     if subject.finds_plain_tables(run, first) or subject.has_named_new_kinds():

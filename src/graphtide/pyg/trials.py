@@ -10,8 +10,8 @@ from torch import Tensor
 
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.pyg.directions import Directions
-from graphtide.pyg.example import Example, Owner, Slot
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.example import Example, Owner, TensorSlot
+from graphtide.pyg.layout import FeatureLayout
 
 _SIZES = (0.01, 1.0, np.inf)  # of the features of a graph's three parts; the last is near the limit
 EDGES_A_VERTEX = 6
@@ -24,19 +24,19 @@ class Trial(NamedTuple):
     """What the model is given, and the same graph as it would be written."""
 
     counts: dict[Owner, int]
-    tensors: dict[Slot, Tensor]
+    tensors: dict[TensorSlot, Tensor]
     used: dict[Owner, Int64s]  # the vertices that may have edges, in order; the others are ignored
     written: dict[Owner, tuple[Int64s, Float64s]]  # by type: edges, [n, 3], and their attributes
 
 
-def the_example(layout: Layout) -> Trial:
+def the_example(layout: FeatureLayout) -> Trial:
     example = layout.example
     tensors = {slot: _copied(tensor) for slot, tensor in example.tensors.items()}
     used = {type: np.arange(count) for type, count in example.counts.items()}
     return Trial(example.counts, tensors, used, layout.written())
 
 
-def part_of_the_example(layout: Layout, rows: int, keeps_counts: bool) -> Trial:
+def part_of_the_example(layout: FeatureLayout, rows: int, keeps_counts: bool) -> Trial:
     """Its first vertices and some of their edges, about so many `rows` of each, listed anew."""
     example = layout.example
     share = 1 if keeps_counts else min(1, rows / sum(example.counts.values()))
@@ -46,7 +46,7 @@ def part_of_the_example(layout: Layout, rows: int, keeps_counts: bool) -> Trial:
     }
     for type, count in counts.items():
         if (x := example.features(type)) is not None:
-            tensors[Slot(type, "x")] = _copied(x[:count])
+            tensors[TensorSlot(type, "x")] = _copied(x[:count])
     written, most = {}, max(1, rows // 2 // len(layout.directions.written))
     for edge_type, (edges, attributes) in layout.written().items():
         sizes = [counts[type] for type in example.ends_of(edge_type)]
@@ -87,7 +87,7 @@ def random_trial(
     }
     for type, vertices in used.items():
         if example.features(type) is not None:
-            x = tensors[Slot(type, "x")]
+            x = tensors[TensorSlot(type, "x")]
             rows = _features(random, len(vertices), x[0].numel(), limit, style)
             x[vertices] = torch.tensor(rows).view(len(rows), *x.shape[1:])
     written = {}
@@ -108,7 +108,7 @@ def random_trial(
     return Trial(counts, tensors | _listed(example, directions, written), used, written)
 
 
-def with_one_edge(trial: Trial, layout: Layout, edge_types: Collection[Owner]) -> Trial:
+def with_one_edge(trial: Trial, layout: FeatureLayout, edge_types: Collection[Owner]) -> Trial:
     """The same, but with only the first edge of each of these types that are written."""
     written = trial.written | {
         each: (trial.written[each][0][:1], trial.written[each][1][:1]) for each in edge_types
@@ -119,20 +119,22 @@ def with_one_edge(trial: Trial, layout: Layout, edge_types: Collection[Owner]) -
 
 def _listed(
     example: Example, directions: Directions, written: Mapping[Owner, tuple[Int64s, Float64s]]
-) -> dict[Slot, Tensor]:
-    tensors: dict[Slot, Tensor] = {}
+) -> dict[TensorSlot, Tensor]:
+    tensors: dict[TensorSlot, Tensor] = {}
     for edge_type, direction in directions.of.items():
         edges, attributes = directions.listed(edge_type, *written[direction.written])
         tensors |= edge_tensors(example, edge_type, edges, attributes)
     return tensors
 
 
-def as_matrices(example: Example, trial: Trial) -> dict[Slot, Tensor]:
+def as_matrices(example: Example, trial: Trial) -> dict[TensorSlot, Tensor]:
     """The trial's tensors, with an adj_t wherever the example has one."""
     tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
     for edge_type, layout in example.matrices.items():
-        index = tensors[slot := Slot(edge_type, "edge_index")]
-        values = tensors.get(Slot(edge_type, "edge_weight"), torch.ones(index.shape[1]).double())
+        index = tensors[slot := TensorSlot(edge_type, "edge_index")]
+        values = tensors.get(
+            TensorSlot(edge_type, "edge_weight"), torch.ones(index.shape[1]).double()
+        )
         shape = [trial.counts[type] for type in example.ends_of(edge_type)[::-1]]
         matrix = torch.sparse_coo_tensor(index.flip(0), values, shape, check_invariants=True)
         tensors[slot] = matrix.coalesce().to_sparse(layout=layout)
@@ -144,7 +146,7 @@ def _copied(tensor: Tensor) -> Tensor:
 
 
 def _resized(
-    slot: Slot, tensor: Tensor, before: Mapping[Owner, int], after: Mapping[Owner, int]
+    slot: TensorSlot, tensor: Tensor, before: Mapping[Owner, int], after: Mapping[Owner, int]
 ) -> Tensor:
     """What the trial does not replace must still fit it: labels, masks, and pairs to score."""
     if slot.name == "edge_index" or tensor.layout != torch.strided:
@@ -211,30 +213,30 @@ def _attributes(
     widths = example.attribute_widths(edge_type)
     attributes = random.standard_normal((len(edges), sum(widths.values())))
     attributes[:, :1] = np.abs(attributes[:, :1]) + 0.1
-    if not all(example.tensors[Slot(edge_type, name)].is_floating_point() for name in widths):
+    if not all(example.tensors[TensorSlot(edge_type, name)].is_floating_point() for name in widths):
         attributes = np.ceil(np.abs(attributes))
     return attributes.astype(np.float32).astype(np.float64)
 
 
 def edge_tensors(
     example: Example, edge_type: Owner, edges: Int64s, attributes: Float64s
-) -> dict[Slot, Tensor]:
+) -> dict[TensorSlot, Tensor]:
     """Those of these edges, in order of weight, since GCN keeps a vertex's last loop."""
     order = np.argsort(attributes[:, :1].sum(axis=1), kind="stable")
     edges, attributes = edges[order], attributes[order]
     tensors, start = {"edge_index": torch.tensor(edges[:, :2].T).contiguous()}, 0
-    before = example.tensors[Slot(edge_type, "edge_index")].shape[1]
+    before = example.tensors[TensorSlot(edge_type, "edge_index")].shape[1]
     for (owner, name), tensor in example.tensors.items():
         is_of_edges = owner == edge_type and tensor.shape[:1] == (before,) and "label" not in name
         is_clear = name.startswith("edge_") or before != example.counts.get(owner)
         is_dense = tensor.layout == torch.strided
         if is_of_edges and is_clear and is_dense and name != "edge_index" and before:
             tensors[name] = _copied(tensor[torch.arange(len(edges)) % before])
-    if Slot(edge_type, "edge_type") in example.tensors:
+    if TensorSlot(edge_type, "edge_type") in example.tensors:
         tensors["edge_type"] = torch.tensor(edges[:, 2])
     for name, width in example.attribute_widths(edge_type).items():
-        like = _copied(example.tensors[Slot(edge_type, name)][:0])
+        like = _copied(example.tensors[TensorSlot(edge_type, name)][:0])
         columns = torch.tensor(attributes[:, start : start + width])
         tensors[name] = columns.reshape(len(edges), *like.shape[1:]).to(like)
         start += width
-    return {Slot(edge_type, name): tensor for name, tensor in tensors.items()}
+    return {TensorSlot(edge_type, name): tensor for name, tensor in tensors.items()}

@@ -11,7 +11,7 @@ import msgspec
 
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.metadata.topology import Layout, current_topology
-from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.manifest import Manifest, SavedSnapshot
 from graphtide.snapshots.stores.blobs import Blob
 
 _PREFIX = "snapshots."
@@ -24,7 +24,7 @@ class Catalogue:
         self.layout = layout
         self._registry = registry
 
-    async def newest(self, partition: int) -> Snapshot | None:
+    async def newest(self, partition: int) -> SavedSnapshot | None:
         """The partition's snapshot, or None if it is not known to have one yet."""
         return (await self.recent_manifest(partition)).saved
 
@@ -35,11 +35,11 @@ class Catalogue:
         """This read is never stale."""
         return as_manifest(await self._registry.get(manifest_key(self.layout.number, partition)))
 
-    async def is_current(self, snapshot: Snapshot) -> bool:
+    async def is_current(self, snapshot: SavedSnapshot) -> bool:
         """Whether it is still its partition's snapshot. This read is never stale."""
         return (await self.manifest(snapshot.blob.partition)).saved == snapshot
 
-    async def snapshots(self) -> list[Snapshot | None]:
+    async def snapshots(self) -> list[SavedSnapshot | None]:
         """Each partition's snapshot now."""
         return _saved(await self._registry.entries(f"{_PREFIX}{self.layout.number}."), self.layout)
 
@@ -64,7 +64,7 @@ class Catalogue:
         manifest = await self.change(partition, with_upload)
         return manifest if is_begun else None
 
-    async def commit(self, snapshot: Snapshot) -> Manifest:
+    async def commit(self, snapshot: SavedSnapshot) -> Manifest:
         """The manifest afterwards. It has saved the snapshot, unless its upload id was closed."""
         partition = snapshot.blob.partition
         return await self.change(partition, lambda manifest: manifest.with_snapshot(snapshot))
@@ -101,6 +101,6 @@ def as_manifest(entry: Entry | None) -> Manifest:
     return Manifest() if entry is None else msgspec.json.decode(entry.value, type=Manifest)
 
 
-def _saved(entries: dict[str, Entry], layout: Layout) -> list[Snapshot | None]:
+def _saved(entries: dict[str, Entry], layout: Layout) -> list[SavedSnapshot | None]:
     keys = (manifest_key(layout.number, partition) for partition in range(layout.workers))
     return [as_manifest(entries.get(key)).saved for key in keys]

@@ -4,7 +4,7 @@ import struct
 from collections.abc import Callable
 
 from graphtide.graph.snapshot.pieces import MAGIC, OLDEST_FORMAT_OF_PIECES, SNAPSHOT_FORMAT
-from graphtide.graph.snapshot.snapshot import Content, Image
+from graphtide.graph.snapshot.snapshot import Content, Snapshot
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.protocol.formats import UnknownFormat, require_format
 from graphtide.snapshots.migration import decode_flat, upgrade
@@ -16,7 +16,7 @@ _START = struct.Struct("<6sH")  # the magic and the format
 
 def decode(
     content: Content, listed: SplitList, progress: Callable[[float], None] = lambda _: None
-) -> Image:
+) -> Snapshot:
     """To be restored under a split list that was read after the snapshot came to count.
 
     Raises `UnknownFormat`, or `Outdated` if it has been replaced since.
@@ -29,4 +29,4 @@ def decode(
     require_format("the snapshot", version, SNAPSHOT_FORMAT, OLDEST_SNAPSHOT_FORMAT)
     if version < OLDEST_FORMAT_OF_PIECES:
         return upgrade(decode_flat(content.read(0, content.size_bytes)), listed)
-    return Image.open(content, progress).under(listed)
+    return Snapshot.open(content, progress).under(listed)

@@ -12,17 +12,17 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.parts import CHECK_BYTES, CONTENT_BYTES, PART_BYTES, count_parts
-from graphtide.snapshots.stores.patience import in_thread
+from graphtide.snapshots.stores.retries import in_thread
 
 _PARTS_AHEAD = 12
 _PARTS_KEPT = 24  # those ahead included
 FETCHED_AT_ONCE_BYTES = _PARTS_AHEAD * PART_BYTES - 1  # a blob up to this size is read only once
 
 
-class Source(Protocol):
+class SnapshotSource(Protocol):
     """A snapshot that is being made."""
 
     @property
@@ -40,9 +40,9 @@ class Source(Protocol):
 
 
 class Stored:
-    """An image as a `Source`."""
+    """An image as a `SnapshotSource`."""
 
-    def __init__(self, image: Image) -> None:
+    def __init__(self, image: Snapshot) -> None:
         self.began = self.position = image.position
         self.expected_bytes, self._image = image.content.size_bytes, image
 

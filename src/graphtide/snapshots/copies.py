@@ -18,7 +18,7 @@ import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
-from graphtide.log.rpc import answering, canvass
+from graphtide.log.rpc import answering, scatter_gather
 from graphtide.metadata.stores import (
     COPIES,
     SAFE_COPIES,
@@ -29,7 +29,7 @@ from graphtide.metadata.stores import (
 )
 from graphtide.metadata.topology import Layout
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.manifest import SavedSnapshot
 from graphtide.snapshots.stores.blobs import Blob
 
 HOLDINGS_SUBJECT = "stores.holdings"
@@ -90,7 +90,7 @@ async def survey_snapshots(
     )
     verified = await _gather_holdings(log, [each for each in snapshots if each], timeout_s)
 
-    def status(snapshot: Snapshot) -> SnapshotStatus:
+    def status(snapshot: SavedSnapshot) -> SnapshotStatus:
         blob, named = snapshot.blob, snapshot.stores
         age_s = snapshot.saved_at_s and max(0.0, round(time.time() - snapshot.saved_at_s, 1))
         found = partial(SnapshotStatus, snapshot.position, size_bytes=blob.size_bytes, age_s=age_s)
@@ -114,7 +114,7 @@ async def count_unsafe(log: Log, layout: Layout, leaving: Set[str], timeout_s: f
 
 
 async def _gather_holdings(
-    log: Log, snapshots: list[Snapshot], timeout_s: float
+    log: Log, snapshots: list[SavedSnapshot], timeout_s: float
 ) -> defaultdict[str, set[Blob]]:
     verified = defaultdict[str, set[Blob]](set)
     silent = {store for snapshot in snapshots for store in snapshot.stores}
@@ -131,5 +131,5 @@ async def _gather_holdings(
         return not silent and unseen <= verified[BUCKET]
 
     if snapshots:
-        await canvass(log, [HOLDINGS_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
+        await scatter_gather(log, [HOLDINGS_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
     return verified

@@ -12,7 +12,7 @@ from contextlib import AbstractContextManager
 import msgspec
 
 from graphtide.log.connection import Log
-from graphtide.log.rpc import answering, canvass
+from graphtide.log.rpc import answering, scatter_gather
 from graphtide.snapshots.stores.blobs import Blob
 
 HOLD_LIFE_S = 30.0  # after it was last renewed, which bridges a reader's restart or reconnection
@@ -115,5 +115,5 @@ async def _ask_all(log: Log, subject: str, timeout_s: float) -> list[bytes]:
         answers.append(answer)
         return False
 
-    await canvass(log, [subject], take, timeout_s, max(_REPEAT_AFTER_S, timeout_s / 2))
+    await scatter_gather(log, [subject], take, timeout_s, max(_REPEAT_AFTER_S, timeout_s / 2))
     return answers

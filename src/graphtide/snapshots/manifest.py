@@ -18,7 +18,7 @@ from graphtide.snapshots.stores.blobs import Blob
 MAX_OPEN_UPLOADS = 3  # one for each of two replicas, and one for a worker that died while saving
 
 
-class Snapshot(msgspec.Struct, frozen=True):
+class SavedSnapshot(msgspec.Struct, frozen=True):
     """A partition at a position, in a blob that would survive the loss of a machine."""
 
     position: int
@@ -53,7 +53,7 @@ class Upload(msgspec.Struct, frozen=True):
 class Manifest(msgspec.Struct, frozen=True):
     """The position of `saved` never falls, and no open upload id is for a position below it."""
 
-    saved: Snapshot | None = None
+    saved: SavedSnapshot | None = None
     open_uploads: tuple[Upload, ...] = msgspec.field(default=(), name="open_tickets")
     next_upload_id: int = msgspec.field(default=0, name="next_ticket")
 
@@ -73,14 +73,14 @@ class Manifest(msgspec.Struct, frozen=True):
             self, open_uploads=uploads[-MAX_OPEN_UPLOADS:], next_upload_id=self.next_upload_id + 1
         )
 
-    def with_snapshot(self, snapshot: Snapshot) -> Self:
+    def with_snapshot(self, snapshot: SavedSnapshot) -> Self:
         """Save the snapshot if its upload is open, and close the uploads that it overtakes."""
         if Upload(snapshot.blob.upload_id, snapshot.began) not in self.open_uploads:
             return self
         ahead = tuple(each for each in self.open_uploads if snapshot.is_before(each.position))
         return replace(self, saved=snapshot, open_uploads=ahead)
 
-    def with_stores(self, snapshot: Snapshot, stores: Sequence[str]) -> Self:
+    def with_stores(self, snapshot: SavedSnapshot, stores: Sequence[str]) -> Self:
         """Name other stores for the snapshot, unless it or its stores have changed meanwhile."""
         if self.saved != snapshot:
             return self

@@ -14,14 +14,14 @@ from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIF
 from graphtide.graph.index import FREE
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.pieces import (
-    Kind,
+    PieceKind,
     Summary,
     edges_piece,
     features_piece,
     names_piece,
     require_sound,
 )
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.vertex_cut import Outdated, Ranks, SplitList, are_among
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -54,7 +54,7 @@ class FlatImage(NamedTuple):
         return Widths(self.features.shape[1], self.type_widths, self.attributes.shape[1])
 
 
-def upgrade(flat: FlatImage, listed: SplitList | None = None) -> Image:
+def upgrade(flat: FlatImage, listed: SplitList | None = None) -> Snapshot:
     """Under its own split list, or a later one. Raises `Outdated` or `UnknownFormat`."""
     own = SplitList.unpack(flat.split_ids)
     listed = listed or own
@@ -72,7 +72,7 @@ def upgrade(flat: FlatImage, listed: SplitList | None = None) -> Image:
     summary = Summary(flat.position, len(ids), flat.widths, listed.version, serials)
     ranks = np.append(0, Ranks(own.ids).ranks(ids[1:]))
     pieces = [*_vertices(flat, ids, vertices), *_edges(flat, ranks, vertices, neighbours)]
-    return Image.of([*pieces, summary.piece()]).under(listed)
+    return Snapshot.of([*pieces, summary.piece()]).under(listed)
 
 
 def _has_sound_sizes(flat: FlatImage) -> bool:
@@ -97,7 +97,7 @@ def _vertices(flat: FlatImage, ids: Int64s, vertices: Int64s) -> Iterator[memory
         row, numbers = row + rows, numbers[order]
         if rows:
             has_any = widths.spans[widths.types_of(ids[numbers])] > 0
-            yield features_piece(Kind.FEATURES, numbers[has_any], features)
+            yield features_piece(PieceKind.FEATURES, numbers[has_any], features)
 
 
 def _edges(
@@ -115,7 +115,7 @@ def _edges(
         is_taken = ~is_owned[there] | (ranks[there] < ranks[here] + (tags & 1))
         attributes = flat.attributes[first : first + size]
         arcs = Arcs(here, there << TAG_BITS | tags, entries & MAX_COPIES, attributes)
-        yield edges_piece(Kind.EDGES, arcs.select(is_taken))
+        yield edges_piece(PieceKind.EDGES, arcs.select(is_taken))
 
 
 def decode_flat(content: memoryview) -> FlatImage:

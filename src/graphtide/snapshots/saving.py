@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from graphtide.graph.snapshot.snapshot import Content, Image, InMemory
+from graphtide.graph.snapshot.snapshot import Content, InMemory, Snapshot
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import is_own_log
@@ -30,15 +30,15 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.content import InParts, Source
+from graphtide.snapshots.content import InParts, SnapshotSource
 from graphtide.snapshots.holds import held_blob_names, holding_blob, holding_turn, is_turn_held
-from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.manifest import Manifest, SavedSnapshot
 from graphtide.snapshots.own_disk import NO_DISK, LocalCopy, OwnDisk
 from graphtide.snapshots.ownership import OwnBlobs
 from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError
 from graphtide.snapshots.stores.client import StoreClient
 from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, stored_bytes
-from graphtide.snapshots.stores.patience import run_in_thread
+from graphtide.snapshots.stores.retries import run_in_thread
 
 _RETRY_PAUSE_S = 0.2
 _FIRST_SAVE_PATIENCE_S = 60.0
@@ -54,9 +54,9 @@ logger = logging.getLogger(__name__)
 
 class _Outcome(NamedTuple):
     failure: str | None = None
-    saved: Snapshot | None = None  # that counted at the time
+    saved: SavedSnapshot | None = None  # that counted at the time
 
-    def failure_as_of(self, newest: Snapshot | None) -> str | None:
+    def failure_as_of(self, newest: SavedSnapshot | None) -> str | None:
         """`newest` may be stale, and so older than `saved`."""
         now, then = (each.blob.upload_id if each else -1 for each in (newest, self.saved))
         return self.failure if now <= then else None
@@ -69,7 +69,7 @@ class _Progress:
         self.size_bytes = 0
         self._began_s = self._moved_s = time.monotonic()
 
-    def counting(self, source: Source) -> Iterator[memoryview]:
+    def counting(self, source: SnapshotSource) -> Iterator[memoryview]:
         for piece in source:
             self.size_bytes, self._moved_s = self.size_bytes + len(piece), time.monotonic()
             yield piece
@@ -108,7 +108,7 @@ class Snapshots:
         self._log = registry.log
         self._sightings: deque[tuple[Blob, float]] = deque(maxlen=_SIGHTINGS_KEPT)
 
-    async def newest(self, partition: int) -> Snapshot | None:
+    async def newest(self, partition: int) -> SavedSnapshot | None:
         """The catalogue's record of the partition's snapshot, or None if there is none yet."""
         return await self._catalogue.newest(partition)
 
@@ -122,7 +122,7 @@ class Snapshots:
         since_s = time.monotonic() - seconds
         return frozenset(blob for blob, at_s in self._sightings if at_s > since_s)
 
-    async def is_endangered(self, snapshot: Snapshot) -> bool:
+    async def is_endangered(self, snapshot: SavedSnapshot) -> bool:
         """Look for its copies, and say whether it counts and has too few to survive a fault.
 
         Raises `StorageError` if the bucket cannot be asked.
@@ -136,7 +136,7 @@ class Snapshots:
         self._sightings.clear()
         return True
 
-    def save_failure(self, newest: Snapshot | None) -> str | None:
+    def save_failure(self, newest: SavedSnapshot | None) -> str | None:
         """Why this process's last save failed, unless another has succeeded since."""
         if self._progress and self._progress.is_stalled():
             return f"its upload has stood still for over {_STALLED_AFTER_S:g} s"
@@ -146,11 +146,11 @@ class Snapshots:
         """For when nothing is left to save, as after a snapshot's missing copies have returned."""
         self._last_save = _Outcome()
 
-    def delete_failure(self, newest: Snapshot | None) -> str | None:
+    def delete_failure(self, newest: SavedSnapshot | None) -> str | None:
         """Likewise for its last sweep. Whoever has saved since has swept too."""
         return self._last_sweep.failure_as_of(newest)
 
-    async def open(self, partition: int) -> tuple[Snapshot, Content]:
+    async def open(self, partition: int) -> tuple[SavedSnapshot, Content]:
         """The newest snapshot. Raises `StorageError`, perhaps only because it was just replaced.
 
         Raises `UnknownFormat` if it was made with another partitioning key.
@@ -194,7 +194,7 @@ class Snapshots:
         progress: Callable[[float], None] = lambda _: None,
         *,
         is_alone: bool = False,
-    ) -> Image:
+    ) -> Snapshot:
         """The newest snapshot, under the split list. Raises what `open` does, or `Outdated`.
 
         It `is_alone` if the caller will have no other open, and so has memory for more of it.
@@ -205,7 +205,7 @@ class Snapshots:
         listed = await read_split_list(Registry(self._log))
         return await run_in_thread(partial(codec.decode, content, listed, progress))
 
-    async def load(self, partition: int) -> Image:
+    async def load(self, partition: int) -> Snapshot:
         """Like `fetch`, but waits, for ever if need be, for a sound copy."""
         while True:
             try:
@@ -221,7 +221,7 @@ class Snapshots:
     async def save(
         self,
         partition: int,
-        source: Source,
+        source: SnapshotSource,
         *,
         is_urgent: bool = False,
         endangered: Blob | None = None,
@@ -260,7 +260,7 @@ class Snapshots:
         await self._sweep(partition, manifest)
         return manifest.saved is not None and manifest.saved.blob == snapshot.blob
 
-    async def save_first(self, partition: int, make_source: Callable[[], Source]) -> None:
+    async def save_first(self, partition: int, make_source: Callable[[], SnapshotSource]) -> None:
         """Save a new layout's partition, at full speed, and bear with storage for a while.
 
         That counts from the first failure, since one large upload may take longer than all of it.
@@ -278,8 +278,8 @@ class Snapshots:
             await asyncio.sleep(_RETRY_PAUSE_S)
 
     async def upload(
-        self, partition: int, begun: Manifest, source: Source, is_urgent: bool = False
-    ) -> Snapshot:
+        self, partition: int, begun: Manifest, source: SnapshotSource, is_urgent: bool = False
+    ) -> SavedSnapshot:
         """Store the source under the last upload id of `begun`. It counts once it is committed."""
         if not await is_own_log(Registry(self._log)):  # only there can this upload be committed
             raise StorageError("the log does not have this cluster's description")
@@ -301,7 +301,7 @@ class Snapshots:
         blob = replace(blob, size_bytes=stored_bytes(progress.size_bytes))
         self._sightings.append((blob, time.monotonic()))
         making = self.partitioner.fingerprint, source.began, time.time(), expected_bytes
-        return Snapshot(source.position, blob, stores, *making)
+        return SavedSnapshot(source.position, blob, stores, *making)
 
     async def _wants_caching(self, blob: Blob) -> bool:
         """One that was offered is missing if there was no room, or if it has been deleted."""
@@ -315,7 +315,9 @@ class Snapshots:
         under = self.layout.number, partition
         return bool(manifest.open_uploads) and await is_turn_held(self._log, *under)
 
-    async def _in_parts(self, snapshot: Snapshot, hold: ExitStack) -> tuple[InParts, LocalCopy]:
+    async def _in_parts(
+        self, snapshot: SavedSnapshot, hold: ExitStack
+    ) -> tuple[InParts, LocalCopy]:
         """The content takes over what `hold` holds, and lets go of that when it is dropped."""
         reader = await self._storage.reader(snapshot.blob, snapshot.stores)
         self._is_worth_caching = self.layout.workers == 1 and self._own.host not in reader.hosts

@@ -25,7 +25,7 @@ _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("I76xqI164x")  # which fields are known; the birth's seconds and nanoseconds
 
 
-class Stamp(msgspec.Struct, frozen=True, kw_only=True):
+class FolderIdentity(msgspec.Struct, frozen=True, kw_only=True):
     """The part of `ORIGIN_FILE` that says which folder it was written in."""
 
     inode: int | None = None  # of the folder; `4293658` and earlier recorded none
@@ -48,17 +48,19 @@ class _Launched(msgspec.Struct):
     data: str  # the node's folder, `nodes/NAME` within the cluster's
 
 
-def new_stamp(folder: Path) -> Stamp:
+def new_stamp(folder: Path) -> FolderIdentity:
     """The file is made anew, since a copy's may be a hard link to the original's."""
     (folder / STAMPED_FILE).unlink(missing_ok=True)
     (folder / STAMPED_FILE).touch(0o600)
-    return Stamp(inode=folder.stat().st_ino, times_ns=_times_ns(folder / STAMPED_FILE)).at(folder)
+    return FolderIdentity(inode=folder.stat().st_ino, times_ns=_times_ns(folder / STAMPED_FILE)).at(
+        folder
+    )
 
 
 def is_copy(folder: Path, *, or_image: bool = True) -> bool:
     """False if it holds no cluster, as when only the access file was handed to a client."""
     try:
-        stamp = msgspec.json.decode((folder / ORIGIN_FILE).read_bytes(), type=Stamp)
+        stamp = msgspec.json.decode((folder / ORIGIN_FILE).read_bytes(), type=FolderIdentity)
     except (FileNotFoundError, NotADirectoryError):
         return False
     try:

@@ -21,18 +21,18 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.cluster.loading import builder, coordinator, loader, report, shuffle
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowTable
 from graphtide.cluster.loading.load import Load
-from graphtide.cluster.loading.messages import Failure
+from graphtide.cluster.loading.messages import LoadFailure
 from graphtide.cluster.loading.pool import processes
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import loading as graph_loading
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.snapshot.pieces import Kind, edges_in, kind_of, words_of
+from graphtide.graph.snapshot.pieces import PieceKind, edges_in, kind_of, words_of
 from graphtide.graph.snapshot.restoring import restore
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Founding, Loaded, read_description
@@ -107,10 +107,10 @@ def contents(images: list[FlatImage]) -> tuple[dict[int, list[float]], Counter]:
     return features, arcs
 
 
-def all_of(image: Image, like: Partition) -> FlatImage:
+def all_of(image: Snapshot, like: Partition) -> FlatImage:
     """It must have no edge that the split list assigns elsewhere, which restoring would drop."""
     graph, width = restored(image, like), like.widths.payload
-    pieces = (words_of(each) for each in image.pieces() if kind_of(each) is Kind.EDGES)
+    pieces = (words_of(each) for each in image.pieces() if kind_of(each) is PieceKind.EDGES)
     copies = sum(arcs.copies.sum() for words in pieces for arcs in edges_in(words, width))
     assert 2 * copies == graph.arc_count
     found = flat(graph)
@@ -193,7 +193,7 @@ pickle.loads({pickle.dumps(load)!r}).from_folder({tmp_path / "killed"!r}, {scrat
 
 
 def load_with_threads(load: Load, folder: Path) -> None:
-    part = loader.Part(0, folder, True, "127.0.0.1", folder.parent, threads=3)
+    part = loader.LoaderPart(0, folder, True, "127.0.0.1", folder.parent, threads=3)
     with ThreadPoolExecutor(1) as thread:
         loading = thread.submit(loader.load_part, load.access, part, timeout_s=300)
         load.from_loaders(1, timeout_s=300)
@@ -211,7 +211,9 @@ def test_chunks_whose_transfers_break_are_loaded_exactly_once(cluster, tmp_path,
     monkeypatch.setattr(shuffle.wire, "send", send_or_break)
     expected = write_graph(tmp_path / "graph", seed=7)
     monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
-    monkeypatch.setattr(builder.Builder, "own_part", None)  # so that a lone loader fetches too
+    monkeypatch.setattr(
+        builder.PartitionBuilder, "own_part", None
+    )  # so that a lone loader fetches too
     monkeypatch.setattr("graphtide.cluster.loading.spill._JOINED_BYTES", 1)
     load_with_threads(load, tmp_path / "graph")
     assert next(answers) > 4
@@ -238,12 +240,12 @@ def test_a_whole_copy_is_read_again_from_files_that_must_not_change(cluster, tmp
         return build(*arguments)
 
     log, _, load = cluster
-    load, build = load._replace(design=DESIGN._replace(workers=1)), builder.Builder.build
+    load, build = load._replace(design=DESIGN._replace(workers=1)), builder.PartitionBuilder.build
     monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
     monkeypatch.delattr(CheckedRows, "write")  # it needs no scratch file
     write_graph(tmp_path / "changing", seed=8)
     refused = pytest.raises(ClusterError, match=r"changed while .*b\.parquet has other rows")
-    with patch.object(builder.Builder, "build", change_kinds), refused:
+    with patch.object(builder.PartitionBuilder, "build", change_kinds), refused:
         load_with_threads(load, tmp_path / "changing")
     assert snapshots(log, load) is None
     expected = write_graph(tmp_path / "graph", seed=7)
@@ -444,7 +446,7 @@ def test_a_backup_is_not_restored_under_a_token_that_it_has_had(cluster, tmp_pat
 
 def test_a_backup_is_restored_only_with_all_its_files_and_no_others(cluster, tmp_path):
     def restore():
-        part = loader.Part(0, folder, True, "127.0.0.1", tmp_path)
+        part = loader.LoaderPart(0, folder, True, "127.0.0.1", tmp_path)
         with ThreadPoolExecutor(1) as thread:
             thread.submit(loader.load_part, load.access, part, timeout_s=300)
             load.from_loaders(1, timeout_s=300)
@@ -569,13 +571,13 @@ def test_a_loader_that_comes_late_hears_that_the_load_has_failed(
     def check(standing):
         standings.append(standing)
         if reason == "a bad row":
-            standing.failure = Failure(reason)
+            standing.failure = LoadFailure(reason)
         else:
             raise ClusterError(reason)
 
     _, _, load = cluster
     monkeypatch.setattr(coordinator, "_FAREWELL_S", 120, raising=False)
-    part, standings = loader.Part(0, tmp_path, True, "127.0.0.1", tmp_path), []
+    part, standings = loader.LoaderPart(0, tmp_path, True, "127.0.0.1", tmp_path), []
     with ThreadPoolExecutor(1) as thread:
         loading = thread.submit(load._from_loaders, 1, check)
         eventually(lambda: standings)
@@ -598,7 +600,7 @@ def test_a_loader_whose_part_another_has_loaded_does_not_succeed(cluster, tmp_pa
     write_graph(tmp_path / "earlier", seed=1)
     write_graph(tmp_path / "later", seed=2)
     monkeypatch.setattr(loader, "bind", let_the_other_finish)
-    part = loader.Part(0, tmp_path / "later", False, "127.0.0.1", tmp_path)
+    part = loader.LoaderPart(0, tmp_path / "later", False, "127.0.0.1", tmp_path)
     with ThreadPoolExecutor(1) as thread:
         loading = thread.submit(load.from_loaders, 1, 300)
         with pytest.raises(ClusterError, match="without this one's files"):
@@ -630,8 +632,10 @@ def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path,
     if step == "reading":
         monkeypatch.setattr(loader, "read_piece", read_without_end)
     monkeypatch.setattr(shuffle, "_fetch", refuse)
-    monkeypatch.setattr(builder.Builder, "own_part", None)  # so that a lone loader fetches too
-    part = loader.Part(0, tmp_path / "graph", True, "127.0.0.1", tmp_path)
+    monkeypatch.setattr(
+        builder.PartitionBuilder, "own_part", None
+    )  # so that a lone loader fetches too
+    part = loader.LoaderPart(0, tmp_path / "graph", True, "127.0.0.1", tmp_path)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(load._from_loaders, 1, lambda _: fail_if(is_test_over))
         before = set(threading.enumerate())
@@ -647,7 +651,7 @@ def test_a_scratch_file_takes_36_bytes_for_each_edge(tmp_path):
     ends, zeros = np.arange(10_000), np.zeros(10_000, np.uint8)
     with (tmp_path / "scratch").open("wb") as file:
         CheckedRows(file, SCHEMA, 50, PARTITIONER).write(
-            Table.EDGES, [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
+            RowTable.EDGES, [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
         )
         assert file.tell() == pytest.approx(36 * len(ends), rel=0.02)
 
@@ -656,7 +660,7 @@ def test_more_copies_of_an_edge_than_an_entry_can_count():
     copies = MAX_COPIES + 5
     ends, zeros = np.full(copies, 3), np.zeros(copies, np.uint8)
     batch = Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), np.float32))
-    graph_loading.load(built := Partition(16), graph_loading.Source([], [[batch].copy]))
+    graph_loading.load(built := Partition(16), graph_loading.GraphSource([], [[batch].copy]))
     assert contents([flat(built)]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
     graph = Partition(16)
     restore(graph, take_image(built, 0))
@@ -673,7 +677,7 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
-def load_in_little_memory(access: Access, part: loader.Part) -> None:
+def load_in_little_memory(access: Access, part: loader.LoaderPart) -> None:
     pa.set_memory_pool(pa.system_memory_pool())  # the default reserves gigabytes of addresses
     loader.MAX_GROWTH_BYTES = 200_000_000
     loader.load_part(access, part, timeout_s=300)
@@ -686,7 +690,7 @@ def test_a_small_file_that_stands_for_much_more_meets_a_cap(cluster, tmp_path):
     rows = pa.table({"op": ["x" * 200_000] * 20, "src": range(20), "dst": range(20)})
     encoding = {"use_dictionary": False, "column_encoding": {"op": "DELTA_BYTE_ARRAY"}}
     pq.write_table(pa.concat_tables([rows] * 100), folder / "0.parquet", **encoding)
-    part = loader.Part(0, folder.parent, True, "127.0.0.1", tmp_path)
+    part = loader.LoaderPart(0, folder.parent, True, "127.0.0.1", tmp_path)
     with processes(1) as pool:
         pool.submit(load_in_little_memory, load.access, part)
         with pytest.raises(InvalidInput, match=r"0.parquet: .*(memory|alloc)"):
@@ -717,8 +721,8 @@ def test_builders_ask_many_loaders_in_different_orders_and_the_last_row_still_wi
         return fetch(self, graph, request, part)
 
     log, _, load = cluster
-    asked, fetch, features, arcs = {}, builder.Builder._fetch, {}, Counter()
-    monkeypatch.setattr(builder.Builder, "_fetch", noted_fetch)
+    asked, fetch, features, arcs = {}, builder.PartitionBuilder._fetch, {}, Counter()
+    monkeypatch.setattr(builder.PartitionBuilder, "_fetch", noted_fetch)
     monkeypatch.setattr(builder, "_FETCHES_AT_ONCE", 1)
     with ThreadPoolExecutor(WORKERS) as threads:
         for number in range(WORKERS):
@@ -727,7 +731,7 @@ def test_builders_ask_many_loaders_in_different_orders_and_the_last_row_still_wi
             table = pa.table({"id": list(repeated), "features": list(repeated.values())})
             pq.write_table(table, folder / "vertices" / "c.parquet")
             features, arcs = features | own_features | repeated, arcs + own_arcs
-            part = loader.Part(number, folder, False, "127.0.0.1", tmp_path, threads=1)
+            part = loader.LoaderPart(number, folder, False, "127.0.0.1", tmp_path, threads=1)
             threads.submit(loader.load_part, load.access, part, timeout_s=300)
         load.from_loaders(WORKERS, timeout_s=300)
     assert [len({parts[0] for parts in each.values()}) > 1 for each in asked.values()] == [True] * 2

@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowTable
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.vertex_cut import Ranks
 from graphtide.graph.widths import Widths
@@ -35,9 +35,9 @@ def mirrored(edges: list[Edge], schema: Schema = PLAIN) -> list[int]:
 def records(batch: Batch, schema: Schema, relations: list[int]) -> Counter[tuple[int, ...]]:
     with tempfile.TemporaryFile() as scratch:
         rows = CheckedRows(scratch, schema, 1, PARTITIONER)
-        rows.write(Table.EDGES, [batch])
+        rows.write(RowTable.EDGES, [batch])
         _, edges, loops = (
-            list(rows.read(0, table, (0, 1), Ranks(batch.src[:0]))) for table in Table
+            list(rows.read(0, table, (0, 1), Ranks(batch.src[:0]))) for table in RowTable
         )
     kept = [undirected.folded(each, relations, schema) for each in edges]
     kept += undirected.halved(loops, relations, schema)

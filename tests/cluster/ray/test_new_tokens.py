@@ -20,7 +20,7 @@ LOG_HOST, WORKER_HOST = "127.0.0.1", "127.0.79.2"
 @pytest.mark.parametrize("left", [LOG_HOST, WORKER_HOST])
 @pytest.mark.parametrize("leaves_meanwhile", [False, True])
 def test_tokens_change_only_if_all_nodes_are_stopped(tmp_path, monkeypatch, left, leaves_meanwhile):
-    folder, options, pool = ClusterFolder.at(tmp_path), local.Options(), WorkerPool()
+    folder, options, pool = ClusterFolder.at(tmp_path), local.ClusterOptions(), WorkerPool()
     config = replace(options.lay_out(range(options.node_count)), ray="head")
     save_config(config, folder.config_file)
     pool.workers = [PlacedWorker("worker-0", WORKER_HOST, 0)]

@@ -10,7 +10,7 @@ import pytest
 
 from graphtide.cluster import programs
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.ray import placement
 from graphtide.cluster.ray.hosting import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
@@ -38,7 +38,7 @@ def ray_of(running, *hosts):
 
 def placer_beside(cluster, folder, ray):
     """It has placed the worker w on the machine called bad."""
-    options, replace = Options(workers=1, cores=1), msgspec.structs.replace
+    options, replace = ClusterOptions(workers=1, cores=1), msgspec.structs.replace
     config = options.lay_out(range(options.node_count))
     nodes = zip(config.log_nodes, map(address_of, cluster.urls), strict=True)
     log_nodes = [replace(node, port=port) for node, (_, port) in nodes]
@@ -114,7 +114,7 @@ def test_heartbeats_go_on_while_ray_is_asked_and_are_repeated_if_that_takes_long
 
     async def place():
         cluster = SimpleNamespace(urls=[f"nats://127.0.0.1:{port}" for port in (1, 2, 3)])
-        cluster.token = Options().lay_out(range(9)).token
+        cluster.token = ClusterOptions().lay_out(range(9)).token
         placer = placer_beside(cluster, tmp_path, None)
         monkeypatch.setattr(placer, "_listen", listen)
         monkeypatch.setattr(placer, "_place", lambda: has_listened.wait(90))

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from graphtide.cluster.config import Shape
+from graphtide.cluster.config import ClusterShape
 from graphtide.cluster.ray.placement import (
     FIRST_ANSWER_HEARTBEATS,
     LOST_AFTER_HEARTBEATS,
@@ -63,7 +63,7 @@ def test_the_head_is_used_last():
 def test_a_cluster_that_would_not_survive_a_lost_machine_is_refused(cpus, chosen, reason):
     with pytest.raises(ClusterError, match=reason):
         hosts = place_log(machines(*cpus), chosen)
-        fit_cores(Shape(replicas=2), machines(*cpus), list(hosts.values()))
+        fit_cores(ClusterShape(replicas=2), machines(*cpus), list(hosts.values()))
 
 
 @pytest.mark.parametrize(
@@ -71,7 +71,7 @@ def test_a_cluster_that_would_not_survive_a_lost_machine_is_refused(cpus, chosen
     [((1, 1, 1, 8, 8), 2, 8), ((1, 1, 1, 8, 8), 3, 4), ((10, 10, 10), 3, 8), ((2, 2, 2), 3, 1)],
 )
 def test_by_default_workers_get_the_most_cores_with_which_all_fit(cpus, workers, cores):
-    shape = Shape(workers, cores=None)
+    shape = ClusterShape(workers, cores=None)
     assert fit_cores(shape, machines(*cpus), ["m0", "m1", "m2"]) == cores
 
 

@@ -3,7 +3,7 @@
 import pytest
 from psycopg import sql
 
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.postgres.foreign_keys import removable_ends
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import RowMapper
@@ -86,9 +86,9 @@ def test_only_the_ends_of_that_type_need_one_and_a_rows_own_id_does_not() -> Non
         return MappedTable("t", oid, sql.Composed([]), RowMapper([*entries]), nothing, nothing, {})
 
     number, kind = next((n, x) for n, x in enumerate(TYPED.edge_types) if x.src != x.dst)
-    vertices = Vertices(id="id", features=["x"], type=kind.src, on_delete="remove_vertex")
+    vertices = VertexMapping(id="id", features=["x"], type=kind.src, on_delete="remove_vertex")
     tables = [
-        table(1, vertices, Edges(src="id", dst="favourite", kind=number)),
-        table(2, Edges(src="a", dst="b", kind=number)),
+        table(1, vertices, EdgeMapping(src="id", dst="favourite", kind=number)),
+        table(2, EdgeMapping(src="a", dst="b", kind=number)),
     ]
     assert [(end.table.oid, end.column) for end in removable_ends(tables, TYPED)] == [(2, "a")]

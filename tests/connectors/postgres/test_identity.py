@@ -40,7 +40,7 @@ class History:
 
     def __init__(self, stack: ExitStack, root: Path) -> None:
         self._stack, self._root, self._names = stack, root, 0
-        options = local.Options(workers=1, cores=1, watchdog=False)
+        options = local.ClusterOptions(workers=1, cores=1, watchdog=False)
         stack.enter_context(local.running(root / "cluster", options))
         rig = Rig(root / "cluster", stack.enter_context(graphtide.connect(root / "cluster")), [])
         self.shop = Shop(rig, stack.enter_context(open_server()), self._connectors(rig))

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from psycopg import sql
 
-from graphtide.connectors.mapping import Edges
+from graphtide.connectors.mapping import EdgeMapping
 from graphtide.connectors.postgres.held_rows import HeldEdge, HeldRows, Listings, edge_of
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
@@ -18,7 +18,7 @@ class Follower:
     """Of a table whose rows all lead from vertex 1."""
 
     def __init__(self, key: tuple[str, ...]) -> None:
-        mapper, rows = RowMapper([Edges(src="a", dst="b")]), sql.Composed([])
+        mapper, rows = RowMapper([EdgeMapping(src="a", dst="b")]), sql.Composed([])
         unmapped = frozenset(["n", "note"])
         self.table = MappedTable("t", 7, rows, mapper, unmapped, frozenset(), {}, primary_key=key)
         self.listings, self.edges = Listings(), Counter[bytes]()

@@ -11,7 +11,7 @@ from graphtide.graph.adjacency import building
 from graphtide.graph.adjacency.arcs import Arcs, Filter
 from graphtide.graph.adjacency.building import NO_REVERSES, ListBuilder, Unsound
 from graphtide.graph.adjacency.entries import MAX_COPIES, TAG_BITS
-from graphtide.graph.loading import Source, load
+from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.writing import take_image
@@ -120,7 +120,7 @@ def test_a_loaded_graph_is_the_one_that_the_same_updates_make(schema, monkeypatc
     ]
     loaded, updated, fractions = Partition(schema, pool=Pool(3)), Partition(schema), []
     chunks = ([[some].copy for some in slices_of(each, schema, 100)] for each in batches)
-    load(loaded, Source(*chunks), fractions.append)
+    load(loaded, GraphSource(*chunks), fractions.append)
     for batch in batches:
         updated.apply(*route(batch, 1, widths=updated.widths)[0])
     assert contents(loaded) == contents(updated)

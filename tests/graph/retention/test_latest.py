@@ -14,7 +14,7 @@ from graphtide.graph.retention import recency
 from graphtide.graph.retention.shortlists import Shortlists
 from graphtide.graph.retention.times import put_times, times_in
 from graphtide.kernels.threads import Pool
-from graphtide.model.latest import UNLIMITED, UNUSED, Limits
+from graphtide.model.latest import UNLIMITED, UNUSED, LatestLimits
 from graphtide.protocol.schema import KeepRule, Schema
 
 
@@ -23,7 +23,7 @@ class Graph:
 
     def __init__(self, groups, most, vertices, cores=1):
         self.groups, self.most = groups, most
-        limits = Limits(
+        limits = LatestLimits(
             np.resize(np.repeat(groups, 2), 1 << TAG_BITS).astype(np.int32), np.array(most)
         )
         schema = Schema(1, attribute_width=1, keep=(KeepRule(latest=1),))

@@ -13,7 +13,7 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.contents import contents_of, pieces_of
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.protocol.schema import NO_TIME, TYPE_SHIFT, EdgeType, KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Op, are_edges, type_tables
 from tests.graph.images import restored
@@ -102,7 +102,7 @@ def test_every_state_that_can_be_saved_loads_again(schema, place, before, during
     copied = pieces_of(contents_of(image, Partition(schema, *place)), image.summary)
     for each in (
         image,
-        Image.of(copied),
+        Snapshot.of(copied),
     ):  # as a worker reads it, and as a backup or a rollout does
         assert state_of(loaded := restored(each, graph)) == state_of(graph)
         assert loaded.clock == graph.clock * schema.has_times

@@ -12,8 +12,8 @@ from graphtide.graph.checksums import NUMBERS_IN_A_RUN
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.contents import contents_of, pieces_of
-from graphtide.graph.snapshot.pieces import Kind
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.pieces import PieceKind
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import Save, snapshot_bytes, take_image
 from graphtide.kernels.threads import Pool
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
@@ -57,7 +57,7 @@ def save_during(graph, change, cells):
     step = 0
     while not save.advance(step):
         change(step := step + 1)
-    return Image.of(pieces)
+    return Snapshot.of(pieces)
 
 
 @pytest.mark.parametrize(("workers", "cores"), [(1, 1), (1, 3), (2, 2)])
@@ -76,7 +76,7 @@ def test_a_snapshot_is_of_its_end_while_vertices_come_and_go_and_numbers_are_reu
     assert held(restored(image, graph)) == held(graph)
     graph.apply(*(later := changes(graph, random, vertices, 3000)))
     caught_up = contents_of(image, Partition(SCHEMA, workers, pool=graph.pool), later)
-    assert held(restored(Image.of(pieces_of(caught_up, image.summary)), graph)) == held(graph)
+    assert held(restored(Snapshot.of(pieces_of(caught_up, image.summary)), graph)) == held(graph)
 
 
 @each_schema
@@ -87,10 +87,10 @@ def test_the_same_holds_with_types_and_attributes(schema):
     for _ in range(5):
         graph.apply(*stream.pop(0))
     image = save_during(graph, lambda _: stream and graph.apply(*stream.pop(0)), 40)
-    assert image.find(Kind.CHANGED_EDGES) and image.find(Kind.CHANGED_FEATURES)
+    assert image.find(PieceKind.CHANGED_EDGES) and image.find(PieceKind.CHANGED_FEATURES)
     assert contents([flat(restored(image, graph))], schema) == contents([flat(graph)], schema)
     graph.apply(*later)
-    image = Image.of(pieces_of(contents_of(image, partition(schema, 2), later), image.summary))
+    image = Snapshot.of(pieces_of(contents_of(image, partition(schema, 2), later), image.summary))
     assert contents([flat(restored(image, graph))], schema) == contents([flat(graph)], schema)
 
 
@@ -98,7 +98,7 @@ def test_an_edge_takes_the_bits_of_one_number_and_a_giant_has_many_pieces():
     graph, ids = Partition(SCHEMA), np.arange(60_000)
     graph.apply(*routed(graph, Op.SET_FEATURES, ids, features=np.ones((len(ids), 3), "f4")))
     graph.apply(*routed(graph, Op.ADD_EDGE, ids, 0 * ids + len(ids)))
-    sizes = [each.size_bytes for each in save_during(graph, bool, 10_000).find(Kind.EDGES)]
+    sizes = [each.size_bytes for each in save_during(graph, bool, 10_000).find(PieceKind.EDGES)]
     assert len(sizes) >= 5 and 2 <= sum(sizes) / len(ids) < 2.1
     assert 0.9 < snapshot_bytes(graph) / take_image(graph, 0).content.size_bytes < 1.2
 
@@ -111,8 +111,8 @@ def test_format_6_opens_as_it_was_first_written():
         "Z/Ob0h297u8amdH8D3M2Fv8D/b0AiA+g+F/0zMrTaoynGjD8jx4xMIO50MTR3HVacN0bv5hZ71gZUOOXBVU5krtQ"
         "AQC06TjM"
     )
-    image = Image.of([zlib.decompress(base64.b64decode(sample))])
-    assert (image.position, {place.kind for place in image.places}) == (3, set(Kind))
+    image = Snapshot.of([zlib.decompress(base64.b64decode(sample))])
+    assert (image.position, {place.kind for place in image.places}) == (3, set(PieceKind))
     assert held(restored(image, Partition(SCHEMA))) == (
         {7: [1, 2, 3], 8: [4, 5, 6], 9: [0, 0, 0]},
         {(7, 7, 514): 1, (7, 7, 515): 1, (8, 9, 11): 1, (9, 8, 10): 1},
@@ -131,8 +131,8 @@ def test_changes_to_many_vertices_without_features_can_be_read(op):
             write(graph, TYPED, op, ids[:400], features=features, type="tag")
 
     image = save_during(graph, change, 4000)
-    assert [each.size_bytes for each in image.find(Kind.CHANGED_FEATURES)] == [56]
-    copied = Image.of(pieces_of(contents_of(image, partition(TYPED)), image.summary))
+    assert [each.size_bytes for each in image.find(PieceKind.CHANGED_FEATURES)] == [56]
+    copied = Snapshot.of(pieces_of(contents_of(image, partition(TYPED)), image.summary))
     assert graph.arc_count == 2 * (100 if op is Op.REMOVE_VERTEX else 500)
     for each in (image, copied):
         assert contents([flat(restored(each, graph))], TYPED) == contents([flat(graph)], TYPED)
@@ -146,7 +146,7 @@ def test_a_snapshot_that_0_4_0_wrote_and_could_not_read_opens():
         "sIbPiAGwcLzgqZVXFmJ/CRTvKkAsBMWszBjhyERUODKOjHAzuDc50omv8ScomFigaQ8EmLHnO7i+hZ4JC+c+eQ0O"
         "TH6oehBmEoeoU0HTzygGodlgwkyofHLDG+YeXtt8paPX93SC8jsnknFSaOoZ0fzHjBb9GmjqAT55Mlc="
     )
-    graph = restored(Image.of([zlib.decompress(base64.b64decode(sample))]), partition(TYPED))
+    graph = restored(Snapshot.of([zlib.decompress(base64.b64decode(sample))]), partition(TYPED))
     film, tag = 1 << TYPE_SHIFT, 2 << TYPE_SHIFT
     edges = {(film + src, tag + 30 * (src > 0), 1, ()): 1 for src in range(4)}
     assert contents([flat(graph)], TYPED) == ({}, edges, edges)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from graphtide.cluster.config import Shape
+from graphtide.cluster.config import ClusterShape
 from graphtide_lab.checkers.black_box.case import Case
 from graphtide_lab.checkers.black_box.judge import Verdict, judge
 from graphtide_lab.checkers.black_box.planted import plant
@@ -37,7 +37,9 @@ def test_every_promise_is_kept_through_faults_and_errors_in_the_record_are_caugh
     if obstacle := sandbox.obstacle():
         warnings.warn(f"network cuts are left out, since {obstacle}", stacklevel=1)
         steps = [step for step in steps if not KINDS[step.kind].needs_sandbox]
-    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, cores=2), steps), obstacle is None)
+    verdict = verdict_on(
+        tmp_path, Plan(0, ClusterShape(workers=2, cores=2), steps), obstacle is None
+    )
     assert {name: verdict.violations[name][:3] for name in verdict.broken} == {}
     assert len(verdict.costs) == len(steps)
     for kind in ("repeats answered", "unknown outcomes", "stale rows", "log trimmed up to"):
@@ -53,7 +55,9 @@ def test_every_promise_is_kept_through_relays(tmp_path: Path) -> None:
         Step("kill", Role.WORKER, 3, overlaps=True),
         Step("kill", Role.RELAY, 0.5),
     ]
-    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, relays=2), steps), sandboxed=False)
+    verdict = verdict_on(
+        tmp_path, Plan(0, ClusterShape(workers=2, relays=2), steps), sandboxed=False
+    )
     assert {name: verdict.violations[name][:3] for name in verdict.broken} == {}
     assert len(verdict.costs) == len(steps)
     assert verdict.evidence["rows relayed"] > 0
@@ -65,6 +69,6 @@ def test_a_planted_delta_is_caught(
 ) -> None:
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "planted"), prepend=os.pathsep)
     monkeypatch.setenv("PLANTED_APPLICATIONS", str(applications))
-    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, cores=2), []), sandboxed=False)
+    verdict = verdict_on(tmp_path, Plan(0, ClusterShape(workers=2, cores=2), []), sandboxed=False)
     assert "exact" in verdict.broken
     assert set(verdict.broken) <= {"exact", "recovers", "nothing_crashes"}  # the audits see it too

@@ -11,8 +11,8 @@ from functools import partial
 
 from graphtide.log.nats.server.quorum import (
     NO_ENTRY,
+    HeartbeatMark,
     Presence,
-    Question,
     RaftGroup,
     ShutdownRecord,
     StoredGroup,
@@ -155,13 +155,13 @@ class Model:
     def _restart_node(self, node):
         node.heartbeat, node.heard = self._rng.getrandbits(62), {}
         node.shutdown, node.records = None, self._make_records()
-        node.state, node.gate = "STOPPED", self._make_gate(2, Question(node.heartbeat + 1))
+        node.state, node.gate = "STOPPED", self._make_gate(2, HeartbeatMark(node.heartbeat + 1))
 
     def _restart_server(self, node):
         """Its parent lives on, and knows that the disk is the same."""
         if node.state != "STOPPED":
             floors = node.gate.floors_after({GROUP: node.disk.last_entry})
-            node.state, node.gate = "STOPPED", self._make_gate(2, Question(node.heartbeat + 1))
+            node.state, node.gate = "STOPPED", self._make_gate(2, HeartbeatMark(node.heartbeat + 1))
             node.gate.trust(floors)
             node.gate.note_terms(node.presence().stored)
 

@@ -10,12 +10,12 @@ from pathlib import Path
 import pytest
 
 from graphtide.cluster.status import survey
-from graphtide.log.copies import SHARD_NAMES, stream_health
 from graphtide.log.health import REPORT_LIFE_S, DiskSpace, HealthReport, LogHealth, gather_reports
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.nats.server.inspection import would_fit_afresh
 from graphtide.log.nats.server.output import lines, one_line_pipe
 from graphtide.log.nats.server.quorum import Holding, Presence
+from graphtide.log.stream_replicas import SHARD_NAMES, stream_health
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Overloaded
 from graphtide_lab.faults import disks, sandbox

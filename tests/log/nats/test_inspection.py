@@ -18,9 +18,9 @@ from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
+    HeartbeatMark,
     Holding,
     Presence,
-    Question,
     RaftGroup,
     calls_for,
     may_lead,
@@ -52,7 +52,7 @@ def at(now_s, own, peers, late_s=0):
 
 def started(heartbeat=1, needless=80):
     """An inspector that knows of trims up to `needless`."""
-    inspector = Inspector(Question(heartbeat))
+    inspector = Inspector(HeartbeatMark(heartbeat))
     for stream in STREAMS:
         inspector.trims.note(stream.name, 0, needless)
     return inspector
@@ -349,7 +349,7 @@ def test_a_suspect_stays_while_a_peer_is_away_or_catching_up():
 
 
 def test_a_suspect_stays_while_a_peer_may_vote_only_for_its_log():
-    waiting = replace(node("c"), question=Question(1))
+    waiting = replace(node("c"), question=HeartbeatMark(1))
     assert not may_step_out(node("a", suspect=True), [node("b"), waiting])
 
 

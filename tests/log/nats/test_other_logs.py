@@ -14,12 +14,12 @@ import pytest
 from graphtide.gateway.backend import Backend
 from graphtide.log import connection
 from graphtide.log.connection import Log, address_of, connect, connected
-from graphtide.log.copies import create_streams
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.server.quorum import META_GROUP
 from graphtide.log.nats.server.route_login import RouteLogin, agreed_login
 from graphtide.log.registry import Registry
-from graphtide.log.rpc import canvass
+from graphtide.log.rpc import scatter_gather
+from graphtide.log.stream_replicas import create_streams
 from graphtide.metadata.description import (
     Description,
     bind,
@@ -197,7 +197,7 @@ def test_a_store_takes_its_name_from_another_only_beside_a_running_server(tmp_pa
     async def count_answers():
         answers = []
         async with cluster.connected() as log:
-            await canvass(log, [HOLDINGS_SUBJECT], answers.append, 1.0)
+            await scatter_gather(log, [HOLDINGS_SUBJECT], answers.append, 1.0)
         return len(answers)
 
     def is_at(address):

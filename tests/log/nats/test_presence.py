@@ -10,7 +10,7 @@ from graphtide.log.nats.server import presence
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.nats.server.gate import Gatekeeper
 from graphtide.log.nats.server.presence import OtherLogNodes
-from graphtide.log.nats.server.quorum import Presence, Question, StoredGroup
+from graphtide.log.nats.server.quorum import HeartbeatMark, Presence, StoredGroup
 from graphtide.protocol.datagrams import SignedDatagrams
 from tests.client.fakes import on_loop
 from tests.log.rig import free_ports
@@ -127,7 +127,7 @@ async def test_a_newcomer_that_takes_a_running_nodes_name_by_mistake_stops_only_
 @on_loop
 async def test_a_misnamed_node_that_is_mended_does_not_answer_a_gate_twice(tmp_path) -> None:
     """The disk that waits may be an old copy, of which only the absent node would know."""
-    ports, question = free_ports(3), Question(0)
+    ports, question = free_ports(3), HeartbeatMark(0)
     waiting = await Member.start("log-1", ports[1], ports[0], ports[2])
     keeper = Gatekeeper(LogDisk(tmp_path), waiting.neighbours, 2, question, 300)
     keeping = asyncio.create_task(keeper.run(lambda: waiting.presence))

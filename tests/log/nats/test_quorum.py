@@ -6,8 +6,8 @@ from graphtide.log.nats.server.quorum import (
     ELECTION_S,
     META_GROUP,
     Elections,
+    HeartbeatMark,
     Presence,
-    Question,
     RaftGroup,
     losing_log,
 )
@@ -109,7 +109,7 @@ def test_of_three_voters_one_with_an_old_log_is_kept_from_standing():
 
 def test_a_restarted_node_is_kept_from_standing_only_while_a_sound_one_is_ahead():
     *behind, longest = (
-        replace(running(node, "", index=at), question=Question(1))
+        replace(running(node, "", index=at), question=HeartbeatMark(1))
         for node, at in zip("abc", (9, 9, 10), strict=True)
     )
     assert kept_from_standing(longest, *behind) == {"a", "b"}

@@ -1,14 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.server.quorum import Presence, Question, StoredGroup
+from graphtide.log.nats.server.quorum import HeartbeatMark, Presence, StoredGroup
 from graphtide.log.nats.server.rejoin import Cover, RejoinGate, is_asked
 from tests.log.nats.raft_model import Model, Violation
 from tests.log.nats.test_quorum import running
 
 SEEDS = range(1000)
 STEPS = 1500
-QUESTION = Question(100)
+QUESTION = HeartbeatMark(100)
 OWN = Presence("a", 10, False, False, {}, {}, frozenset(), heartbeat=200, question=QUESTION)
 STALE = [frozenset(), frozenset([99]), frozenset([201])]  # the last is for an earlier process
 

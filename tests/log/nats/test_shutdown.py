@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from graphtide import OutcomeUnknown
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.server.gate import Gatekeeper
-from graphtide.log.nats.server.quorum import Question, ShutdownRecord
+from graphtide.log.nats.server.quorum import HeartbeatMark, ShutdownRecord
 from graphtide.log.nats.server.shutdown import ShutdownRecords
 from graphtide.log.writer import LogWriter
 from tests.log import rig
@@ -73,33 +73,33 @@ def test_the_model_finds_out_a_careless_keeper(flawed):
 
 
 def test_a_record_that_arrives_again_after_a_later_run_was_heard_is_not_taken():
-    record, records = ShutdownRecord(Question(1), {}, keeper=101), ShutdownRecords()
+    record, records = ShutdownRecord(HeartbeatMark(1), {}, keeper=101), ShutdownRecords()
 
     def kept_after(heartbeat, question, shutdown=None):
-        peer = replace(OWN, node="b", question=Question(question), shutdown=shutdown)
+        peer = replace(OWN, node="b", question=HeartbeatMark(question), shutdown=shutdown)
         records.hear(replace(OWN, heartbeat=heartbeat), [peer])
         return records.kept.get("b")
 
     assert kept_after(100, 1) is None
     assert kept_after(101, 1, record) == record
-    assert kept_after(102, 2) == replace(record, question=Question(2))
+    assert kept_after(102, 2) == replace(record, question=HeartbeatMark(2))
     assert [kept_after(at, 1, record) for at in (103, 104)] == [None, None]
     assert kept_after(105, 3) is None
 
 
 @pytest.mark.parametrize(("asked_s", "is_returned"), [(59, True), (60, False)])
 def test_a_records_life_counts_from_before_its_node_ended(asked_s, is_returned):
-    record, records = ShutdownRecord(Question(1), {}, keeper=101), ShutdownRecords(life_s=60)
+    record, records = ShutdownRecord(HeartbeatMark(1), {}, keeper=101), ShutdownRecords(life_s=60)
     for now_s, question, shutdown in (0, 1, None), (50, 1, record), (asked_s, 2, None):
-        peer = replace(OWN, node="b", question=Question(question), shutdown=shutdown)
+        peer = replace(OWN, node="b", question=HeartbeatMark(question), shutdown=shutdown)
         records.hear(replace(OWN, heartbeat=100 + now_s), [peer], now_s)
     assert bool(records.kept) == is_returned
 
 
 @pytest.mark.parametrize(("age_s", "is_taken"), [(200, True), (301, False), (-400, False)])
 def test_a_node_judges_a_records_age_itself_in_case_its_keeper_was_frozen(age_s, is_taken):
-    keeper = Gatekeeper(Mock(), Mock(), 2, Question(2), record_life_s=300)
-    record = ShutdownRecord(Question(1), {}, made_s=time.time() - age_s)
+    keeper = Gatekeeper(Mock(), Mock(), 2, HeartbeatMark(2), record_life_s=300)
+    record = ShutdownRecord(HeartbeatMark(1), {}, made_s=time.time() - age_s)
     gate, peer = Mock(returned_record=Mock(return_value=None)), replace(OWN, kept={"a": record})
     asyncio.run(keeper._take_record(gate, "a", [peer]))
     gate.returned_record.assert_called_once_with("a", [peer] * is_taken)

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import graphtide
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.status import ClusterStatus
 from graphtide.log.nats.client.streams import STREAMS
 from graphtide_lab.faults.network import Way
@@ -70,7 +70,7 @@ def lose_what_a_node_receives(rig: Rig, node: str) -> None:
 
 
 if __name__ == "__main__":
-    rig = Rig(Path(sys.argv[1]) / "cluster", Options(workers=1), sandboxed=True)
+    rig = Rig(Path(sys.argv[1]) / "cluster", ClusterOptions(workers=1), sandboxed=True)
     with rig.running():
         cut_a_link(rig)
         expect(rig, set(), amiss=None)

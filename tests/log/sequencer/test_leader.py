@@ -13,9 +13,9 @@ from graphtide.log.messages import (
     MAX_WRITER_LENGTH,
     WRITERS_SUBJECT,
     AddSources,
+    AdmissionQuery,
     Claim,
     Commit,
-    Enquiry,
     Forget,
     Identity,
     Location,
@@ -202,7 +202,7 @@ def test_the_logs_clock_does_not_run_fast_however_quickly_cuts_are_appended():
     leader, now_s = new_leader([]), 1.0
     began_ms = step(leader, now_s).cut.clock_ms
     while now_s < 1.1:
-        leader.receive("r", Enquiry(), now_s)
+        leader.receive("r", AdmissionQuery(), now_s)
         now_s = max(leader.due_s(), now_s + 0.0002)
         clock_ms = step(leader, now_s).cut.clock_ms
     assert clock_ms - began_ms <= 102
@@ -257,7 +257,7 @@ def test_a_full_log_holds_new_writes_back_but_answers_repeats():
     step(leader, 0)
     commit_one(leader, 1, 0)
     commit_one(leader, 2, 0)
-    leader.receive("r", Enquiry(), 0)
+    leader.receive("r", AdmissionQuery(), 0)
     assert verdicts(step(leader, 0)) == [Verdict.DONE, Verdict.WAIT, Verdict.WAIT]
 
 
@@ -368,7 +368,7 @@ def test_requests_beyond_the_queue_are_dropped(monkeypatch):
         for offset in range(first, first + 3):
             commit_as(leader, offset, "ab")
         for _ in range(2):
-            leader.receive("r", Enquiry(), 0)
+            leader.receive("r", AdmissionQuery(), 0)
         answers = [answer for _, answer in step(leader, 0).answers]
         assert [len(answer.outcomes) for answer in answers] == [2, 2, 1]
         assert answers[-1].usage.queued_requests == 3

@@ -1,8 +1,8 @@
-from graphtide.log.sequencer.pacing import Pacer
+from graphtide.log.sequencer.pacing import WritePacer
 
 
 def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up():
-    pacer = Pacer()
+    pacer = WritePacer()
     pacer.flow(True, 0.0)
     for window in range(1, 51):  # of 0.1 s each
         pacer.note_workers(30_000 * window, 10_000, window / 10)
@@ -12,7 +12,7 @@ def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up():
 
 
 def test_a_lull_does_not_end_the_pacing_of_busy_workers():
-    pacer = Pacer()
+    pacer = WritePacer()
     pacer.flow(True, 0.0)
     for window in range(1, 7):  # of 1 s each
         pacer.note_workers(5_000_000 * window, 5_000_000, window)
@@ -21,7 +21,7 @@ def test_a_lull_does_not_end_the_pacing_of_busy_workers():
 
 
 def test_an_outage_keeps_the_pace_for_10_s():
-    pacer, paces = Pacer(), []
+    pacer, paces = WritePacer(), []
     pacer.inherit(2_000_000, 100.0)
     for now_s in range(101, 112):
         pacer.draw_ticket(3_000_000)
@@ -31,7 +31,7 @@ def test_an_outage_keeps_the_pace_for_10_s():
 
 
 def test_a_first_stop_hands_on_twice_the_workers_rate_so_far():
-    pacer = Pacer()
+    pacer = WritePacer()
     for second in range(3):
         pacer.note_workers(4_000_000 * second, 50_000_000, second)
     assert pacer.lasting_bytes_per_s == 0
@@ -40,7 +40,7 @@ def test_a_first_stop_hands_on_twice_the_workers_rate_so_far():
 
 
 def test_an_outage_ends_a_pace_that_the_workers_easily_kept():
-    pacer = Pacer()
+    pacer = WritePacer()
     pacer.note_workers(0, 5000, 0.0)
     pacer.flow(True, 5.0)  # they were paused
     for window in range(4):
@@ -52,7 +52,7 @@ def test_an_outage_ends_a_pace_that_the_workers_easily_kept():
 
 
 def test_an_outage_keeps_the_pace_of_busy_workers():
-    pacer = Pacer()
+    pacer = WritePacer()
     pacer.flow(True, 0.0)
     for window in range(1, 4):  # of 1 s each
         pacer.note_workers(5_000_000 * window, 5_000_000, window)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from graphtide.log.messages import Enquiry, Probe, Progress, Room, Verdict
+from graphtide.log.messages import AdmissionQuery, Probe, Progress, Room, Verdict
 from graphtide.log.sequencer.admission import (
     CRASH_LOOP_RESTARTS,
     MAX_LAG_S,
@@ -62,7 +62,7 @@ class Cluster:
         self._membership = Membership({(0, 1): member}, {(0, 1): revision})
 
     def answer(self):
-        self.leader.receive("r", Enquiry(), self.now_s)
+        self.leader.receive("r", AdmissionQuery(), self.now_s)
         return self._cut().answers[0][1]
 
     def _cut(self):

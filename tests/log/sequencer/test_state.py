@@ -3,7 +3,15 @@ import random
 import msgspec
 import pytest
 
-from graphtide.log.messages import Cut, Forget, Identity, Run, checksum, decode_cut, encode_cut
+from graphtide.log.messages import (
+    Forget,
+    Identity,
+    OrderRecord,
+    SequenceRun,
+    checksum,
+    decode_cut,
+    encode_cut,
+)
 from graphtide.log.sequencer import state as limits
 from graphtide.log.sequencer.state import (
     COMMIT_LIFE_MS,
@@ -18,14 +26,14 @@ from graphtide.log.sequencer.state import (
 
 
 def next_cut(state, identities=(), withdrawn=(), after_ms=1, count=1, forgotten=()):
-    return Cut(
+    return OrderRecord(
         index=state.index + 1,
         sequencer="s",
         clock_ms=state.clock_ms + after_ms,
         start=state.position,
         end=state.position + len(identities) * count,
         mark=None,
-        runs=[Run(each.writer, each.sequence, count) for each in identities],
+        runs=[SequenceRun(each.writer, each.sequence, count) for each in identities],
         placements=[],
         withdrawn=list(withdrawn),
         trim_offsets=[0],

@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 
-from graphtide.log.messages import AcceptClock, Enquiry, ReplyTo, Verdict
+from graphtide.log.messages import AcceptClock, AdmissionQuery, ReplyTo, Verdict
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
@@ -92,17 +92,17 @@ class Nodes:
         for _, keeper in turns * list(self.running.values()):
             keeper.note_log(self.state.time_ms, self.state.accepted_lead_ms)
             keeper.note(list(map(self._answer, self.running)), self.elapsed_ms / 1000)
-            leads.append(self.ask(Enquiry(), keeper).time_ms - NOW_MS - self.elapsed_ms)
+            leads.append(self.ask(AdmissionQuery(), keeper).time_ms - NOW_MS - self.elapsed_ms)
         return leads
 
     def keep_real_time(self, turns=30, error_ms=0):
         is_near = [abs(lead - error_ms) <= 100 for lead in self.leads_ms(turns)]
-        return all(is_near) and self.ask(Enquiry()).outcomes[0].verdict is Verdict.DONE
+        return all(is_near) and self.ask(AdmissionQuery()).outcomes[0].verdict is Verdict.DONE
 
     def stay_held(self):
         before_ms = max(self.state.time_ms, self._start_ms)
         self.leads_ms(30)
-        answer = self.ask(Enquiry())
+        answer = self.ask(AdmissionQuery())
         is_refusing = answer.outcomes[0].verdict is Verdict.WAIT and "accept-clock" in answer.reason
         return is_refusing and self.state.time_ms == answer.time_ms == before_ms
 
@@ -224,7 +224,7 @@ def test_an_accepted_leap_back_lets_writes_in_while_the_clock_stands_still():
     nodes.accept()
     nodes.start(*"abc")
     nodes.leads_ms(30)
-    answer = nodes.ask(Enquiry())
+    answer = nodes.ask(AdmissionQuery())
     assert (answer.outcomes[0].verdict, answer.time_ms) == (Verdict.DONE, before_ms)
     nodes.elapsed_ms += DAY_MS
     assert nodes.keep_real_time(error_ms=-DAY_MS) and not nodes.state.accepted_lead_ms
@@ -239,7 +239,7 @@ def test_a_smaller_jump_is_followed_and_once_it_is_undone_the_clock_waits(jump_m
     assert nodes.keep_real_time(error_ms=jump_ms)
     nodes.errors_ms["x"], before_ms = 0, nodes.state.time_ms
     nodes.leads_ms(3)
-    assert (nodes.state.time_ms, nodes.ask(Enquiry()).clock_leap_ms) == (before_ms, 0)
+    assert (nodes.state.time_ms, nodes.ask(AdmissionQuery()).clock_leap_ms) == (before_ms, 0)
     nodes.elapsed_ms += jump_ms
     assert nodes.keep_real_time()
 

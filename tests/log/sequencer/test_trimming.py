@@ -11,7 +11,6 @@ import pytest
 
 from graphtide import InvalidInput, Overloaded
 from graphtide.log.connection import NoAnswer
-from graphtide.log.copies import StreamHealth
 from graphtide.log.cuts import CutReader, LogStart, Trimmed, read_log_start
 from graphtide.log.messages import Progress
 from graphtide.log.nats.client.streams import CHECKPOINTS, ORDER, SHARDS
@@ -23,6 +22,7 @@ from graphtide.log.sequencer.leader import STORED_LIFE_S
 from graphtide.log.sequencer.state import RECENT_WRITES
 from graphtide.log.sequencer.trimming import STEP_BYTES, trim, trim_in_steps
 from graphtide.log.sequencer_client import probe
+from graphtide.log.stream_replicas import StreamHealth
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.node.sequencer import process

@@ -18,7 +18,7 @@ from graphtide.log.messages import (
     NODES_SUBJECT,
     READERS_SUBJECT,
     WRITERS_SUBJECT,
-    Enquiry,
+    AdmissionQuery,
     Forget,
     MoveBookmark,
     encode_request,
@@ -63,7 +63,7 @@ LOGIN_VALUES = [f"%[1]s {MARK}", FORGED_LINE, "GRAPHTIDE", True, -1, {"allow": [
 
 LAWFUL = {  # so that nothing but its disguise is wrong with a message
     REGISTRY.direct: b'{"multi_last":["registry.description"]}',
-    WRITERS_SUBJECT: encode_request(Enquiry()),
+    WRITERS_SUBJECT: encode_request(AdmissionQuery()),
     f"{SHARDS[0].name}.parcel": msgspec.msgpack.encode([record(666)]),
 }
 BAD_BODIES = [

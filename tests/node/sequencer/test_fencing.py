@@ -3,7 +3,7 @@
 import asyncio
 
 from graphtide.log.cuts import append_cut
-from graphtide.log.messages import Enquiry, Mark, Probe, ReplyTo
+from graphtide.log.messages import AdmissionQuery, Mark, Probe, ReplyTo
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.leader import Leader
@@ -71,7 +71,7 @@ def test_a_standby_replaces_an_unfit_node_at_once_and_answers_what_was_asked_mea
 
             async def append_after_a_request(cut):
                 if not asking.done():
-                    asking.set_result(asyncio.create_task(ask(log, Enquiry(), 20)))
+                    asking.set_result(asyncio.create_task(ask(log, AdmissionQuery(), 20)))
                     await asyncio.sleep(0.2)
                     sequencer._now = lambda: 0.001  # the least time between two cuts
                 return await append(cut)

@@ -9,9 +9,16 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from graphtide.node.reads import desk
+from graphtide.node.reads import query_connections
 from graphtide.node.worker.answers import Answerer
-from graphtide.protocol.questions import Outcome, Question, Reply, Topic, admin_proof, encode_body
+from graphtide.protocol.queries import (
+    QueryOutcome,
+    QueryReply,
+    QueryRequest,
+    Topic,
+    admin_proof,
+    encode_body,
+)
 from graphtide.protocol.reads import STALE
 from graphtide.protocol.updates import Op, Updates, check, encode
 from tests.client.fakes import TOKEN, on_loop, until
@@ -34,11 +41,13 @@ def deaf_wire():
 
 @on_loop
 async def test_waiting_questions_take_turns_and_their_unread_replies_are_bounded(monkeypatch):
-    monkeypatch.setattr(desk, "MAX_HELD_BYTES", 2 << 20)
+    monkeypatch.setattr(query_connections, "MAX_HELD_BYTES", 2 << 20)
     monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 600)
-    answerer, view, batch = answerer_at(table := desk.QuestionDesk())
-    question = Question(Topic.ASSUMING, 0, 2, encode_body(np.arange(IDS), encode(batch)))
-    callers = [desk.QuestionConnection(table, answerer.handle, bool) for _ in range(CALLERS)]
+    answerer, view, batch = answerer_at(table := query_connections.QuestionDesk())
+    question = QueryRequest(Topic.ASSUMING, 0, 2, encode_body(np.arange(IDS), encode(batch)))
+    callers = [
+        query_connections.QuestionConnection(table, answerer.handle, bool) for _ in range(CALLERS)
+    ]
     for caller in callers:
         caller.begin(deaf_wire())
         caller.data_received(b"".join(map(question.encode, range(QUESTIONS))))
@@ -49,13 +58,20 @@ async def test_waiting_questions_take_turns_and_their_unread_replies_are_bounded
     await asyncio.sleep(0)
     assert table.open_bytes > 0
     await until(lambda: table.open_bytes == 0)
-    assert 0 < sum(caller.buffered_bytes for caller in callers) < 1.25 * desk.MAX_HELD_BYTES
+    assert (
+        0
+        < sum(caller.buffered_bytes for caller in callers)
+        < 1.25 * query_connections.MAX_HELD_BYTES
+    )
 
 
 @on_loop
 async def test_one_callers_open_questions_leave_room_for_anothers(monkeypatch):
-    monkeypatch.setattr(desk, "MAX_HELD_BYTES", 1 << 20)
-    table, question = desk.QuestionDesk(), Question(Topic.ASSUMING, 0, 0, bytes(60_000))
+    monkeypatch.setattr(query_connections, "MAX_HELD_BYTES", 1 << 20)
+    table, question = (
+        query_connections.QuestionDesk(),
+        QueryRequest(Topic.ASSUMING, 0, 0, bytes(60_000)),
+    )
     held = []
 
     def taken_of(caller, count):
@@ -66,27 +82,28 @@ async def test_one_callers_open_questions_leave_room_for_anothers(monkeypatch):
         return len(held) - before
 
     greedy, other = (
-        desk.QuestionConnection(table, lambda _, reply: held.append(reply), bool) for _ in range(2)
+        query_connections.QuestionConnection(table, lambda _, reply: held.append(reply), bool)
+        for _ in range(2)
     )
     for caller in greedy, other:
         caller.begin(deaf_wire())
     assert (taken_of(greedy, 30), taken_of(other, 2)) == (8, 2)
     for reply in held:
-        reply(Reply(Outcome.DONE))
+        reply(QueryReply(QueryOutcome.DONE))
     assert taken_of(greedy, 30) == 8
 
 
 def features_question():
-    return Question(Topic.FEATURES, 0, 0, encode_body(np.array([1]), admin_proof(TOKEN)))
+    return QueryRequest(Topic.FEATURES, 0, 0, encode_body(np.array([1]), admin_proof(TOKEN)))
 
 
 @on_loop
 async def test_a_stale_worker_puts_off_what_cannot_be_marked():
-    answerer, view, _ = answerer_at(desk.QuestionDesk())
+    answerer, view, _ = answerer_at(query_connections.QuestionDesk())
     view.lag_s, replies = lambda: 3.0, []
     answerer.handle(features_question(), replies.append)
     await until(lambda: replies)
-    assert replies == [Reply(Outcome.LATER, STALE, body=b"it is stale")]
+    assert replies == [QueryReply(QueryOutcome.LATER, STALE, body=b"it is stale")]
 
 
 ALIKE_AT_A_GATEWAY = pytest.param(
@@ -108,7 +125,7 @@ ALIKE_AT_A_GATEWAY = pytest.param(
 @on_loop
 async def test_a_backlog_of_dear_questions_makes_no_other_lose_its_turn(other, monkeypatch):
     monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 600)
-    answerer, _, _ = answerer_at(desk.QuestionDesk())
+    answerer, _, _ = answerer_at(query_connections.QuestionDesk())
     begun, replies, may_end = [], [], threading.Event()
 
     def compute(question, _base):
@@ -117,7 +134,7 @@ async def test_a_backlog_of_dear_questions_makes_no_other_lose_its_turn(other, m
         return b"rows"
 
     answerer._parse = lambda question: (None, partial(compute, question))
-    answerer.handle(dear := Question(Topic.ASSUMING, 0, 0, bytes(8000), caller=1), bool)
+    answerer.handle(dear := QueryRequest(Topic.ASSUMING, 0, 0, bytes(8000), caller=1), bool)
     await until(lambda: begun)
     for _ in range(20):
         answerer.handle(dear, replies.append)
@@ -126,7 +143,7 @@ async def test_a_backlog_of_dear_questions_makes_no_other_lose_its_turn(other, m
     monkeypatch.setattr("graphtide.node.worker.answers.HOLD_S", 0.01)
     answerer.handle(dear._replace(caller=3), replies.append)
     await until(lambda: replies)
-    assert [reply[:2] for reply in replies] == [(Outcome.LATER, 0)]
+    assert [reply[:2] for reply in replies] == [(QueryOutcome.LATER, 0)]
 
     may_end.set()
     await until(lambda: len(replies) == 22)

@@ -1,14 +1,14 @@
-from graphtide.node.worker.growth import STEP_BYTES, Sizes
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.node.worker.growth import STEP_BYTES, PartitionSizes
+from graphtide.snapshots.manifest import SavedSnapshot
 from graphtide.snapshots.stores.blobs import Blob
 
 
-def saved(position: int, steps: int) -> Snapshot:
-    return Snapshot(position, Blob(0, 0, 0, steps * STEP_BYTES, 0))
+def saved(position: int, steps: int) -> SavedSnapshot:
+    return SavedSnapshot(position, Blob(0, 0, 0, steps * STEP_BYTES, 0))
 
 
 def test_growth_counts_from_the_snapshot_and_ends_with_the_next_though_estimates_are_high():
-    sizes = Sizes()
+    sizes = PartitionSizes()
     for position, steps in [(10, 30), (20, 45), (30, 60)]:
         sizes.note(position, steps * STEP_BYTES)
     snapshots = saved(5, 15), saved(10, 20), saved(25, 30), saved(30, 40)

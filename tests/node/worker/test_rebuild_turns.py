@@ -55,7 +55,7 @@ def with_no_answer_lost(monkeypatch):
             take(answer())
 
     monkeypatch.setattr(rebuild_turns, "answering", answering)
-    monkeypatch.setattr(rebuild_turns, "canvass", canvass)
+    monkeypatch.setattr(rebuild_turns, "scatter_gather", canvass)
     monkeypatch.setattr(rebuild_turns, "CATCHING_UP_S", 600)
 
 

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from graphtide.metadata.storage import Bucket
-from graphtide.snapshots.stores import bucket, bucket_scrub, patience
+from graphtide.snapshots.stores import bucket, bucket_scrub, retries
 from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, checksum
 from graphtide.snapshots.stores.bucket import BucketClient, read_sample
 from graphtide.snapshots.stores.parts import PART_BYTES, as_parts, stored_bytes
@@ -58,7 +58,7 @@ def test_a_transfer_is_as_patient_as_it_has_much_to_lose(monkeypatch, parts_move
 
     waiting, waits_s = bucket._new_patience(), []
     waiting.parts_moved, waiting._is_over = parts_moved, SimpleNamespace(wait=waits_s.append)
-    monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: sum(waits_s)))
+    monkeypatch.setattr(retries, "time", SimpleNamespace(monotonic=lambda: sum(waits_s)))
     with pytest.raises(StorageError, match="SlowDown"):
         waiting.insist_on(fail)
     assert max(1, outlasted_s - 8) < sum(waits_s) < outlasted_s

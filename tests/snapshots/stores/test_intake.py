@@ -14,7 +14,7 @@ from graphtide.log.nats.server.disk import LogDisk
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder
 from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, count_parts, stored_bytes
-from graphtide.snapshots.stores.wire import Busy
+from graphtide.snapshots.stores.wire import BlobBusy
 
 BLOB = Blob(0, 0, 1, stored_bytes(2 * CONTENT_BYTES + 5000), 0, seed="7" * 16)
 
@@ -88,7 +88,7 @@ def test_a_part_of_another_blob_or_from_another_place_is_refused(tmp_path, parts
 def test_a_second_sender_is_told_to_wait_and_disturbs_nothing(tmp_path, parts):
     folder = Folder(tmp_path, 0)
     with folder.receiving(BLOB.begun, 0, urgent=True) as intake:
-        with pytest.raises(Busy):
+        with pytest.raises(BlobBusy):
             receive(folder, parts, BLOB)
         folder.delete_idle_uploads(idle_s=0)
         for part in parts:

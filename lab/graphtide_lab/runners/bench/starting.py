@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from graphtide.cluster.config import load_config
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.loading.loader import Part, load_part
+from graphtide.cluster.loading.loader import LoaderPart, load_part
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.settings import LOOPBACK
@@ -45,7 +45,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
     folder, graph, model = root / "cluster", root / "graph", root / "model.safetensors"
     root.mkdir(parents=True, exist_ok=True)
     model.write_bytes(scenario.model())
-    options = local.Options(
+    options = local.ClusterOptions(
         workers=scenario.workers,
         cores=rig.cores,
         replicas=rig.replicas,
@@ -90,7 +90,9 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         yield Started(folder, round(time.monotonic() - began, 1), store, network)
 
 
-def _up_from_seed(folder: Path, options: local.Options, scenario: Scenario, report: Report) -> None:
+def _up_from_seed(
+    folder: Path, options: local.ClusterOptions, scenario: Scenario, report: Report
+) -> None:
     """The loaders are the product's, as they would run on machines of their own."""
     graph, cores = GeneratedGraph(scenario.market), len(options.cpus or ())
     loaders = min(_MOST_LOADERS, cores, graph.count)
@@ -103,7 +105,7 @@ def _up_from_seed(folder: Path, options: local.Options, scenario: Scenario, repo
                 return
         access = load_config(files.config_file).access
         for number in range(loaders):
-            part = Part(number, graph, True, LOOPBACK, folder, cores)
+            part = LoaderPart(number, graph, True, LOOPBACK, folder, cores)
             jobs.append(pool.submit(load_part, access, part, patience_s))
 
     def watch(activity: str, fraction: float | None) -> None:

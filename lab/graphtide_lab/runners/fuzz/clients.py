@@ -22,7 +22,7 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.worker import Worker
 from graphtide.gateway import arrow_streams, requests
 from graphtide.log import messages, record_batches
-from graphtide.log.messages import Claim, Commit, Enquiry, Identity, Location, Withdraw
+from graphtide.log.messages import AdmissionQuery, Claim, Commit, Identity, Location, Withdraw
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
@@ -100,7 +100,7 @@ def sequencer_request() -> Target:
         Commit(stored, claims, 0),
         Commit(stored, claims[:1], 0),
         Withdraw([identity]),
-        Enquiry(),
+        AdmissionQuery(),
         messages.Advance(1 << 40),
         messages.MoveBookmark("a", b"", b"new"),
     ]
@@ -241,7 +241,7 @@ class _Socket(io.BytesIO):
 def store_port() -> Target:
     def attempt(data: bytes) -> bool:
         try:
-            request = wire.receive(cast(socket.socket, _Socket(data)), wire.Request)
+            request = wire.receive(cast(socket.socket, _Socket(data)), wire.StoreRequest)
         except (StorageError, ConnectionError):
             return False
         assert "/" not in request.blob.name and Blob.parse(request.blob.name) == request.blob
@@ -249,7 +249,7 @@ def store_port() -> Target:
 
     names = dict.fromkeys(("cluster", "mark", "seed"), "7" * 16) | {"key": ""}
     blob = msgspec.convert(dict.fromkeys(Blob.__struct_encode_fields__, 7) | names, Blob)
-    wire.send(cast(socket.socket, sent := _Socket()), wire.Request(TOKEN, "put", blob))
+    wire.send(cast(socket.socket, sent := _Socket()), wire.StoreRequest(TOKEN, "put", blob))
     return Target([sent.getvalue()], attempt)
 
 

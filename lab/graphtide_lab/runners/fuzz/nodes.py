@@ -14,14 +14,14 @@ from graphtide.dataflow.exchange.rounds import END, Chunk
 from graphtide.dataflow.exchange.routing import merge
 from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
-from graphtide.graph.loading import Source, load
+from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.pieces import HEADER as PIECE
 from graphtide.graph.snapshot.pieces import (
     MAGIC,
     OLDEST_FORMAT_OF_PIECES,
     SNAPSHOT_FORMAT,
-    Kind,
+    PieceKind,
     seal,
 )
 from graphtide.graph.snapshot.restoring import restore
@@ -139,10 +139,10 @@ def exchange_rows() -> Target:
 def loader_segment() -> Target:
     def attempt(data: bytes) -> bool:
         try:
-            edges = shuffle.unpack(_array(data).data, checked_rows.Table.EDGES, SCHEMA)
+            edges = shuffle.unpack(_array(data).data, checked_rows.RowTable.EDGES, SCHEMA)
         except InvalidInput:
             return False
-        load(graph := Partition(SCHEMA), Source([], [[edges].copy]))
+        load(graph := Partition(SCHEMA), GraphSource([], [[edges].copy]))
         samples.require_sound(graph)
         return True
 
@@ -153,10 +153,10 @@ def loader_segment() -> Target:
 def loader_vertices() -> Target:
     def attempt(data: bytes) -> bool:
         try:
-            vertices = shuffle.unpack(_array(data).data, checked_rows.Table.VERTICES, SCHEMA)
+            vertices = shuffle.unpack(_array(data).data, checked_rows.RowTable.VERTICES, SCHEMA)
         except InvalidInput:
             return False
-        load(graph := Partition(SCHEMA), Source([[vertices].copy], []))
+        load(graph := Partition(SCHEMA), GraphSource([[vertices].copy], []))
         samples.require_sound(graph)
         return True
 
@@ -206,10 +206,10 @@ def resealed(data: bytes) -> memoryview:
     has_pieces = OLDEST_FORMAT_OF_PIECES <= int.from_bytes(data[6:7]) <= SNAPSHOT_FORMAT
     while has_pieces and at + PIECE.size <= len(data):
         *_, kind, words = PIECE.unpack_from(data, at)
-        if kind > Kind.SUMMARY or (stop := at + PIECE.size + 8 * words) > len(data):
+        if kind > PieceKind.SUMMARY or (stop := at + PIECE.size + 8 * words) > len(data):
             break
         content[at:stop], at = (
-            seal(Kind(kind), content[at + PIECE.size : stop].view(np.int64)),
+            seal(PieceKind(kind), content[at + PIECE.size : stop].view(np.int64)),
             stop,
         )
     return content.data

@@ -12,16 +12,16 @@ import pyarrow as pa
 from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.gateway import arrow_streams, requests
-from graphtide.graph.snapshot.snapshot import Image, InMemory
+from graphtide.graph.snapshot.snapshot import InMemory, Snapshot
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.model.files import load_model, stand_in
-from graphtide.node.reads.desk import QuestionDesk
+from graphtide.node.reads.query_connections import QuestionDesk
 from graphtide.node.worker.answers import Answerer
-from graphtide.protocol import questions, updates
+from graphtide.protocol import queries, updates
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.keep import Keep
-from graphtide.protocol.questions import Question, Topic
+from graphtide.protocol.queries import QueryRequest, Topic
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Batch, Updates
 from graphtide.snapshots import codec
@@ -49,7 +49,7 @@ def _batch(count: int, shares: tuple[float, ...] = _EVERY_OP) -> Batch:
 class _Copy:
     """A lone worker, whose clock moves on with each batch."""
 
-    def __init__(self, start: Image | None = None) -> None:
+    def __init__(self, start: Snapshot | None = None) -> None:
         self.worker, self._feed = Worker(_MODEL, 0, 1, start, Tuning(hub_order=2)), MemoryFeed()
         self._feed.end = self.worker.position
         run_together([self.worker.join(self._feed)])
@@ -99,13 +99,13 @@ def question() -> Target:
     (copy := _Copy()).write(_batch(40))
     view: Any = SimpleNamespace(spare_bytes=0)
     answerer = Answerer(copy.worker, _MODEL, view, samples.TOKEN, QuestionDesk())
-    proof = questions.admin_proof(samples.TOKEN)
+    proof = queries.admin_proof(samples.TOKEN)
 
     def attempt(data: bytes) -> bool:
         topic = int.from_bytes(data[:8], "little")
         with copy.worker.publication.visit() as base, suppress(Error):
             assert base is not None
-            quickly, patiently = answerer._parse(Question(topic, 0, 0, data[8:]))
+            quickly, patiently = answerer._parse(QueryRequest(topic, 0, 0, data[8:]))
             assert topic == Topic.ASSUMING or data.endswith(proof)
             assert (quickly and quickly(base)) in (None, patiently(base))
             return True
@@ -114,9 +114,7 @@ def question() -> Target:
     rests = [(Topic.ASSUMING, updates.encode(_batch(count, _ADDITIONS))) for count in (0, 1, 9)]
     rests += [(Topic.EDGES, (3).to_bytes(8, "little") + proof), (Topic.FEATURES, proof)]
     ids = np.array([1, 3, 77])
-    seeds = [
-        topic.to_bytes(8, "little") + questions.encode_body(ids, rest) for topic, rest in rests
-    ]
+    seeds = [topic.to_bytes(8, "little") + queries.encode_body(ids, rest) for topic, rest in rests]
     return Target(seeds, attempt)
 
 

@@ -3,7 +3,15 @@
 import numpy as np
 
 from graphtide.model.files import save_chain
-from graphtide.model.steps import Aggregate, Chain, Linear, Normalize, Relu, Smooth, Step
+from graphtide.model.steps import (
+    AggregateStep,
+    Chain,
+    LinearStep,
+    NormalizeStep,
+    Relu,
+    Smooth,
+    Step,
+)
 from graphtide.protocol.arrays import Float64s
 
 
@@ -21,7 +29,7 @@ def random_model(width: int, seed: int, depth: int) -> bytes:
         return weight, random.uniform(-0.5, 0.5, outputs) * (random.random() < 0.8)
 
     if random.random() < 0.2:
-        steps += [Linear(*weights()), Relu()]
+        steps += [LinearStep(*weights()), Relu()]
     smoothing = random.choice([0, 0, 0.5, 1])
     for _ in range(depth):
         if random.random() < smoothing:
@@ -30,10 +38,10 @@ def random_model(width: int, seed: int, depth: int) -> bytes:
             aggr = random.permutation(["sum", "mean", "max", "min"])[: random.integers(1, 4)]
             relations = [None, None, 2, 4][random.integers(4)]
             blocks = (relations or 1) * len(aggr) + 1
-            steps.append(Aggregate(*weights(blocks), tuple(aggr.tolist()), relations))
+            steps.append(AggregateStep(*weights(blocks), tuple(aggr.tolist()), relations))
         steps += [Relu()] * (random.random() < 0.7)
         if random.random() < 0.3:
-            steps.append(Linear(*weights()))
-        steps += [Normalize()] * (random.random() < 0.2)
+            steps.append(LinearStep(*weights()))
+        steps += [NormalizeStep()] * (random.random() < 0.2)
     direction = ("both", "forward", "inverse")[random.integers(3)]
     return save_chain(Chain(width, direction, steps))  # type: ignore[arg-type]

@@ -10,7 +10,7 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.worker import Tuning, Worker
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import Save
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
@@ -86,9 +86,9 @@ class ImageInSteps:
         self._worker, self._pieces = worker, list[memoryview]()
         self._save = Save(worker.graph, self._pieces.append, cells)
 
-    def advance(self) -> Image | None:
+    def advance(self) -> Snapshot | None:
         if self._save.advance(self._worker.position):
-            return Image.of(self._pieces).under(self._worker.graph.split_list)
+            return Snapshot.of(self._pieces).under(self._worker.graph.split_list)
         return None
 
 
@@ -131,7 +131,7 @@ class Replica:
             for worker in self.workers
         ]
 
-    def _new_worker(self, index: int, count: int, start: Image | Repartition | None) -> Worker:
+    def _new_worker(self, index: int, count: int, start: Snapshot | Repartition | None) -> Worker:
         return Worker(
             self._model,
             index,
@@ -149,7 +149,7 @@ class Replica:
             return EmptyFeed()
         return _Feed(self.log, worker.index, log_readers, self._chance)
 
-    def replace(self, index: int, image: Image | Repartition | None) -> None:
+    def replace(self, index: int, image: Snapshot | Repartition | None) -> None:
         """Start a worker afresh from an image, or from nothing, in a new epoch."""
         self.workers[index] = self._new_worker(index, len(self.workers), image)
         self.new_epoch()

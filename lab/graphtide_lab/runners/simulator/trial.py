@@ -14,7 +14,7 @@ from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.serving.dump import Dump, Gathered
 from graphtide.dataflow.worker import Tuning, Worker
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, save_program, stand_in
@@ -222,7 +222,7 @@ class Trial:
         machines = setup.cores, setup.link_chunks, self._new_pool
         self.replica = Replica(model, setup.workers, seed, tuning, setup.partitioner, *machines)
         self.replica.log.clocks = clocks if model.schema.has_times else []
-        self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
+        self._images: list[list[Snapshot | None]] = [[None] for _ in range(setup.workers)]
         self._copies: dict[Worker, ImageInSteps] = {}
         self._dumps: dict[Worker, Dump] = {}
         self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
@@ -319,7 +319,7 @@ class Trial:
     def _restart(self, index: int) -> None:
         """Under the split list of its snapshot or, as a node does, under the current one."""
         start = self._chance.choice(self._images[index])
-        if isinstance(start, Image) and self.steps % 2:
+        if isinstance(start, Snapshot) and self.steps % 2:
             start = start.under(self._split_list)
         self.replica.replace(index, start)
 
@@ -392,7 +392,7 @@ class Trial:
             self._marked_by = listed.edits, len(self.replica.log.batches)
         else:
             later = [
-                [it for it in images if isinstance(it, Image) and it.position > position]
+                [it for it in images if isinstance(it, Snapshot) and it.position > position]
                 for images in self._images
             ]
             if all(later):
@@ -403,7 +403,7 @@ class Trial:
         if self._chores.random() < 0.5:
             worker.vertex_cuts.learn(listed.pack())
 
-    def _save(self, index: int, image: Image) -> None:
+    def _save(self, index: int, image: Snapshot) -> None:
         if image.may_be_saved(self._split_list):
             self._images[index].append(image)
 

@@ -17,10 +17,10 @@ from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting, ServerChan
 from graphtide.client.read.direct import Addresses
 from graphtide.client.read.link import RECONNECT_DELAY_S
 from graphtide.client.read.lookup import ReplicaSet
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.recent_positions import SHARE_OF_TIMEOUT
 from graphtide.protocol.access import Address, host_and_port
-from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
+from graphtide.protocol.queries import ASKS, QueryOutcome, QueryReply, QueryRequest
 from graphtide.protocol.reads import ANY_PARTITION, PROMISE_S, STALE, Answer
 
 LATE_AFTER_S = 0.05
@@ -36,17 +36,17 @@ class QuestionLink(ServerChannel):
     """Every question sent on it gets a reply, if only `LATER` once the connection is lost."""
 
     def __init__(self, address: Address, greeting: Greeting) -> None:
-        super().__init__(address, greeting, Pacer(self._depart), RECONNECT_DELAY_S)
+        super().__init__(address, greeting, ReadPacer(self._depart), RECONNECT_DELAY_S)
         self._unfit_until_s = 0.0
         self._tickets = itertools.count()
         # By ticket: when each left, and its checksum.
-        self._open: dict[int, tuple[float, int, Callable[[Reply], None]]] = {}
+        self._open: dict[int, tuple[float, int, Callable[[QueryReply], None]]] = {}
         self._lanes: Counter[Hashable] = Counter()  # of those, and of each lane's origins
         self._gathered: list[bytes] = []  # they wait for the pacer, or for the first connection
         self._last_was_shared = False
         self._is_checking = False
 
-    def can_be_asked(self, question: Question) -> bool:
+    def can_be_asked(self, question: QueryRequest) -> bool:
         """No lane takes all the places, and no origin all of a lane's, so others get turns."""
         free, lane = MAX_OPEN - len(self._open), question.lane
         taken = self._lanes[lane] + self._lanes[lane, question.origin]
@@ -62,8 +62,8 @@ class QuestionLink(ServerChannel):
         """Whether it has lately been stale, or could not answer."""
         return time.monotonic() < self._unfit_until_s
 
-    def ask(self, question: Question, hear: Callable[[Reply], None]) -> None:
-        def close(reply: Reply) -> None:
+    def ask(self, question: QueryRequest, hear: Callable[[QueryReply], None]) -> None:
+        def close(reply: QueryReply) -> None:
             for key in keys:
                 self._lanes[key] -= 1
                 if not self._lanes[key]:
@@ -99,11 +99,11 @@ class QuestionLink(ServerChannel):
         return self._open[number][1] if kind == Answer.REPLY and number in self._open else None
 
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        (asked_s, _, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
+        (asked_s, _, hear), reply = self._open.pop(number), QueryReply.decode(bytearray(body))
         arrived_s = self._clock_s - (self.heard_s - asked_s)  # at the earliest. It was marked then
         if mark := self._judge_clock(asked_s) or self._frozen_clock.mark_at(arrived_s):
             reply = reply._replace(mark=reply.mark | mark)
-        if reply.outcome == Outcome.LATER or reply.mark & STALE:
+        if reply.outcome == QueryOutcome.LATER or reply.mark & STALE:
             self._unfit_until_s = time.monotonic() + UNFIT_FOR_S
         hear(reply)
 
@@ -111,7 +111,7 @@ class QuestionLink(ServerChannel):
         lost, self._open = self._open, {}
         self._gathered.clear()
         for *_, hear in lost.values():
-            hear(Reply.failure(Outcome.LATER, self.trouble))
+            hear(QueryReply.failure(QueryOutcome.LATER, self.trouble))
 
 
 class Asker:
@@ -137,7 +137,7 @@ class Asker:
             if key[2] != workers.get(key[:2]) and key[2] not in self._relays:
                 self._links.pop(key).close()
 
-    async def ask(self, question: Question, deadline: float) -> Reply:
+    async def ask(self, question: QueryRequest, deadline: float) -> QueryReply:
         """`LATER` if there is no answer by the deadline, which is by `time.monotonic`."""
         if self._closed_with:
             raise self._closed_with()
@@ -157,7 +157,7 @@ class Asker:
             if not inquiry.reply.done():
                 inquiry.reply.set_exception(error())
 
-    def _links_for(self, question: Question) -> Iterator[QuestionLink]:
+    def _links_for(self, question: QueryRequest) -> Iterator[QuestionLink]:
         """The most promising first. Workers are not linked to while relays answer."""
         first = self._replica_set.replicas[0]
         relays = [self._link(first, ANY_PARTITION, address) for address in self._relays]
@@ -183,15 +183,15 @@ class _Inquiry:
     """One question. It goes round the servers, with a pause after each round."""
 
     def __init__(
-        self, question: Question, deadline: float, links: Callable[[], Iterator[QuestionLink]]
+        self, question: QueryRequest, deadline: float, links: Callable[[], Iterator[QuestionLink]]
     ) -> None:
         self._question, self._deadline, self._links = question, deadline, links
         self._loop = asyncio.get_running_loop()
-        self.reply: asyncio.Future[Reply] = self._loop.create_future()
+        self.reply: asyncio.Future[QueryReply] = self._loop.create_future()
         self._asked: set[QuestionLink] = set()  # in this round
         self._awaited: set[QuestionLink] = set()
-        self._put_off: dict[QuestionLink, Reply] = {}  # those whose last reply was `LATER`
-        self._stale: Reply | None = None
+        self._put_off: dict[QuestionLink, QueryReply] = {}  # those whose last reply was `LATER`
+        self._stale: QueryReply | None = None
         self._stale_due_s = math.inf  # when that is given, though a fresh one may still come
         self._timer: asyncio.TimerHandle | None = None
 
@@ -221,12 +221,12 @@ class _Inquiry:
         busy = (link for link, reply in self._put_off.items() if not reply.mark & STALE)
         return bool(self._awaited) or any(link.is_up for link in busy)
 
-    def _hear(self, link: QuestionLink, reply: Reply) -> None:
+    def _hear(self, link: QuestionLink, reply: QueryReply) -> None:
         self._awaited.remove(link)
         self._put_off.pop(link, None)
         if self.reply.done():
             return
-        if reply.outcome == Outcome.LATER:
+        if reply.outcome == QueryOutcome.LATER:
             self._put_off[link] = reply
         elif not reply.mark & STALE:
             self.reply.set_result(reply)
@@ -241,7 +241,9 @@ class _Inquiry:
         if self.reply.done():
             return
         if self._left_s() <= 0:
-            self.reply.set_result(self._stale or Reply.failure(Outcome.LATER, self._explain()))
+            self.reply.set_result(
+                self._stale or QueryReply.failure(QueryOutcome.LATER, self._explain())
+            )
             return
         if all(x in self._asked for x in self._links() if x.can_be_asked(self._question)):
             self._asked = self._awaited.copy()

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.client.read.lookup import MISSING, Lookup, ReplicaSet
+from graphtide.client.read.lookup import MISSING, ReplicaSet, RowLookup
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.errors import Unavailable
@@ -80,7 +80,7 @@ class Bundle:
     ) -> None:
         wanted = np.concatenate([read.ids for read in reads])
         deadline = max([read.deadline for read in reads])
-        self.lookup = Lookup(wanted, at_least, deadline, replica_set, self._progress)
+        self.lookup = RowLookup(wanted, at_least, deadline, replica_set, self._progress)
         self._model = replica_set.model
         self._route = route
         self._on_unproven = on_unproven

@@ -14,7 +14,7 @@ from typing import NamedTuple, Self, cast
 
 from graphtide.client.read.frozen_clocks import FrozenClockDetector
 from graphtide.client.read.overload import BUSY_FOR_S, ConnectionBacklog
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.protocol.access import Address, host_and_port
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import (
@@ -98,7 +98,9 @@ class _Attempt(asyncio.BufferedProtocol):
 class ServerChannel(ABC):
     """Hears from each of its successive connections, as their protocol would."""
 
-    def __init__(self, address: Address, greeting: Greeting, pacer: Pacer, retry_s: float) -> None:
+    def __init__(
+        self, address: Address, greeting: Greeting, pacer: ReadPacer, retry_s: float
+    ) -> None:
         """`retry_s` is the wait between losing a connection and trying for the next."""
         self.address = address
         self.trouble: str | None = CONNECTING  # why there is no working connection

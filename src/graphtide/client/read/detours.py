@@ -8,7 +8,7 @@ worker does not send every client to every other.
 import numpy as np
 
 from graphtide.client.read.direct import DirectRoute
-from graphtide.client.read.lookup import MISSING, Lookup, ReplicaSet
+from graphtide.client.read.lookup import MISSING, ReplicaSet, RowLookup
 from graphtide.protocol.arrays import Int64s
 
 SILENT_TICKS = 12  # time for a counterpart to be tried; a pause of the client takes only one
@@ -31,7 +31,7 @@ class Silences:
         self._ticks += self._ticks > 0
         self.has_long_one = bool(self._ticks.max() > SILENT_TICKS)
 
-    def among(self, lookup: Lookup, rows: Int64s) -> Int64s:
+    def among(self, lookup: RowLookup, rows: Int64s) -> Int64s:
         """Those of the rows whose partitions have been silent for long."""
         return rows[self._ticks[lookup.owners[rows]] > SILENT_TICKS]
 
@@ -39,11 +39,11 @@ class Silences:
 class Detours:
     """The rows of one lookup that the direct route is fetching too. The first to come counts."""
 
-    def __init__(self, lookup: Lookup, replica_set: ReplicaSet, direct: DirectRoute) -> None:
+    def __init__(self, lookup: RowLookup, replica_set: ReplicaSet, direct: DirectRoute) -> None:
         self._lookup = lookup
         self._replica_set = replica_set
         self._direct = direct
-        self._rows: dict[Lookup, Int64s] = {}  # that each of the direct route's lookups is for
+        self._rows: dict[RowLookup, Int64s] = {}  # that each of the direct route's lookups is for
 
     def add(self, rows: Int64s) -> None:
         """Fetch those of the rows that are not being fetched yet."""
@@ -51,7 +51,7 @@ class Detours:
             rows = np.setdiff1d(rows, taken, assume_unique=True)
         if len(rows):
             whole = self._lookup
-            part = Lookup(
+            part = RowLookup(
                 whole.ids[rows], whole.at_least, whole.deadline, self._replica_set, self._progress
             )
             self._rows[part] = rows

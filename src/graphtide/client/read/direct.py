@@ -12,9 +12,9 @@ from contextlib import suppress
 import numpy as np
 
 from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting
-from graphtide.client.read.lookup import Lookup, LookupCounters, ReplicaSet
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet, RowLookup
 from graphtide.client.read.min_positions import MinPositions
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.replicas import Link, PartitionRead, Replicas
 from graphtide.client.read.slices import Slices
 from graphtide.protocol.access import Address
@@ -30,7 +30,7 @@ class DirectRoute:
     """Never gives a row below its own minimum positions, which rise with each row that it gives."""
 
     def __init__(
-        self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: LookupCounters
+        self, token: str, replica_set: ReplicaSet, pacer: ReadPacer, counters: LookupCounters
     ) -> None:
         self.min_positions = MinPositions(replica_set.slices.ranges)
         self._token = token
@@ -39,7 +39,7 @@ class DirectRoute:
         self._counters = counters
         self._addresses: Addresses = {}
         self._partitions: dict[int, Replicas] = {}
-        self._requests: dict[Lookup, _PendingRequest] = {}
+        self._requests: dict[RowLookup, _PendingRequest] = {}
         self._loop = asyncio.get_running_loop()
         self._checking = False
 
@@ -70,7 +70,7 @@ class DirectRoute:
                     link.watch()
                 await asyncio.sleep(CHECK_INTERVAL_S)
 
-    def begin(self, lookup: Lookup) -> None:
+    def begin(self, lookup: RowLookup) -> None:
         """Fetch the rows, for as long as it takes or until `end`."""
         request = self._requests[lookup] = _PendingRequest(
             lookup, self._replica_set.slices, self.min_positions
@@ -89,12 +89,12 @@ class DirectRoute:
             self._checking = True
             self._loop.call_later(CHECK_INTERVAL_S, self._check_links)
 
-    def end(self, lookup: Lookup) -> None:
+    def end(self, lookup: RowLookup) -> None:
         """Forget a lookup, whether or not it is complete."""
         for part in self._requests.pop(lookup).give_up():
             self._replicas(part.partition).abandon(part)
 
-    def is_in_flight(self, lookup: Lookup) -> bool:
+    def is_in_flight(self, lookup: RowLookup) -> bool:
         """Whether some worker has been sent ids of the lookup, and has yet to answer."""
         return any(part.asked for part in self._requests[lookup].missing)
 
@@ -119,7 +119,7 @@ class DirectRoute:
             if replicas.links and not any(link.is_up for link in replicas.links.values())
         ]
 
-    def explain(self, lookup: Lookup, row: int) -> str:
+    def explain(self, lookup: RowLookup, row: int) -> str:
         """Why a row has not come, for an error's message."""
         missing = self._requests[lookup].missing
         part = next(part for part in missing if part.bounds[0] <= row < part.bounds[-1])
@@ -154,7 +154,7 @@ class DirectRoute:
 class _PendingRequest:
     """The parts of one lookup. It is their `Requester`."""
 
-    def __init__(self, lookup: Lookup, slices: Slices, min_positions: MinPositions) -> None:
+    def __init__(self, lookup: RowLookup, slices: Slices, min_positions: MinPositions) -> None:
         self.missing: set[PartitionRead] = set()
         self._expected: set[PartitionRead] = set()  # those that are not held up
         self._lookup = lookup

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from graphtide.client.read.bundle import TIME
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.questions import EdgeList, most_edges, newest_copies
+from graphtide.protocol.queries import EdgeList, most_edges, newest_copies
 from graphtide.protocol.schema import MAX_TYPED_ID, Schema
 from graphtide.protocol.type_names import triple
 from graphtide.protocol.updates import type_tables

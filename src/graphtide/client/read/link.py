@@ -12,7 +12,7 @@ from typing import Generic, Protocol, TypeVar
 import numpy as np
 
 from graphtide.client.read.channel import Greeting, ServerChannel
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.protocol import reads
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -49,7 +49,7 @@ class WorkerLink(ServerChannel, Generic[Tag]):
     """Reads are answered in the order in which they were sent."""
 
     def __init__(
-        self, address: Address, greeting: Greeting, pacer: Pacer, listener: LinkListener[Tag]
+        self, address: Address, greeting: Greeting, pacer: ReadPacer, listener: LinkListener[Tag]
     ) -> None:
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self.position = UNPUBLISHED

@@ -33,7 +33,7 @@ class ReplicaSet(NamedTuple):
         return slices_for(self.workers, len(self.replicas))
 
 
-class Lookup:
+class RowLookup:
     """A route fills in the rows, and calls `on_progress` whenever they are worth a look."""
 
     def __init__(
@@ -84,7 +84,7 @@ class LookupCounters:
     retries: int = 0  # times that relays were asked again for rows that had not come
     refused_reads: int = 0  # by a client, since a server was overloaded
 
-    def add(self, reads: int, lookup: Lookup) -> None:
+    def add(self, reads: int, lookup: RowLookup) -> None:
         """Count so many reads, which were merged into the lookup."""
         self.reads += reads
         self.ids += len(lookup.rows)

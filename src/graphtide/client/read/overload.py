@@ -13,7 +13,7 @@ from collections.abc import Callable
 import numpy as np
 
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.errors import Unavailable
 
@@ -71,7 +71,7 @@ class ReadAdmission:
     def __init__(
         self,
         replica_set: ReplicaSet,
-        pacer: Pacer,
+        pacer: ReadPacer,
         counters: LookupCounters,
         waits_s: Callable[[float], Float64s],
         awaits_few: Callable[[int], bool] = lambda more: False,

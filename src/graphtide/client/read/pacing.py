@@ -19,7 +19,7 @@ QUIET_LINGERS = 2.5  # after a departure, by when lingering ends
 PAUSE_MEMORY_S = 0.5
 
 
-class Pacer:
+class ReadPacer:
     """Calls `depart`, once for any number of calls of `expect`."""
 
     def __init__(self, depart: Callable[[], None], slices: int = 1) -> None:

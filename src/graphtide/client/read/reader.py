@@ -17,8 +17,8 @@ from graphtide.client.read.bundle import TIME, Bundle, Read, ReadResult, fail, p
 from graphtide.client.read.direct import MEETING_S, Addresses
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.overload import FEW_IDS, ReadAdmission
-from graphtide.client.read.pacing import Pacer
-from graphtide.client.read.questions import Questions
+from graphtide.client.read.pacing import ReadPacer
+from graphtide.client.read.queries import Questions
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, RelayPlacement
@@ -26,7 +26,7 @@ from graphtide.client.read.unproven import UnprovenRows
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.questions import MAX_QUESTION_IDS
+from graphtide.protocol.queries import MAX_QUESTION_IDS
 from graphtide.protocol.reads import MAX_IDS, PROMISE_S
 
 FULL_IDS_PER_WORKER = 512  # enough to be worth a message, however many workers there are
@@ -53,7 +53,7 @@ class ReplicaSetReader:
         self._counters = counters
         self._recent = recent
         self._unproven = UnprovenRows(recent, self._gather)
-        self._pacer = Pacer(self._depart, replica_set.slices.in_partition)
+        self._pacer = ReadPacer(self._depart, replica_set.slices.in_partition)
         self._route = RelayedRoute(token, replica_set, self._pacer, counters)
         self._admission = ReadAdmission(
             replica_set, self._pacer, counters, self._route.waits_s, self._awaits_few

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from graphtide.client.read.channel import Greeting, ServerChannel
 from graphtide.client.read.overload import BUSY_FOR_S
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.reads import Answer, encode_read
@@ -36,7 +36,7 @@ class RelayLink(ServerChannel):
     That covers one that is paused, or cut off from the workers, and not one that has a slow worker.
     """
 
-    def __init__(self, address: Address, greeting: Greeting, pacer: Pacer) -> None:
+    def __init__(self, address: Address, greeting: Greeting, pacer: ReadPacer) -> None:
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self._tickets = itertools.count()
         # By ticket: how many ids each has, when it was sent, and its checksum.

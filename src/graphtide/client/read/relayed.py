@@ -32,9 +32,9 @@ from graphtide.client.read.channel import CHECK_INTERVAL_S, CONNECTING, Greeting
 from graphtide.client.read.detours import Detours, Silences
 from graphtide.client.read.direct import DirectRoute
 from graphtide.client.read.link_budget import LinkBudget
-from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
+from graphtide.client.read.lookup import MISSING, LookupCounters, ReplicaSet, RowLookup
 from graphtide.client.read.overload import BUSY_FOR_S
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.relay_link import CHECKS_AT_ONCE, Receiver, RelayLink
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Bools, Float64s, Int64s
@@ -66,7 +66,7 @@ class _Ask:
 class _PendingRequest:
     """A lookup, and how far the asking has got."""
 
-    lookup: Lookup
+    lookup: RowLookup
     needed: Int64s  # the least position for each row
     detours: Detours
     open: set[_Ask] = field(default_factory=set)
@@ -90,7 +90,7 @@ class RelayedRoute:
     """Shares the direct route's minimum positions, so either may follow the other."""
 
     def __init__(
-        self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: LookupCounters
+        self, token: str, replica_set: ReplicaSet, pacer: ReadPacer, counters: LookupCounters
     ) -> None:
         self.direct = DirectRoute(token, replica_set, pacer, counters)
         self._greeting = Greeting.to(
@@ -106,7 +106,7 @@ class RelayedRoute:
         self._choices: list[list[Address]] = []  # by stretch
         self._first_partitions = np.zeros(0, np.int64)
         self._links: dict[Address, RelayLink] = {}
-        self._requests: dict[Lookup, _PendingRequest] = {}
+        self._requests: dict[RowLookup, _PendingRequest] = {}
         self._heard_position = np.full(replica_set.workers, MISSING, np.int64)  # by partition
         self._heard_s = np.zeros(replica_set.workers)
         self._silences = Silences(replica_set.workers)
@@ -126,7 +126,7 @@ class RelayedRoute:
             for address in self._links.keys() - set(relays):
                 self._links.pop(address).close()
 
-    def begin(self, lookup: Lookup) -> None:
+    def begin(self, lookup: RowLookup) -> None:
         """Fetch the rows, for as long as it takes or until `end`."""
         if not self._relays:
             self.direct.begin(lookup)
@@ -141,7 +141,7 @@ class RelayedRoute:
             self._checking = True
             self._loop.call_later(TICK_S, self._check)
 
-    def end(self, lookup: Lookup) -> None:
+    def end(self, lookup: RowLookup) -> None:
         """Forget a lookup, whether or not it is complete."""
         if (request := self._requests.pop(lookup, None)) is None:
             self.direct.end(lookup)
@@ -158,7 +158,7 @@ class RelayedRoute:
                 waits_s[first:stop] = link.backlog.wait_s(now_s)
         return waits_s
 
-    def explain(self, lookup: Lookup, row: int) -> str:
+    def explain(self, lookup: RowLookup, row: int) -> str:
         """Why a row has not come, for an error's message."""
         if lookup not in self._requests:
             return self.direct.explain(lookup, row)
@@ -287,14 +287,14 @@ class RelayedRoute:
             self._counters.retries += 1
             self._ask(request, stranded)
 
-    def _accept(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
+    def _accept(self, lookup: RowLookup, rows: Int64s, came: NDArray[np.void]) -> None:
         self.direct.min_positions.lift_each(lookup.ranges[rows], came["position"])
         lookup.embeddings[rows] = came["embedding"]
         lookup.positions[rows], lookup.clocks[rows] = came["position"], came["clock"]
         lookup.marks[rows] = came["stale"]
         lookup.on_progress()
 
-    def _accept_later(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
+    def _accept_later(self, lookup: RowLookup, rows: Int64s, came: NDArray[np.void]) -> None:
         """Those that a detour has not brought by then."""
 
         def settle() -> None:

@@ -14,7 +14,7 @@ from typing import Protocol
 from graphtide.client.read.channel import CONNECTING, Greeting
 from graphtide.client.read.link import WorkerLink
 from graphtide.client.read.overload import MAX_WAIT_S
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.probation import Probation
 from graphtide.client.read.repeats import RepeatBudget
 from graphtide.client.read.slices import Slices
@@ -78,7 +78,7 @@ class PartitionRead:
 class Replicas:
     """The links to one partition's workers, and the parts that no prompt worker has in hand."""
 
-    def __init__(self, greetings: dict[int, Greeting], slices: Slices, pacer: Pacer) -> None:
+    def __init__(self, greetings: dict[int, Greeting], slices: Slices, pacer: ReadPacer) -> None:
         """`greetings` are by replica, in the order of their slices."""
         self.links: dict[int, Link] = {}  # by replica
         self._greetings = greetings

@@ -10,11 +10,11 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.cluster.loading import shuffle
-from graphtide.cluster.loading.checked_rows import Table
+from graphtide.cluster.loading.checked_rows import RowTable
 from graphtide.cluster.loading.messages import Orders, Sources
 from graphtide.graph.changes import Changes
 from graphtide.graph.features import NoEncoder
-from graphtide.graph.loading import Chunk, Source, load, without_expired
+from graphtide.graph.loading import Chunk, GraphSource, load, without_expired
 from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import LANES
 from graphtide.kernels.threads import Pool
@@ -25,7 +25,7 @@ _CHUNK_BYTES = 8 << 20
 _FETCHES_AT_ONCE = 12  # from different loaders, so that a few that are slow hold up no others
 
 
-class Builder(NamedTuple):
+class PartitionBuilder(NamedTuple):
     token: str
     orders: Orders
     sources: Sources
@@ -45,7 +45,7 @@ class Builder(NamedTuple):
         graph.clock = self.sources.clock
         if len(split_ids := np.frombuffer(self.sources.split_ids, np.int64)):
             graph.split(split_ids.copy(), Changes())
-        vertices, edges, loops = (self._chunks(graph, table) for table in Table)
+        vertices, edges, loops = (self._chunks(graph, table) for table in RowTable)
 
         def halved_loops() -> list[Batch]:
             batches = [batch for chunk in loops for batch in chunk()]
@@ -57,10 +57,10 @@ class Builder(NamedTuple):
             chance = random.Random(partition)
             vertices = _fetched_in_any_order(vertices, chance, readers)
             chance.shuffle(edges)
-        load(graph, Source(vertices, [*edges, halved_loops]), progress, readers)
+        load(graph, GraphSource(vertices, [*edges, halved_loops]), progress, readers)
         return graph
 
-    def _chunks(self, graph: Partition, table: Table) -> list[Chunk]:
+    def _chunks(self, graph: Partition, table: RowTable) -> list[Chunk]:
         layout, partition, chunks = self.orders.layout, graph.worker, list[Chunk]()
         for part, size_bytes in enumerate(self.sources.size_bytes):
             count = math.ceil(size_bytes[table] / layout.workers / _CHUNK_BYTES)
@@ -78,9 +78,9 @@ class Builder(NamedTuple):
             batches = shuffle.fetch(
                 request, self.sources.addresses[part], schema, self.stop_if_over
             )
-        relations = self.sources.mirrored if request.table is Table.EDGES else []
+        relations = self.sources.mirrored if request.table is RowTable.EDGES else []
         batches = [undirected.folded(batch, relations, schema) for batch in batches]
-        if request.table is Table.VERTICES or not schema.has_times:
+        if request.table is RowTable.VERTICES or not schema.has_times:
             return batches
         sifted = [without_expired(batch, graph) for batch in batches]
         chunk = graph.worker, request.table, request.stripe, part

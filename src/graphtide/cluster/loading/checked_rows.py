@@ -23,7 +23,7 @@ from graphtide.protocol.updates import Batch, decode, pack, slices_at, take
 from graphtide.tables.undirected import are_halvable_loops
 
 
-class Table(IntEnum):
+class RowTable(IntEnum):
     """Rows that are fetched apart."""
 
     VERTICES = 0
@@ -37,33 +37,33 @@ class CheckedRows:
     def __init__(
         self, scratch: IO[bytes], schema: Schema, workers: int, partitioner: Partitioner
     ) -> None:
-        self.size_bytes = [0] * len(Table)  # of all partitions together
+        self.size_bytes = [0] * len(RowTable)  # of all partitions together
         self._scratch, self._schema = scratch, schema
         self._workers, self._owners = workers, partial(partitioner.owners, workers=workers)
         # By partition and table: each segment, after the bytes of all up to its end.
-        self._segments = defaultdict[tuple[int, Table], list[tuple[int, Chunk]]](list)
+        self._segments = defaultdict[tuple[int, RowTable], list[tuple[int, Chunk]]](list)
 
-    def refer_to(self, table: Table, chunk: Chunk, size_bytes: int, partition: int = 0) -> None:
+    def refer_to(self, table: RowTable, chunk: Chunk, size_bytes: int, partition: int = 0) -> None:
         """Add rows that can be read again where they are."""
         segments = self._segments[partition, table]
         segments.append((size_bytes + (segments[-1][0] if segments else 0), chunk))
         self.size_bytes[table] += size_bytes
 
-    def write(self, table: Table, batches: Iterable[Batch]) -> None:
+    def write(self, table: RowTable, batches: Iterable[Batch]) -> None:
         """Add rows to the scratch file. An edge is for the owners of both its ends."""
         for batch in joined(batches):
             if (
-                table is Table.EDGES
+                table is RowTable.EDGES
                 and (are_loops := are_halvable_loops(batch, self._schema)).any()
             ):
-                self._divide(Table.LOOPS, take(batch, np.flatnonzero(are_loops), self._schema))
+                self._divide(RowTable.LOOPS, take(batch, np.flatnonzero(are_loops), self._schema))
                 self._divide(table, take(batch, np.flatnonzero(~are_loops), self._schema))
             else:
                 self._divide(table, batch)
         self._scratch.flush()
 
     def read(
-        self, partition: int, table: Table, stripe: tuple[int, int], split: Ranks
+        self, partition: int, table: RowTable, stripe: tuple[int, int], split: Ranks
     ) -> Iterator[Batch]:
         """The i-th of n runs of about equal size, less the edges that `split` assigns elsewhere."""
         segments, (number, count) = self._segments.get((partition, table), []), stripe
@@ -74,7 +74,7 @@ class CheckedRows:
         )
         batches = (batch for _, chunk in segments[first:stop] for batch in chunk())
         for batch in joined(batches) if self._workers > 1 else batches:
-            if table is Table.EDGES and len(split):
+            if table is RowTable.EDGES and len(split):
                 lead = split.ranks(batch.src) - split.ranks(batch.dst)
                 is_kept = (lead >= 0) & (self._owners(batch.src) == partition)
                 is_kept |= (lead <= 0) & (self._owners(batch.dst) == partition)
@@ -82,11 +82,11 @@ class CheckedRows:
             else:
                 yield batch
 
-    def _divide(self, table: Table, batch: Batch) -> None:
+    def _divide(self, table: RowTable, batch: Batch) -> None:
         if self._workers == 1:
             return self._append(table, batch, 0)
         owners, places = self._owners(batch.src), np.arange(len(batch.op))
-        if table is Table.EDGES:
+        if table is RowTable.EDGES:
             crossing = np.flatnonzero((others := self._owners(batch.dst)) != owners)
             owners, places = np.append(owners, others[crossing]), np.append(places, crossing)
         by_owner = take(
@@ -98,7 +98,7 @@ class CheckedRows:
             self._append(table, own, partition)
         return None
 
-    def _append(self, table: Table, batch: Batch, partition: int) -> None:
+    def _append(self, table: RowTable, batch: Batch, partition: int) -> None:
         if len(batch.op):
             offset, size = self._scratch.tell(), self._scratch.write(pack(batch))
             self.refer_to(table, partial(self._read_scratch, offset, size), size, partition)

@@ -2,7 +2,7 @@
 
 from typing import Protocol, runtime_checkable
 
-from graphtide.graph.loading import Source
+from graphtide.graph.loading import GraphSource
 
 
 @runtime_checkable
@@ -13,7 +13,7 @@ class Chunks(Protocol):
     """
 
     @property
-    def source(self) -> Source:
+    def source(self) -> GraphSource:
         """The whole graph."""
 
     @property

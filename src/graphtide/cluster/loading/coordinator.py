@@ -18,7 +18,7 @@ from graphtide.cluster.loading.messages import (
     SAMPLES_OF_A_GIANT,
     SILENCE_S,
     Bulletin,
-    Failure,
+    LoadFailure,
     Orders,
     Sources,
     bulletin_interval_s,
@@ -47,7 +47,7 @@ class LoaderStates:
     """What is known of the loaders. No I/O, and time is an argument."""
 
     def __init__(self, orders: Orders) -> None:
-        self.failure: Failure | None = None
+        self.failure: LoadFailure | None = None
         self.sources: Sources | None = None
         self._orders = orders
         self._bulletins: dict[int, Bulletin] = {}
@@ -80,7 +80,7 @@ class LoaderStates:
     def notice_silence(self, now_s: float) -> None:
         for part, heard_s in self._heard_s.items():
             if now_s - heard_s > SILENCE_S:
-                self.failure = self.failure or Failure(f"loader {part} has fallen silent")
+                self.failure = self.failure or LoadFailure(f"loader {part} has fallen silent")
 
     def missing(self) -> list[int]:
         """The parts that have not been heard from."""
@@ -170,28 +170,28 @@ class LoaderStates:
         try:
             self._schema()
         except InvalidInput as error:
-            self.failure = self.failure or Failure(str(error), is_invalid_input=True)
+            self.failure = self.failure or LoadFailure(str(error), is_invalid_input=True)
 
     def _refuse_mixed_lists(self) -> None:
         literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))
         if reason := undirected.objection_to(
             self._balances(), literal, self._orders.description.schema
         ):
-            self.failure = self.failure or Failure(reason, is_invalid_input=True)
+            self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
     def _refuse_foreign_rows(self) -> None:
         """A backup's model vouches for the rows of its tables, whichever loaders have them."""
         bulletins = self._bulletins.values()
         if not any(each.is_backup and of_tables(each.conventions) for each in bulletins):
             for reason in filter(None, (each.foreign_rows for each in bulletins)):
-                self.failure = self.failure or Failure(reason, is_invalid_input=True)
+                self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
     def _refuse_far_times(self) -> None:
         """A backup may have any, from a connector. Only one loader may know that it is a backup."""
         bulletins = self._bulletins.values()
         if not any(each.is_backup for each in bulletins):
             for reason in filter(None, (each.far_time for each in bulletins)):
-                self.failure = self.failure or Failure(reason, is_invalid_input=True)
+                self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
     def _note_files(self, bulletin: Bulletin) -> None:
         """A backup may be divided among the loaders, so only all together can have it whole."""
@@ -201,17 +201,17 @@ class LoaderStates:
         if self._orders.is_checked and self.has_routed():
             found = [file for each in self._files.values() for file in each]
             if reason := discrepancy(list(self._lists.values()), found):
-                self.failure = self.failure or Failure(reason, is_invalid_input=True)
+                self.failure = self.failure or LoadFailure(reason, is_invalid_input=True)
 
-    def _objection(self, bulletin: Bulletin) -> Failure | None:
+    def _objection(self, bulletin: Bulletin) -> LoadFailure | None:
         part, loaders = bulletin.part, self._orders.loaders
         if not 0 <= part < loaders:
-            return Failure(f"there are {loaders} loaders, from 0, and so no part {part}")
+            return LoadFailure(f"there are {loaders} loaders, from 0, and so no part {part}")
         if self._bulletins.get(part, bulletin).address != bulletin.address:
-            return Failure(f"loader {part} was started twice")
+            return LoadFailure(f"loader {part} was started twice")
         for fingerprint, name in bulletin.claims.items():
             if (other := self._claimants.setdefault(fingerprint, part)) != part:
-                return Failure(
+                return LoadFailure(
                     f"loaders {other} and {part} have the same files: add --shared if each has the "
                     f"whole graph, or else give {name} to only one"
                 )
@@ -219,7 +219,7 @@ class LoaderStates:
             other, listing = self._first_listing = self._first_listing or (part, bulletin.listing)
             if listing != bulletin.listing:
                 reason = "see different files in a shared graph, or only one has --shared"
-                return Failure(f"loaders {other} and {part} {reason}")
+                return LoadFailure(f"loaders {other} and {part} {reason}")
         return None
 
 
@@ -242,7 +242,7 @@ async def coordinate(
         try:
             await _follow(registry, standing, watch)
         except ClusterError as error:
-            standing.failure = standing.failure or Failure(str(error))
+            standing.failure = standing.failure or LoadFailure(str(error))
         if standing.failure is not None:
             await _bid_farewell(standing, orders.loaders)
             raise standing.failure.as_error()

@@ -16,7 +16,7 @@ from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.stores.bucket import insist_on, open_objects, talking_to_bucket
-from graphtide.snapshots.stores.patience import Lasting, Patience
+from graphtide.snapshots.stores.retries import Lasting, RetryPolicy
 from graphtide.tables import backups
 from graphtide.tables.graph_files import listing_of, share_of
 from graphtide.tables.graph_folder import COLUMNS_FILE, TABLES, other_data, table_files
@@ -41,7 +41,7 @@ class _ListedBucket:
         with talking_to_bucket():
             self._objects = open_objects(bucket)
         self._url, self._stop_if_over = bucket.url, stop_if_over
-        self._patience = Patience(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
+        self._patience = RetryPolicy(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
         self.listed: dict[str, ObjectMeta] = {}
 
     def children(self, within: str) -> list[str]:

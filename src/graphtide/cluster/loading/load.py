@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 from graphtide.cluster.backup_writers import drop_earlier_writers
 from graphtide.cluster.loading.coordinator import LoaderStates, coordinate
-from graphtide.cluster.loading.loader import Part, load_part
+from graphtide.cluster.loading.loader import LoaderPart, load_part
 from graphtide.cluster.loading.messages import SILENCE_S, Orders
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.settings import LOOPBACK
 from graphtide.graph.snapshot.pieces import Summary
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
@@ -68,7 +68,8 @@ class Load(NamedTuple):
         threads = math.ceil(cores / min(loaders, self.design.workers))
         with processes(loaders) as pool:
             parts = (
-                Part(each, folder, True, LOOPBACK, scratch, threads) for each in range(loaders)
+                LoaderPart(each, folder, True, LOOPBACK, scratch, threads)
+                for each in range(loaders)
             )
             jobs = [pool.submit(load_part, self.access, part, SILENCE_S) for part in parts]
 
@@ -94,7 +95,7 @@ class Load(NamedTuple):
         async def save(registry: Registry, layout: Layout, description: Description) -> None:
             partitioner, widths = description.partitioner, Widths.of(description.schema)
             summary = Summary(0, 0, widths, 0, np.zeros(0, np.int64), description.start_clock)
-            image = Image.of([summary.piece()])
+            image = Snapshot.of([summary.piece()])
             storage = open_storage(registry, description.storage, self.access.token)
             snapshots = Snapshots(registry, layout, storage, partitioner)
             for partition in range(layout.workers):

@@ -27,8 +27,8 @@ import xxhash
 from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import read_writers, restore_writers
 from graphtide.cluster.loading import shuffle
-from graphtide.cluster.loading.builder import Builder
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading.builder import PartitionBuilder
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowTable
 from graphtide.cluster.loading.chunks import Chunks
 from graphtide.cluster.loading.download import download_share
 from graphtide.cluster.loading.messages import (
@@ -36,7 +36,7 @@ from graphtide.cluster.loading.messages import (
     SAMPLES_OF_A_GIANT,
     SILENCE_S,
     Bulletin,
-    Failure,
+    LoadFailure,
     Orders,
     Sources,
     bulletin_interval_s,
@@ -92,7 +92,7 @@ _BUILDING_FRACTION = 0.55  # saving gets the rest
 _OWN_MODEL = f"It is a backup: give its {backups.MODEL} as --model"
 
 
-class Part(NamedTuple):
+class LoaderPart(NamedTuple):
     """What one loader is to do."""
 
     number: int  # from 0. Where a vertex has several rows, that of the highest part wins
@@ -103,7 +103,7 @@ class Part(NamedTuple):
     threads: int | None = None  # that build a partition; by default, one for each core allowed
 
 
-def load_part(access: Access, part: Part, timeout_s: float) -> None:
+def load_part(access: Access, part: LoaderPart, timeout_s: float) -> None:
     """Return once the whole graph is loaded. `timeout_s` is how long to wait for a coordinator.
 
     Raises `InvalidInput` if any loader finds the graph broken, and otherwise `ClusterError`.
@@ -117,7 +117,7 @@ def load_part(access: Access, part: Part, timeout_s: float) -> None:
 
 
 async def _take_part(
-    access: Access, part: Part, listener: socket.socket, files: ExitStack, timeout_s: float
+    access: Access, part: LoaderPart, listener: socket.socket, files: ExitStack, timeout_s: float
 ) -> None:
     try:
         log = await asyncio.wait_for(connect(access.urls, access.token), timeout_s)
@@ -142,7 +142,7 @@ def _capped(batches: Iterator[Batch]) -> Iterator[Batch]:
 class _Input(NamedTuple):
     """Some of a loader's rows."""
 
-    table: Table
+    table: RowTable
     checked: Chunk  # is called once
     again: Chunk | None  # if the rows need no copy
     name: str
@@ -185,7 +185,7 @@ class _Reported(Streamed):
 
 class _Loader:
     def __init__(
-        self, log: Log, token: str, part: Part, listener: socket.socket, files: ExitStack
+        self, log: Log, token: str, part: LoaderPart, listener: socket.socket, files: ExitStack
     ) -> None:
         self._log = log
         self._token = token
@@ -290,9 +290,9 @@ class _Loader:
             await self._build(orders, sources, source)
             bulletin.has_saved = True
         except InvalidInput as error:
-            bulletin.failure = Failure(str(error), is_invalid_input=True)
+            bulletin.failure = LoadFailure(str(error), is_invalid_input=True)
         except (OSError, MemoryError, StorageError, Unsound) as error:
-            bulletin.failure = bulletin.failure or Failure(f"loader {bulletin.part}: {error}")
+            bulletin.failure = bulletin.failure or LoadFailure(f"loader {bulletin.part}: {error}")
 
     def _route(self, orders: Orders, rows: CheckedRows) -> Int64s:
         """Check and keep this part's rows. Returns a sample of the ends of its edges."""
@@ -374,7 +374,7 @@ class _Loader:
                 partial(read_piece, piece, schema) if _can_be_read_again(piece, schema) else None
             )
             return _Input(
-                Table[piece.table.upper()], partial(checked, piece), again, str(piece.path)
+                RowTable[piece.table.upper()], partial(checked, piece), again, str(piece.path)
             )
 
         sample = self._keep(map(as_input, pieces), sum(each.rows for each in pieces), orders, rows)
@@ -385,7 +385,7 @@ class _Loader:
     def _keep_chunks(self, chunks: Chunks, orders: Orders, rows: CheckedRows) -> Int64s:
         inputs = (
             _Input(table, chunk, chunk, "a chunk of the graph")
-            for table, every in zip(Table, chunks.source, strict=False)
+            for table, every in zip(RowTable, chunks.source, strict=False)
             for chunk in share_of(every, [1] * len(every), self._part.number, orders.loaders)
         )
         return self._keep(inputs, chunks.rows / orders.loaders, orders, rows)
@@ -442,7 +442,7 @@ class _Loader:
             reason = f"{rows.name} has other rows than before"
         except InvalidInput as error:
             reason = str(error)
-        self._bulletin.failure = Failure(f"{CHANGED}: {reason}")
+        self._bulletin.failure = LoadFailure(f"{CHANGED}: {reason}")
         raise OSError(reason)
 
     def _weigh_edges(self, piece: FilePiece, batch: Batch, schema: Schema) -> None:
@@ -468,7 +468,7 @@ class _Loader:
         layout, registry, described = orders.layout, Registry(self._log), orders.description
         storage = open_storage(registry, described.storage, self._token)
         snapshots = Snapshots(registry, layout, storage, described.partitioner)
-        builder = Builder(
+        builder = PartitionBuilder(
             self._token, orders, sources, self._stop_if_over, self._part.number, own, too_old={}
         )
         partitions = range(self._part.number, layout.workers, orders.loaders)

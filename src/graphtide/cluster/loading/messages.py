@@ -24,7 +24,7 @@ _BULLETINS_PER_S = 400  # of all loaders together
 _LEAST_INTERVAL_S = 0.05
 
 
-class Failure(msgspec.Struct, frozen=True):
+class LoadFailure(msgspec.Struct, frozen=True):
     reason: str
     is_invalid_input: bool = False
 
@@ -62,7 +62,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     file_list: FileList | None = None  # if its folder has one; sent with the sample
     awaits_sources: bool = False
     has_saved: bool = False
-    failure: Failure | None = None
+    failure: LoadFailure | None = None
 
 
 class Sources(msgspec.Struct, frozen=True):
@@ -80,7 +80,7 @@ class Orders(msgspec.Struct, frozen=True):
     loaders: int
     description: Description
     sources: Sources | None = None  # only for a loader that awaits them
-    failure: Failure | None = None  # which ends the load
+    failure: LoadFailure | None = None  # which ends the load
     is_model_chosen: bool = True  # and not the stand-in for lack of one
     is_checked: bool = True  # whether a backup or a saved graph has to be whole
     is_clock_chosen: bool = True  # and not real by default

@@ -3,7 +3,7 @@
 import asyncio
 from pathlib import Path
 
-from graphtide.cluster.waiting import Patience
+from graphtide.cluster.waiting import StepWaiter
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Loaded, wait_for_description
@@ -34,12 +34,12 @@ async def require_graph(access: Access, folder: Path) -> None:
 
 
 def ask_loaded(access: Access, timeout_s: float) -> Loaded | None:
-    patience = Patience(timeout_s, report_nothing)
+    patience = StepWaiter(timeout_s, report_nothing)
     return patience.wait(loaded_by(access), lambda: "waiting for the log")
 
 
 def ask_schema(access: Access, timeout_s: float) -> Schema:
-    patience = Patience(timeout_s, report_nothing)
+    patience = StepWaiter(timeout_s, report_nothing)
     return patience.wait(_description(access), lambda: "waiting for the log").schema
 
 

@@ -20,7 +20,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
-from graphtide.cluster.loading.checked_rows import CheckedRows, Table
+from graphtide.cluster.loading.checked_rows import CheckedRows, RowTable
 from graphtide.cluster.loading.messages import SILENCE_S
 from graphtide.graph.vertex_cut import Ranks
 from graphtide.metadata.topology import Layout
@@ -45,7 +45,7 @@ logger = logging.getLogger(__name__)
 class ShuffleRequest(wire.Opening, frozen=True):
     layout: int
     partition: int
-    table: Table
+    table: RowTable
     stripe: tuple[int, int]  # as in `CheckedRows.read`
 
 
@@ -96,13 +96,13 @@ class ShuffleSource(NamedTuple):
         exists = 0 <= number < count and 0 <= request.partition < self.layout.workers
         is_ours = exists and request.layout == self.layout.number
         if not (hmac.compare_digest(request.token.encode(), self.token.encode()) and is_ours):
-            wire.send(connection, wire.Reply("the token or the load is another"))
+            wire.send(connection, wire.StoreReply("the token or the load is another"))
             return None
         return request if caller.admit() else None
 
     def _answer(self, connection: socket.socket, request: ShuffleRequest) -> None:
         connection.settimeout(_TRANSFER_PATIENCE_S)
-        wire.send(connection, wire.Reply())
+        wire.send(connection, wire.StoreReply())
         for batch in self.read(request):
             wire.send(connection, _Segment(len(content := pack(batch))))
             connection.sendall(content)
@@ -138,9 +138,9 @@ def _fetch(request: ShuffleRequest, address: Address, schema: Schema) -> list[Ba
     return batches
 
 
-def unpack(content: memoryview, table: Table, schema: Schema) -> Batch:
+def unpack(content: memoryview, table: RowTable, schema: Schema) -> Batch:
     """Raises `InvalidInput` unless the bytes are rows of such a table."""
     batch = decode(content, schema, has_size_limits=False)
-    if (batch.op != int(Op.SET_FEATURES if table is Table.VERTICES else Op.ADD_EDGE)).any():
+    if (batch.op != int(Op.SET_FEATURES if table is RowTable.VERTICES else Op.ADD_EDGE)).any():
         raise InvalidInput("the rows are not those of the table that was asked for")
     return batch

@@ -30,7 +30,7 @@ from graphtide.cluster.local.copies import (
     require_stopped_first,
 )
 from graphtide.cluster.local.nodes import LocalNodes, StartingNodes, remove_strays
-from graphtide.cluster.local.options import Options, read_model_file
+from graphtide.cluster.local.options import ClusterOptions, read_model_file
 from graphtide.cluster.local.ports import (
     PORTS,
     PORTS_BESIDE_RAY,
@@ -52,13 +52,13 @@ from graphtide.protocol.removals import RemovalOrder
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.system import tls
 from graphtide.system.files import write_private
-from graphtide.system.folder_identity import Stamp, is_copy, new_stamp, refuse_copy
+from graphtide.system.folder_identity import FolderIdentity, is_copy, new_stamp, refuse_copy
 from graphtide.system.locks import exclusive, is_held, taking_turns
 from graphtide.system.progress import Report, report_nothing
 
 __all__ = [
     "Arrival",
-    "Options",
+    "ClusterOptions",
     "down",
     "is_untrained",
     "replace",
@@ -69,12 +69,12 @@ __all__ = [
     "up",
 ]
 
-DEFAULTS = Options()
+DEFAULTS = ClusterOptions()
 
 logger = logging.getLogger(__name__)
 
 
-class Origin(Stamp, frozen=True):
+class Origin(FolderIdentity, frozen=True):
     """The graph that a cluster starts from, and the folder that it belongs in."""
 
     graph: str | None
@@ -84,7 +84,7 @@ class Origin(Stamp, frozen=True):
 
 def up(
     path: Path | str,
-    options: Options = DEFAULTS,
+    options: ClusterOptions = DEFAULTS,
     report: Report = report_nothing,
     timeout_s: float = 300,
     arrival: Arrival | None = None,
@@ -132,7 +132,7 @@ def status(path: Path | str) -> ClusterStatus:
 def is_untrained(path: Path | str, timeout_s: float = 300) -> bool:
     """Whether a running cluster serves the stand-in model."""
     access = load_config(_own_folder(path).config_file).access
-    topology = bootstrap.ask_topology(access, waiting.Patience(timeout_s, report_nothing))
+    topology = bootstrap.ask_topology(access, waiting.StepWaiter(timeout_s, report_nothing))
     return topology.serving[0].model == STAND_IN_MODEL
 
 
@@ -157,7 +157,7 @@ def replace(
     folder = _own_folder(path)
     access = load_config(folder.config_file).access
     nodes = LocalNodes(folder, timeout_s)
-    patience = waiting.Patience(timeout_s, report, nodes.require_up)
+    patience = waiting.StepWaiter(timeout_s, report, nodes.require_up)
     return replace_replicas(access, wish, nodes, patience)
 
 
@@ -198,7 +198,7 @@ def start_node(path: Path | str, name: str) -> None:
 @contextmanager
 def running(
     path: Path | str,
-    options: Options = DEFAULTS,
+    options: ClusterOptions = DEFAULTS,
     report: Report = report_nothing,
     arrival: Arrival | None = None,
 ) -> Iterator[None]:
@@ -222,13 +222,13 @@ def _own_folder(path: Path | str) -> ClusterFolder:
 
 def _up(
     folder: ClusterFolder,
-    options: Options,
+    options: ClusterOptions,
     report: Report,
     timeout_s: float,
     arrival: Arrival | None = None,
 ) -> None:
     _refuse_older_nodes(folder)
-    origin, patience = _read_origin(folder), waiting.Patience(timeout_s, report)
+    origin, patience = _read_origin(folder), waiting.StepWaiter(timeout_s, report)
     if arrival and origin is None:
         raise ClusterError(f"--{arrival} needs a cluster's folder, and {folder.path} is none")
     if arrival is Arrival.COPY:
@@ -280,7 +280,7 @@ def _up(
         raise
 
 
-def _require_tls(folder: ClusterFolder, options: Options) -> None:
+def _require_tls(folder: ClusterFolder, options: ClusterOptions) -> None:
     """Unless the operator says, or once said, that this cluster may go without."""
     config = load_config(folder.config_file)
     if options.plaintext:
@@ -293,8 +293,8 @@ def _settle_in(
     folder: ClusterFolder,
     origin: Origin,
     arrival: Arrival | None,
-    options: Options,
-    patience: waiting.Patience,
+    options: ClusterOptions,
+    patience: waiting.StepWaiter,
 ) -> Origin:
     """Make the cluster this folder's own. The stamp comes last, so a failure leaves it refused."""
     if arrival is Arrival.COPY:
@@ -314,7 +314,7 @@ def _settle_in(
 
 
 def _separate(
-    folder: ClusterFolder, patience: waiting.Patience, removals: RemovalOrder | None
+    folder: ClusterFolder, patience: waiting.StepWaiter, removals: RemovalOrder | None
 ) -> None:
     _stop_all(folder)  # what an attempt that was killed has left running
     leave_original_its_address(folder)
@@ -354,7 +354,7 @@ def _refuse_older_nodes(folder: ClusterFolder) -> None:
 def _withdraw_joining(
     folder: ClusterFolder,
     config: ClusterConfig,
-    patience: waiting.Patience,
+    patience: waiting.StepWaiter,
     removals: RemovalOrder | None,
 ) -> ClusterConfig:
     """Before the workers start, since the new ones may not fit beside the old.
@@ -377,7 +377,7 @@ def _withdraw_joining(
 def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:
     """Leave only the serving replicas, and their nodes."""
     config = load_config(folder.config_file)
-    topology = bootstrap.ask_topology(config.access, waiting.Patience(timeout_s, report))
+    topology = bootstrap.ask_topology(config.access, waiting.StepWaiter(timeout_s, report))
     replicas = {replica.number for replica in topology.replicas}
     replicas |= {node.assignment[0] for node in config.worker_nodes if node.assignment}
     if replicas != {replica.number for replica in topology.serving}:
@@ -407,7 +407,7 @@ def _change_memory_limit(folder: ClusterFolder, limit_bytes: int) -> None:
         _stop(folder, [node.name for node in config.worker_nodes])
 
 
-def _create(folder: ClusterFolder, options: Options) -> Origin:
+def _create(folder: ClusterFolder, options: ClusterOptions) -> Origin:
     """Check the operator's choices, and write a new cluster's files over any unfinished one."""
     model = bootstrap.checked_model(
         options.model, options.graph, options.feature_limit, options.clock, options.removals
@@ -444,10 +444,10 @@ def _start(
     config: ClusterConfig,
     origin: Origin,
     expected_model: bytes | None,
-    chosen: Options,
-    patience: waiting.Patience,
+    chosen: ClusterOptions,
+    patience: waiting.StepWaiter,
 ) -> None:
-    options = Options(unchecked=chosen.unchecked, removals=chosen.removals)
+    options = ClusterOptions(unchecked=chosen.unchecked, removals=chosen.removals)
     options = options.over(_existing_options(folder, origin))
     given = read_model_file(options.model) if options.model else b""  # only at the first start
     with bootstrap.compiling_kernels(patience.report, given, options.feature_limit) as compiled:
@@ -559,6 +559,8 @@ def _graph_of(origin: Origin) -> Path | None:
     return Path(origin.graph) if origin.graph else None
 
 
-def _existing_options(folder: ClusterFolder, origin: Origin) -> Options:
+def _existing_options(folder: ClusterFolder, origin: Origin) -> ClusterOptions:
     model = None if origin.loaded or not folder.model_file.exists() else folder.model_file
-    return Options.of(load_config(folder.config_file), model, _graph_of(origin), origin.loaders)
+    return ClusterOptions.of(
+        load_config(folder.config_file), model, _graph_of(origin), origin.loaders
+    )

@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields, replace
 from pathlib import Path
 from typing import Any
 
-from graphtide.cluster.config import ClusterConfig, Node, Placement, Shape
+from graphtide.cluster.config import ClusterConfig, ClusterShape, Node, Placement
 from graphtide.cluster.settings import GATEWAY
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
@@ -20,7 +20,7 @@ from graphtide.system.tls import is_encrypted
 
 
 @dataclass(frozen=True, kw_only=True)
-class Options:
+class ClusterOptions:
     """None means the default for a new cluster, and whatever it already has for an existing one."""
 
     workers: int | None = None  # of each replica
@@ -52,7 +52,7 @@ class Options:
     @classmethod
     def of(
         cls, config: ClusterConfig, model: Path | None, graph: Path | None, loaders: int | None
-    ) -> "Options":
+    ) -> "ClusterOptions":
         """The options that an existing cluster was made with."""
         return cls(
             **{name: getattr(config.shape, name) for name in _SHAPE},
@@ -68,15 +68,15 @@ class Options:
         )
 
     @property
-    def shape(self) -> Shape:
-        return Shape(**self._chosen(_COUNTS), cores=self.cores)
+    def shape(self) -> ClusterShape:
+        return ClusterShape(**self._chosen(_COUNTS), cores=self.cores)
 
     @property
     def node_count(self) -> int:
         """How many nodes are given their ports in advance, counting the gateway."""
         return len(self.shape.names()) - (len(self.shape.assignments()) if self.ray else 0) + 1
 
-    def over(self, earlier: "Options") -> "Options":
+    def over(self, earlier: "ClusterOptions") -> "ClusterOptions":
         """These options, with the earlier ones wherever these say nothing."""
         if self.graph or self.loaders:  # either says where the graph comes from
             earlier = replace(earlier, graph=None, loaders=None)
@@ -86,7 +86,7 @@ class Options:
             chosen["bucket"] = Bucket(self.bucket.url, settings)
         return replace(earlier, **chosen)
 
-    def check_agrees_with(self, existing: "Options") -> None:
+    def check_agrees_with(self, existing: "ClusterOptions") -> None:
         """All but the model, which only the log knows, and what `up` may change."""
         for name, value in self._chosen(_FIXED).items():
             has = getattr(existing, name)
@@ -137,7 +137,7 @@ class Options:
         return {name: value for name in names if (value := getattr(self, name)) is not None}
 
 
-_ALL = [field.name for field in fields(Options)]
+_ALL = [field.name for field in fields(ClusterOptions)]
 _CHANGEABLE = ["model", "certificate", "gateway_cores", "memory_limit_bytes", "plaintext"]
 _FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked", "removals")]
 _RESIZED = ["workers", "cores", "replicas"]

@@ -6,7 +6,7 @@ from dataclasses import replace
 from graphtide.cluster.config import ClusterConfig, Placement
 from graphtide.cluster.cores import affordable_cores
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.ray.placement import Machine, fit_copies, fit_cores, place_log
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.settings import LOG_NAMES
@@ -15,7 +15,7 @@ from graphtide.protocol.errors import ClusterError
 logger = logging.getLogger(__name__)
 
 
-def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
+def with_log_placed(options: ClusterOptions, folder: ClusterFolder) -> ClusterOptions:
     """The options with the log's hosts and the workers' cores. Raises if Ray has no room."""
     from graphtide.cluster.ray.actors import joined
 

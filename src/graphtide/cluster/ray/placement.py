@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from graphtide.cluster.config import Shape
+from graphtide.cluster.config import ClusterShape
 from graphtide.cluster.cores import LOG_CORES
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.protocol.errors import ClusterError
@@ -115,7 +115,7 @@ def fit_copies(cores: int, machines: Sequence[Machine], log_hosts: Sequence[str]
     return 1 if WorkerPool().fill(sizes, machines, [*log_hosts] * LOG_CORES) else 2
 
 
-def fit_cores(shape: Shape, machines: Sequence[Machine], log_hosts: Sequence[str]) -> int:
+def fit_cores(shape: ClusterShape, machines: Sequence[Machine], log_hosts: Sequence[str]) -> int:
     """The cores of each worker: those asked for, or else the most with which all find room.
 
     All get as many, since a replica goes at the pace of its slowest. Raises if they do not fit.

@@ -24,9 +24,9 @@ from graphtide.cluster.ray.pool_file import load_pool, save_pool
 from graphtide.cluster.ray.spares import RaySpares
 from graphtide.cluster.settings import NodeSettings
 from graphtide.log.connection import Log
-from graphtide.log.copies import LogNodes
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
+from graphtide.log.stream_replicas import LogNodes
 from graphtide.metadata.topology import Topology, current_topology
 from graphtide.metadata.worker_status import WorkerStatus, gather_status
 from graphtide.node.logs import log_as_json

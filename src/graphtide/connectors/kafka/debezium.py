@@ -14,7 +14,7 @@ from graphtide.connectors.kafka.formats import parsed, unjudged_columns
 from graphtide.connectors.kafka.keyed_state import ONLY_VERTICES, has_row
 from graphtide.connectors.kafka.keys import may_be_made_up, units_of
 from graphtide.connectors.kafka.time_units import in_units
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.errors import InvalidInput
 
@@ -81,14 +81,14 @@ class DebeziumDecoder:
         self._key_columns = sorted(key_of(entries))
         self._unjudged = unjudged_columns(entries)
         self._columns = RowMapper(entries).columns
-        timed = (each for each in entries if isinstance(each, Edges))
+        timed = (each for each in entries if isinstance(each, EdgeMapping))
         self._time_units = {x.time: x.time_unit for x in timed if x.time and x.time_unit}
-        ids = {x.id for x in entries if isinstance(x, Vertices)}
-        ids.update(end for x in entries if isinstance(x, Edges) for end in (x.src, x.dst))
+        ids = {x.id for x in entries if isinstance(x, VertexMapping)}
+        ids.update(end for x in entries if isinstance(x, EdgeMapping) for end in (x.src, x.dst))
         self._key_may_have_units = not ids.issuperset(self._key_columns)
         self._is_partitioned = partitions > 1
-        self._edges = [RowMapper([each]) for each in entries if isinstance(each, Edges)]
-        self._vertices = [RowMapper([each]) for each in entries if isinstance(each, Vertices)]
+        self._edges = [RowMapper([each]) for each in entries if isinstance(each, EdgeMapping)]
+        self._vertices = [RowMapper([each]) for each in entries if isinstance(each, VertexMapping)]
 
     def read(self, key: bytes | None, value: bytes | None) -> DebeziumChange:
         """Raises `InvalidInput`."""
@@ -197,7 +197,7 @@ class DebeziumDecoder:
 
 def _has_ends(mapper: RowMapper, row: Row | None) -> bool:
     [entry] = mapper.entries
-    assert row and isinstance(entry, Edges)
+    assert row and isinstance(entry, EdgeMapping)
     return row[entry.src] is not None and row[entry.dst] is not None
 
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphtide.connectors.change_markers import marker_columns, refuse_marked
-from graphtide.connectors.mapping import Edges, MappingEntry
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.times import NO_TIME, time_in
@@ -53,7 +53,9 @@ def decoder_for(entries: list[MappingEntry]) -> Decoder:
 
 def needs_inserts(entries: list[MappingEntry]) -> bool:
     """Whether each record adds edges, and the mapping has not said that none replaces another."""
-    edges = [each for each in entries if isinstance(each, Edges) and each.format != "debezium"]
+    edges = [
+        each for each in entries if isinstance(each, EdgeMapping) and each.format != "debezium"
+    ]
     return not all(each.inserts_only for each in edges)
 
 

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.samples import RecordSample
-from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping, key_of
 from graphtide.connectors.streams import OffsetBookmark, SourceError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
@@ -132,11 +132,11 @@ def _digest_of_names(names: Iterable[str]) -> int:
 def _meaning(entry: MappingEntry, schema: Schema) -> bytes:
     """A type is the same however it is spelled."""
     meaning: list[object] = []
-    if isinstance(entry, Edges):
+    if isinstance(entry, EdgeMapping):
         is_named = schema.is_typed and not entry.kind_column
         kind = edge_type_number(entry.kind, schema) if is_named else entry.kind or 0
         meaning = ["edges", entry.src, entry.dst, kind, entry.kind_column, entry.attributes]
         meaning += [entry.time, entry.time_unit] if entry.time else []
-    elif isinstance(entry, Vertices):
+    elif isinstance(entry, VertexMapping):
         meaning = ["vertices", entry.id, vertex_type_number(entry.type, schema), entry.features]
     return msgspec.json.encode(meaning)

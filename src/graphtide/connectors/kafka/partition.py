@@ -27,7 +27,7 @@ from graphtide.connectors.kafka.memo import (
 )
 from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.kafka.state_recovery import StateRecovery
-from graphtide.connectors.mapping import MappingEntry, Vertices, has_edges, keeps_state
+from graphtide.connectors.mapping import MappingEntry, VertexMapping, has_edges, keeps_state
 from graphtide.connectors.streams import (
     Abandoned,
     SourceError,
@@ -54,7 +54,7 @@ class KafkaPartition:
         self._entries = in_order(entries, group.destination.schema)
         self._is_debezium = entries[0].format == "debezium"
         self._needs_inserts = needs_inserts(entries)
-        self._is_keyed_by_id = all(isinstance(x, Vertices) and x.keyed_by_id for x in entries)
+        self._is_keyed_by_id = all(isinstance(x, VertexMapping) and x.keyed_by_id for x in entries)
         self._unsampled: Message | None = None  # the last record, until the topic is confirmed
         self._state: KeyedState | None = None
         self._copy_id = 0

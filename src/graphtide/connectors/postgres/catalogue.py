@@ -13,7 +13,7 @@ from psycopg import sql
 
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.foreign_keys import removable_ends, require_foreign_keys
-from graphtide.connectors.postgres.publication import Publication
+from graphtide.connectors.postgres.publication import SlotPublication
 from graphtide.connectors.postgres.tables import MappedTable, bare_name
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
@@ -136,7 +136,7 @@ class TableCatalogue:
     def __init__(
         self, database: Database, publication: str, tables: list[MappedTable], schema: Schema
     ) -> None:
-        self.publication = Publication(database, publication)
+        self.publication = SlotPublication(database, publication)
         self._removable_ends = removable_ends(tables, schema)
         self.database = database
         self.tables = tables

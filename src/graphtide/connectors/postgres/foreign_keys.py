@@ -5,7 +5,7 @@ The removal would take such a row's edge, and the row's own delete would then ta
 
 from typing import NamedTuple
 
-from graphtide.connectors.mapping import Edges
+from graphtide.connectors.mapping import EdgeMapping
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
@@ -55,7 +55,7 @@ def removable_ends(tables: list[MappedTable], schema: Schema) -> list[EdgeEnd]:
         EdgeEnd(table, column, [each for each in sources if each.type == vertex_type])
         for table in tables
         for entry in table.mapper.entries
-        if isinstance(entry, Edges)
+        if isinstance(entry, EdgeMapping)
         for column, vertex_type in _typed_ends(entry, schema)
         if vertex_type in removed
     )
@@ -81,7 +81,7 @@ def require_foreign_keys(database: Database, ends: list[EdgeEnd]) -> list[int]:
     return sorted(since)
 
 
-def _typed_ends(entry: Edges, schema: Schema) -> list[tuple[str, int]]:
+def _typed_ends(entry: EdgeMapping, schema: Schema) -> list[tuple[str, int]]:
     if not schema.is_typed:
         return [(entry.src, 0), (entry.dst, 0)]
     kinds = schema.edge_types

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from graphtide.connectors.mapping import Edges
+from graphtide.connectors.mapping import EdgeMapping
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import (
     BatchBuilder,
@@ -80,7 +80,7 @@ class HeldRows:
         problems = list[InvalidInput]()
         for entry in mapper.entries:
             part, removed = self._parts[id(entry)], old
-            if self._counts and isinstance(entry, Edges):
+            if self._counts and isinstance(entry, EdgeMapping):
                 taken = self._unlist(part, old, steps) if old else []
                 if taken and old and new and is_unchanged(entry, old, new):
                     by_edge, *by_row = self._orphan_listings(part, new, also_by_row=True)
@@ -142,13 +142,13 @@ def parts_of(tables: list[MappedTable]) -> list[MappedTable]:
 
 
 def may_hold_rows(table: MappedTable) -> bool:
-    return any(isinstance(each, Edges) and each.time for each in table.mapper.entries)
+    return any(isinstance(each, EdgeMapping) and each.time for each in table.mapper.entries)
 
 
 def edge_of(part: MappedTable, row: Row, *more: object) -> HeldEdge:
     """It is stored, so it must not change."""
     [entry] = part.mapper.entries
-    assert isinstance(entry, Edges)
+    assert isinstance(entry, EdgeMapping)
     meaning = [entry.columns, entry.kind, entry.time_unit, part.checksum(row), *more]
     return HeldEdge(part.oid, xxhash.xxh3_64_digest(msgspec.json.encode(meaning)))
 

@@ -87,7 +87,7 @@ _NARROW_PUBLICATIONS = """
 logger = logging.getLogger(__name__)
 
 
-class Publication:
+class SlotPublication:
     def __init__(self, database: Database, name: str) -> None:
         self._database, self._name = database, name
         self._cures = sql.SQL(_CURES).format(name=name)

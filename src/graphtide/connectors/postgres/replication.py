@@ -27,7 +27,7 @@ from graphtide.connectors.postgres.held_rows import may_hold_rows
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import ALL_HELD, memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
-from graphtide.connectors.postgres.publication import Publication
+from graphtide.connectors.postgres.publication import SlotPublication
 from graphtide.connectors.postgres.slot import DATA, DATA_HEADER_BYTES, KEEPALIVE, Slot
 from graphtide.connectors.postgres.soft_deletes import check_published, require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
@@ -107,7 +107,9 @@ class PostgresSource:
         slot = Slot(self._slot, database, replication)
         if not self._take_turn(slot):
             return
-        publication = Publication(database, self._slot)  # first, since anything else may stop it
+        publication = SlotPublication(
+            database, self._slot
+        )  # first, since anything else may stop it
         publication.cure()
         if not self._has_streamed:
             publication.protect()
@@ -211,7 +213,7 @@ class PostgresSource:
         follower.asked_lsn, follower.unequal_lanes = self._asked_lsn, self._unequal_lanes
 
     def _receive(
-        self, slot: Slot, publication: Publication, follower: SlotFollower, stream: Stream
+        self, slot: Slot, publication: SlotPublication, follower: SlotFollower, stream: Stream
     ) -> None:
         confirm_due_s = 0.0
         most_messages = 4 * self._destination.sender.batch_rows  # a row may take three

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from graphtide.connectors.mapping import Vertices
+from graphtide.connectors.mapping import VertexMapping
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import RowMapper
 from graphtide.protocol.schema import Schema
@@ -14,7 +14,7 @@ class VertexTable:
     """A table, as one entry of the mapping reads it."""
 
     table: MappedTable
-    entry: Vertices
+    entry: VertexMapping
     type: int
     mapper: RowMapper  # of that entry alone
 
@@ -27,5 +27,5 @@ def vertex_tables(tables: list[MappedTable], schema: Schema) -> dict[tuple[int, 
         )
         for table in tables
         for number, entry in enumerate(table.mapper.entries)
-        if isinstance(entry, Vertices)
+        if isinstance(entry, VertexMapping)
     }

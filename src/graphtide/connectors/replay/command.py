@@ -31,7 +31,7 @@ from graphtide.system.progress import Report
 from graphtide.tables.column_choices import ColumnChoices
 
 
-class Inputs(NamedTuple):
+class ReplayInputs(NamedTuple):
     """All after `queries` are about the events."""
 
     graph: Path | None
@@ -42,7 +42,7 @@ class Inputs(NamedTuple):
     is_listed_once: bool = False
 
 
-def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Report) -> int:
+def replay(model: Model, inputs: ReplayInputs, target: Path, cores: int, report: Report) -> int:
     """Returns how many queries there were. The target appears only once it is whole and right."""
     _check_names(inputs, target)
     try:
@@ -55,7 +55,7 @@ def replay(model: Model, inputs: Inputs, target: Path, cores: int, report: Repor
     return count
 
 
-def _check_names(inputs: Inputs, target: Path) -> None:
+def _check_names(inputs: ReplayInputs, target: Path) -> None:
     events = Counter(each.resolve() for each in inputs.events)
     if repeated := [path for path, count in events.items() if count > 1]:
         raise InvalidInput(f"{repeated[0]} is among the events twice, which would double its edges")
@@ -75,7 +75,7 @@ def _is_output(path: Path) -> bool:
     return False
 
 
-def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Report) -> int:
+def _replay(model: Model, inputs: ReplayInputs, target: Path, pool: Pool, report: Report) -> int:
     schema, start, clock = model.schema, None, first_clock(model.schema)
     if inputs.graph:
         start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))
@@ -100,7 +100,9 @@ def _replay(model: Model, inputs: Inputs, target: Path, pool: Pool, report: Repo
     return done
 
 
-def _judged_extents(inputs: Inputs, schema: Schema, choices: ColumnChoices) -> dict[Path, Extent]:
+def _judged_extents(
+    inputs: ReplayInputs, schema: Schema, choices: ColumnChoices
+) -> dict[Path, Extent]:
     """Of the files of events. A replay cannot be resumed, so it leaves no line for later."""
     listing = Listing(schema, inputs.is_listed_once)
     extents = {x: extent_of(x, inputs.is_finished) for x in filter(Path.is_file, inputs.events)}

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from graphtide.dataflow.worker import Start
-from graphtide.graph.loading import Chunk, Source, load, without_expired
+from graphtide.graph.loading import Chunk, GraphSource, load, without_expired
 from graphtide.graph.partition import Partition
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -68,7 +68,7 @@ def starting_graph(
         vertices = [
             partial(read_piece, each, schema) for each in pieces if each.table == "vertices"
         ]
-        load(graph, Source(vertices, [partial(lasting, each) for each in chunks]), progress)
+        load(graph, GraphSource(vertices, [partial(lasting, each) for each in chunks]), progress)
         files.require_same()
 
     return Start(0, fill), clock

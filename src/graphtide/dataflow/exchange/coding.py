@@ -6,8 +6,9 @@ row that the mirror holds, or zeros for a *whole* row. Lanes that do not differ 
 others all get as many bits as the largest needs. Features have no step. Their bits are counted from
 those of 2^-12, so that usual magnitudes, from there to 16, take 28 bits with their sign.
 
-    head   check: uint16 | for each `LANES` floats, a byte with their `Kind` and their fields' bytes
-    body   for each `LANES` floats: a uint16 mask of the lanes that differ, if any | their fields
+    head   check: uint16 | for each `LANES` floats, a byte with their `LaneCoding` and their fields'
+    bytes body   for each `LANES` floats: a uint16 mask of the lanes that differ, if any | their
+    fields
 
 The check is a hash of the new row. So a receiver finds out if it has a wrong base.
 """
@@ -38,7 +39,7 @@ from graphtide.kernels.lanes import (
 from graphtide.protocol.arrays import Bytes, Float32s, Int32s
 
 
-class Kind(IntEnum):
+class LaneCoding(IntEnum):
     """How some lanes are coded."""
 
     USUAL = 0  # those differ that are not zero in the base, as after most changes. It has no mask
@@ -52,8 +53,12 @@ LARGEST_BODY = _MASK_BYTES + 4 * LANES
 
 _SIZES = 4 * LANES + 1  # that the fields can have, in bytes
 _KIND_OF, _FIELD_BYTES = np.divmod(np.arange(256), _SIZES)
-_FIELD_BYTES = (_FIELD_BYTES * np.where(_KIND_OF == Kind.FULL, LANES // 8, 1)).clip(max=_SIZES - 1)
-_HAS_MASK = np.array([kind in (Kind.MASKED, Kind.WHOLE) for kind in Kind], np.int64)
+_FIELD_BYTES = (_FIELD_BYTES * np.where(_KIND_OF == LaneCoding.FULL, LANES // 8, 1)).clip(
+    max=_SIZES - 1
+)
+_HAS_MASK = np.array(
+    [kind in (LaneCoding.MASKED, LaneCoding.WHOLE) for kind in LaneCoding], np.int64
+)
 _BODY_BYTES = _FIELD_BYTES + _MASK_BYTES * _HAS_MASK[_KIND_OF]
 # By bytes and by count. Fields are widened to fill their last byte, so their width is implied.
 _FIELD_BITS = (8 * np.arange(_SIZES)[:, np.newaxis] // np.arange(LANES + 1).clip(1)).clip(0, 32)
@@ -172,7 +177,7 @@ def encode(
         fields = _to_integers(load_at(row, column, np.float32(0)), step) - old
         mask = lane_bits(fields != _same(0))
         is_masked = np.int64(mask != lane_bits(old != _same(0)))
-        kind = is_masked if base else Kind.WHOLE.value + (mask == _ALL_LANES)
+        kind = is_masked if base else LaneCoding.WHOLE.value + (mask == _ALL_LANES)
         store_word(bodies, at, mask)
         at += _MASK_BYTES * _HAS_MASK[kind]
         count = bits_in(mask) + bits_in(mask >> 8)
@@ -184,7 +189,7 @@ def encode(
             _store_full_fields(bodies, at, scratch, mask)
         else:
             _store_fields(bodies, at, scratch, mask, bits)
-        head[np.uint64(cell)] = kind * _SIZES + (bits if kind == Kind.FULL else size)
+        head[np.uint64(cell)] = kind * _SIZES + (bits if kind == LaneCoding.FULL else size)
         at += size
     return at
 
@@ -200,9 +205,13 @@ def decode(
     for cell in range(CHECK_BYTES, len(head)):
         column, byte = (cell - CHECK_BYTES) * LANES, head[np.uint64(cell)]
         kind, size = _KIND_OF[byte], _FIELD_BYTES[byte]
-        old = _to_integers(load_at(base, column, np.float32(0)), step) & _same(-(kind < Kind.WHOLE))
+        old = _to_integers(load_at(base, column, np.float32(0)), step) & _same(
+            -(kind < LaneCoding.WHOLE)
+        )
         given, implied = load_word(bodies, at) & 0xFFFF, lane_bits(old != _same(0))
-        mask = implied ^ (implied ^ given) & -_HAS_MASK[kind] | _ALL_LANES * (kind == Kind.FULL)
+        mask = implied ^ (implied ^ given) & -_HAS_MASK[kind] | _ALL_LANES * (
+            kind == LaneCoding.FULL
+        )
         at += _BODY_BYTES[byte]
         bits = _FIELD_BITS[np.uint64(size), np.uint64(bits_in(mask) + bits_in(mask >> 8))]
         low = 8 * (at - size)

@@ -36,7 +36,7 @@ from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.changes import WORKER_BITS
 from graphtide.graph.index import MAX_VERTICES
 from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.graph.views import OWNED, SPLIT, Vertices
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
@@ -82,12 +82,18 @@ class Multicast:
     """Sends one layer's input rows."""
 
     def __init__(
-        self, grid: Grid, graph: Partition, rows: Rows, width: int, step: float, counters: Counters
+        self,
+        grid: Grid,
+        graph: Partition,
+        rows: VertexRows,
+        width: int,
+        step: float,
+        counters: Counters,
     ) -> None:
         """It sends their first `width` columns. They are multiples of `step`, unless that is 0."""
         self._step = step
         # Asked, on any thread, before so many mirrors change. If it says no, they change with no
-        # undo, and are left out of `Rows.changed`. Owned rows always keep their bases.
+        # undo, and are left out of `VertexRows.changed`. Owned rows always keep their bases.
         self.may_keep_old: Callable[[int], bool] = lambda _: True
         self.has_kept_old = True  # in all of the last `send`
         self._grid, self._graph, self._rows, self._counters = grid, graph, rows, counters

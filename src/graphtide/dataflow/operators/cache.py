@@ -20,10 +20,10 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators import DEGREE
+from graphtide.dataflow.operators.cache_candidates import NOBODY, Nominees
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs, HubRows
-from graphtide.dataflow.operators.nominees import NOBODY, Nominees
-from graphtide.dataflow.operators.scan import Inputs
+from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.graph.adjacency.cells import Adjacency, entry_at, length_of, prefetch_block
 from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.buckets import IdTable
@@ -139,7 +139,7 @@ class Cache:
         """How many more vertices it may hold. Any thread may ask."""
         return max(0, int(self.fraction * self.full_size) - len(self.members))
 
-    def admit(self, inputs: Inputs) -> Int64s:
+    def admit(self, inputs: LayerInputs) -> Int64s:
         """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""
         is_first = not inputs.versions.is_published and len(self.members) == 0
         self._waited += 1
@@ -208,7 +208,7 @@ class Cache:
         least = max(least, *lengths[:1], (self.tuning.long_length + 1) * bool(self.outputs))
         return graph.owned(lambda some: graph.lengths(some) >= least)
 
-    def _savings(self, inputs: Inputs, nominees: Int64s) -> Int64s:
+    def _savings(self, inputs: LayerInputs, nominees: Int64s) -> Int64s:
         """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
         graph, savings = self._graph, np.empty_like(nominees)
         evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots

@@ -16,7 +16,7 @@ from graphtide.dataflow.operators.aggregators import (
     extrema,
     runners_up,
 )
-from graphtide.dataflow.operators.aggregators.messages import Message
+from graphtide.dataflow.operators.aggregators.messages import ArcMessage
 from graphtide.dataflow.operators.aggregators.runners_up import OTHERS, Rankings
 from graphtide.dataflow.operators.hub_state import (
     HubState,
@@ -25,7 +25,7 @@ from graphtide.dataflow.operators.hub_state import (
     piece_order,
     region_order,
 )
-from graphtide.dataflow.operators.scan import Inputs
+from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.graph.adjacency.cells import Adjacency, count_segments, segment_of
 from graphtide.graph.adjacency.entries import Arc
 from graphtide.graph.cached import CachedVertices
@@ -107,7 +107,7 @@ class HubAggregates:
         lists = self._graph.inbound
         self._bounds.extend_to((len(lists.directories) // 2 >> uncompiled(region_order)(lists)) + 1)
 
-    def rescan(self, inputs: Inputs, slots: Int64s) -> Int64s:
+    def rescan(self, inputs: LayerInputs, slots: Int64s) -> Int64s:
         """Set these hubs' state from their lists, whatever it was. Returns the slots."""
         size = _SCANNED_AT_ONCE * self._graph.pool.cores
         for some in (slots[first : first + size] for first in range(0, len(slots), size)):
@@ -115,7 +115,7 @@ class HubAggregates:
             self._read(inputs, some, self._count_pieces(inputs.lists, some), is_repair=False)
         return slots
 
-    def repair(self, inputs: Inputs, slots: Int64s) -> None:
+    def repair(self, inputs: LayerInputs, slots: Int64s) -> None:
         """Complete the state of these distinct hubs, of which `finish_delta` said it was lost.
 
         Each piece of a hub reads its few most promising regions. A hub is one piece at first, and
@@ -140,7 +140,7 @@ class HubAggregates:
         counts = uncompiled(count_segments)(lists.heads[self.vertices[slots]])
         return np.maximum(1, counts >> uncompiled(piece_order)(lists))  # type: ignore[no-any-return]
 
-    def _read(self, inputs: Inputs, slots: Int64s, counts: Int64s, is_repair: bool) -> Bools:
+    def _read(self, inputs: LayerInputs, slots: Int64s, counts: Int64s, is_repair: bool) -> Bools:
         """In so many pieces each. Says which hubs still have a lost maximum."""
         pool = self._graph.pool
         pieces, rows = segments.cut_into_pieces(slots, counts, pool.cores)
@@ -169,10 +169,10 @@ def prefetch_state(aggregation: Aggregation, state: HubState, slot: int) -> None
 
 
 @inline
-def _message(aggregation: Aggregation, row: int, arc: Arc) -> Message:
+def _message(aggregation: Aggregation, row: int, arc: Arc) -> ArcMessage:
     tag = arc.key & TAG_MASK
     offset = aggregation.offset_of[np.uint64(tag)] if aggregation.has_offsets and row else 0
-    return Message(row + offset, arc.attributes, tag)
+    return ArcMessage(row + offset, arc.attributes, tag)
 
 
 @inline

@@ -22,7 +22,7 @@ from graphtide.dataflow.operators.deltas import Deltas, Targets
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
 from graphtide.dataflow.operators.receivers import Receivers
-from graphtide.dataflow.operators.scan import Inputs
+from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.graph.adjacency.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
 from graphtide.graph.number_sets import Members, is_member
@@ -77,7 +77,7 @@ class HubUpdate:
         hubs: HubAggregates,
         cache: Cache,
         density: Density,
-        inputs: Inputs,
+        inputs: LayerInputs,
         changes: Changes,
     ) -> None:
         self.backlog: deque[Int64s] = deque(maxlen=0)

@@ -33,12 +33,12 @@ from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.hubs import Density, HubGroup, HubUpdate
 from graphtide.dataflow.operators.partials import Partials
 from graphtide.dataflow.operators.reach import Reach
-from graphtide.dataflow.recovery import Trust
+from graphtide.dataflow.recovery import RecoveryLevel
 from graphtide.graph.cached import CachedVertices
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.graph.views import SPLIT
 from graphtide.kernels.threads import PerThread, Work
 from graphtide.model.weights import Model, Weights
@@ -66,14 +66,14 @@ class Layer:
         grid: Grid,
         graph: Partition,
         upstream: "Layer | None",
-        outputs: Rows | None,
+        outputs: VertexRows | None,
         counters: Counters,
         dense_fraction: float,
         groups: tuple[HubGroup, HubGroup],
         caching: CacheTuning,
     ) -> None:
         self.rows = upstream.outputs if upstream and upstream.outputs else graph.features
-        self.outputs: Rows | None = outputs
+        self.outputs: VertexRows | None = outputs
         self.hub_outputs = HubOutputs(weights.output_width)
         self.owned_hubs, self._parts = groups
         output_type = outputs.array.dtype if outputs else np.dtype(np.float32)
@@ -103,9 +103,9 @@ class Layer:
         return self._graph.workers > 1 and self._weights.aggregation.row_width > 0
 
     @property
-    def inputs(self) -> scan.Inputs:
+    def inputs(self) -> scan.LayerInputs:
         """What outputs are computed from, as it is now."""
-        return scan.Inputs(self._weights, self._graph.inbound, self.rows.versions)
+        return scan.LayerInputs(self._weights, self._graph.inbound, self.rows.versions)
 
     @property
     def deferred_count(self) -> int:
@@ -137,9 +137,9 @@ class Layer:
             is_vast = self._graph.owned_count > _VAST
             self.rows.claim_memory(_CHANGED_BY_A_GIANT if is_vast else _USUALLY_CHANGED)
 
-    def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
+    def run(self, trust: RecoveryLevel, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
-        is_incremental = trust is Trust.EVERYTHING
+        is_incremental = trust is RecoveryLevel.EVERYTHING
         streamed = self._rows_to_stream(may_stream=is_incremental and self.sends_rows)
         self.cache.forget_window()
         self.cache.members.follow(changes)
@@ -237,7 +237,7 @@ class Layer:
             self._counters.arcs_scanned += arcs
 
     def _exchange(
-        self, trust: Trust, changes: Changes, streamed: Int64s, update: HubUpdate
+        self, trust: RecoveryLevel, changes: Changes, streamed: Int64s, update: HubUpdate
     ) -> Iterator[Round]:
         """Rows, and then partials. `update` is told of each changed row once that is in place."""
         graph, own = self._graph, [np.sort(self.rows.changed)]
@@ -265,7 +265,7 @@ class Layer:
 
     def _send_rows(
         self,
-        trust: Trust,
+        trust: RecoveryLevel,
         changes: Changes,
         streamed: Int64s,
         own: list[Int64s],
@@ -276,9 +276,9 @@ class Layer:
         No worker may be sent a row twice, since two of its threads could then write it.
         """
         due, introduced = own[0], Order(*changes.introductions())
-        if trust is not Trust.EVERYTHING:
+        if trust is not RecoveryLevel.EVERYTHING:
             due = distinct(np.concatenate([due, *self._unconfirmed]))
-            due = due if trust is Trust.MIRRORS else self._graph.owned()
+            due = due if trust is RecoveryLevel.MIRRORS else self._graph.owned()
             is_new = ~np.isin(introduced.vertices, due, kind="table")
             introduced = Order._make(column[is_new] for column in introduced)
         self._unconfirmed = [due, streamed]
@@ -294,7 +294,7 @@ class Layer:
         for first in range(0, len(streamed), size):
             orders.append(partial(compute_order, streamed[first : first + size]))
         return self.multicast.send(
-            orders, introduced if trust is Trust.EVERYTHING else None, changed
+            orders, introduced if trust is RecoveryLevel.EVERYTHING else None, changed
         )
 
     def _compute_slice(self, vertices: Int64s, thread: int) -> Int64s:

@@ -23,7 +23,7 @@ from graphtide.dataflow.operators.aggregators.messages import (
     tag_of,
 )
 from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
-from graphtide.dataflow.operators.nominees import Nominees, nominate
+from graphtide.dataflow.operators.cache_candidates import Nominees, nominate
 from graphtide.graph.adjacency.cells import (
     NARROW_TAG_BITS,
     NARROW_TAG_MASK,
@@ -57,7 +57,7 @@ from graphtide.kernels.lanes import (
 )
 from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.update import GROUP, Group, Update, empty_group, run_update, type_of
+from graphtide.model.update import GROUP, Group, UpdateProgram, empty_group, run_update, type_of
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Floats, Int64s
 
@@ -65,7 +65,7 @@ _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left 
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
-class Inputs(NamedTuple):
+class LayerInputs(NamedTuple):
     """What a layer's outputs are computed from."""
 
     weights: Weights
@@ -227,7 +227,7 @@ def reduce(
 @inline
 def stage(
     aggregation: Aggregation,
-    update: Update,
+    update: UpdateProgram,
     totals: Totals,
     row: int,
     own: int,
@@ -249,7 +249,7 @@ def _type_at(weights: Weights, ids: Int64s, vertex: int) -> int:
 
 
 @kernel
-def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bool) -> None:
+def compute_group(inputs: LayerInputs, count: int, scratch: Scratch, as_published: bool) -> None:
     """Set `scratch.outputs` for the first `count` of `scratch.vertices`, whose lists are short.
 
     Their types are in `scratch.group`.
@@ -265,7 +265,7 @@ def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bo
 
 @inline
 def _stage_lists(
-    aggregation: Aggregation, inputs: Inputs, count: int, scratch: Scratch, as_published: bool
+    aggregation: Aggregation, inputs: LayerInputs, count: int, scratch: Scratch, as_published: bool
 ) -> None:
     (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
     for vertex in vertices:
@@ -307,7 +307,7 @@ def _stage_lists(
 @kernel
 def recompute(
     work: Work,
-    inputs: Inputs,
+    inputs: LayerInputs,
     folding: Folding,
     vertices: Int64s,
     scratch: Scratch,
@@ -347,7 +347,7 @@ def recompute(
 @inline
 def _stage_totals(
     aggregation: Aggregation,
-    update: Update,
+    update: UpdateProgram,
     own_rows: Floats,
     totals: Totals,
     rows: Int64s,

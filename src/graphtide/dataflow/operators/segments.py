@@ -15,8 +15,8 @@ from graphtide.dataflow.operators.aggregators.extrema import candidate, identity
 from graphtide.dataflow.operators.aggregators.messages import RUN, message_at
 from graphtide.dataflow.operators.aggregators.runners_up import (
     PLACES,
-    Ranking,
     Rankings,
+    RunnersUp,
     lost_lanes,
     merged,
     ranked,
@@ -28,7 +28,7 @@ from graphtide.dataflow.operators.aggregators.runners_up import (
 )
 from graphtide.dataflow.operators.hub_state import HubState, bound_of, has_bounds, region_order
 from graphtide.dataflow.operators.scan import (
-    Inputs,
+    LayerInputs,
     Scratch,
     collect,
     entries_of,
@@ -125,7 +125,7 @@ def _identity_at(aggregation: Aggregation, cell: int) -> Lanes:
 
 @inline
 def _collect_group(
-    inputs: Inputs, head: int, halves: range, first_cell: int, scratch: Scratch
+    inputs: LayerInputs, head: int, halves: range, first_cell: int, scratch: Scratch
 ) -> tuple[int, int, int, int]:
     """Fill the buffer from these halves of segments, beginning at a cell of the first.
 
@@ -177,7 +177,7 @@ def _rank_group(
 
 @inline
 def _read_region(
-    inputs: Inputs,
+    inputs: LayerInputs,
     state: HubState,
     piece: _Piece,
     region: int,
@@ -238,7 +238,7 @@ def _skips(
 
 @inline
 def _read_piece(
-    inputs: Inputs,
+    inputs: LayerInputs,
     state: HubState,
     piece: _Piece,
     found: Findings,
@@ -271,12 +271,12 @@ def _read_piece(
 
 
 @inline
-def _better(old: Ranking, new: Ranking) -> Ranking:
+def _better(old: RunnersUp, new: RunnersUp) -> RunnersUp:
     """In a lane that was not lost, a repair may have learnt less than was known."""
     keeps = (old.first >= old.floor) & (new.floor >= old.floor)
     first, second = where(keeps, old.first, new.first), where(keeps, old.second, new.second)
     third, floor = where(keeps, old.third, new.third), where(keeps, old.floor, new.floor)
-    return Ranking(first, second, third, floor)
+    return RunnersUp(first, second, third, floor)
 
 
 @inline
@@ -326,7 +326,7 @@ def _prefetch_lists(lists: Adjacency, state: HubState, pieces: Pieces, some: ran
 @kernel
 def read_pieces(
     work: Work,
-    inputs: Inputs,
+    inputs: LayerInputs,
     state: HubState,
     pieces: Pieces,
     found: Findings,

@@ -16,7 +16,7 @@ from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.questions import MAX_ASSUMED, MAX_FEATURED_ARCS, MAX_QUESTION_IDS
+from graphtide.protocol.queries import MAX_ASSUMED, MAX_FEATURED_ARCS, MAX_QUESTION_IDS
 from graphtide.protocol.updates import Batch, Op, stamped
 
 QUICK_ARCS = 1 << 15  # about a millisecond

@@ -8,14 +8,14 @@ from numpy.typing import NDArray
 
 from graphtide.dataflow.operators import aggregators, scan
 from graphtide.dataflow.operators.aggregators import relation_of, runners_up
-from graphtide.dataflow.operators.aggregators.messages import Message, absent, tag_of
+from graphtide.dataflow.operators.aggregators.messages import ArcMessage, absent, tag_of
 from graphtide.dataflow.operators.aggregators.runners_up import PLACES, Rankings, ranking_at
 from graphtide.dataflow.operators.scan import Scratch
 from graphtide.dataflow.overlays.overlay import Overlay
 from graphtide.dataflow.overlays.planning import (
     NEEDS_ROOM,
     PUBLISHED,
-    Plan,
+    OverlayPlan,
     Reads,
     empty_plan,
     plan_reads,
@@ -28,7 +28,7 @@ from graphtide.kernels.atomics import fence
 from graphtide.kernels.compiling import brief_kernel, inline, kernel, unchecked
 from graphtide.kernels.lanes import LANES, address_of, aligned_zeros, any_lane
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.latest import Limits, limits_of
+from graphtide.model.latest import LatestLimits, limits_of
 from graphtide.model.update import GROUP, run_update
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Float32s, Floats
@@ -128,7 +128,7 @@ def _empty_space(weights: Weights, nodes: int, output_type: np.dtype[np.floating
 
 @brief_kernel
 def _plan_briefly(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, reads: Reads
+    base: BaseGraph, limits: LatestLimits | None, overlay: Overlay, plan: OverlayPlan, reads: Reads
 ) -> int:
     return plan_reads(base, limits, overlay, plan, reads)
 
@@ -209,10 +209,10 @@ def _address(sources: _Sources, vertex: int, row: int) -> int:
 
 
 @inline
-def _message(aggregation: Aggregation, sources: _Sources, term: Any) -> Message:
+def _message(aggregation: Aggregation, sources: _Sources, term: Any) -> ArcMessage:
     tag = tag_of(term.entry)
     row = _address(sources, term.entry >> NUMBER_SHIFT, term.row) + aggregation.offset_of[tag]
-    return Message(row, term.attributes, np.int64(tag))  # type: ignore[arg-type]
+    return ArcMessage(row, term.attributes, np.int64(tag))  # type: ignore[arg-type]
 
 
 @inline

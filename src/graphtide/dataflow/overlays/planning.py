@@ -49,7 +49,7 @@ from graphtide.graph.retention.recency import TIME_WORDS, Rank, compare
 from graphtide.graph.retention.times import time_in_payload
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import number_at
-from graphtide.model.latest import Limits
+from graphtide.model.latest import LatestLimits
 from graphtide.protocol.arrays import Bools, Int32s, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 
@@ -79,7 +79,7 @@ _TALLY = np.dtype([(name, np.int64) for name in ("nodes", "terms", "cells_left",
 _CELLS_FOR_A_TERM = 4  # that may be read in search of terms
 
 
-class Plan(NamedTuple):
+class OverlayPlan(NamedTuple):
     """One thread's."""
 
     known: Numbering  # the nodes of the present moment, which are the last of `nodes`
@@ -102,9 +102,9 @@ class Reads(NamedTuple):
     scanned: Int64s = np.zeros(0, np.int64)  # the hubs whose totals must not be used, in order
 
 
-def empty_plan(attends: Bools, types: int, groups: int, nodes: int, terms: int) -> Plan:
+def empty_plan(attends: Bools, types: int, groups: int, nodes: int, terms: int) -> OverlayPlan:
     """With room for so many."""
-    return Plan(
+    return OverlayPlan(
         empty_numbering(nodes),
         sparse_zeros(nodes, _NODE),
         sparse_zeros(terms, _TERM),
@@ -127,7 +127,7 @@ class _Task(NamedTuple):
 
 @kernel
 def plan_reads(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, reads: Reads
+    base: BaseGraph, limits: LatestLimits | None, overlay: Overlay, plan: OverlayPlan, reads: Reads
 ) -> int:
     """Plan the first reads, as many as there is room for, and say how many: at least one."""
     tally = plan.tally[0]
@@ -153,14 +153,14 @@ def plan_reads(
 
 
 @inline
-def _type_of(base: BaseGraph, overlay: Overlay, plan: Plan, vertex: int) -> int:
+def _type_of(base: BaseGraph, overlay: Overlay, plan: OverlayPlan, vertex: int) -> int:
     if plan.types == 1:
         return 0
     return min(id_of(base, overlay, vertex) >> TYPE_SHIFT, plan.types - 1)
 
 
 @kernel
-def _node_for(base: BaseGraph, overlay: Overlay, plan: Plan, task: _Task) -> int:
+def _node_for(base: BaseGraph, overlay: Overlay, plan: OverlayPlan, task: _Task) -> int:
     """The row that will be computed."""
     tally = plan.tally[0]
     if tally.nodes == len(plan.nodes):
@@ -196,7 +196,7 @@ def _newest_of(overlay: Overlay, vertex: int, role: int, moment: int) -> int:
 
 
 @inline
-def _row_of(base: BaseGraph, overlay: Overlay, plan: Plan, vertex: int, task: _Task) -> int:
+def _row_of(base: BaseGraph, overlay: Overlay, plan: OverlayPlan, vertex: int, task: _Task) -> int:
     """Where the task finds this vertex's row. The first rows of level 0 are the types' blanks."""
     is_suspect = _is_suspect(overlay, find(overlay.vertices, vertex), task)
     is_new = vertex >= len(base.stored.heads)
@@ -211,7 +211,12 @@ def _row_of(base: BaseGraph, overlay: Overlay, plan: Plan, vertex: int, task: _T
 
 @inline
 def _plan_node(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, at: int, scanned: Int64s
+    base: BaseGraph,
+    limits: LatestLimits | None,
+    overlay: Overlay,
+    plan: OverlayPlan,
+    at: int,
+    scanned: Int64s,
 ) -> None:
     node, tally = plan.nodes[at], plan.tally[0]
     task = _Task(node.vertex, node.level - 1, node.moment)
@@ -240,7 +245,7 @@ def _plan_node(
 
 
 @inline
-def _is_uncovered(limits: Limits | None, overlay: Overlay, vertex: int) -> bool:
+def _is_uncovered(limits: LatestLimits | None, overlay: Overlay, vertex: int) -> bool:
     """If so, its latest must be chosen from all its stored arcs."""
     if limits is None:
         return False
@@ -249,7 +254,7 @@ def _is_uncovered(limits: Limits | None, overlay: Overlay, vertex: int) -> bool:
 
 
 @inline
-def is_limited(limits: Limits | None, entry: int) -> bool:
+def is_limited(limits: LatestLimits | None, entry: int) -> bool:
     """Whether such an arc counts only while it is among the latest."""
     if limits is None:
         return False
@@ -266,7 +271,7 @@ def is_same_arc(lists: Adjacency, entry: int, payload: int, other: int, others: 
 
 
 @inline
-def _append(plan: Plan, entry: int, attributes: int, retracts: bool) -> None:
+def _append(plan: OverlayPlan, entry: int, attributes: int, retracts: bool) -> None:
     tally = plan.tally[0]
     if tally.terms == len(plan.terms):
         tally.trouble = NEEDS_ROOM
@@ -277,7 +282,7 @@ def _append(plan: Plan, entry: int, attributes: int, retracts: bool) -> None:
 
 
 @inline
-def _blocks_to_read(base: BaseGraph, plan: Plan, lists: Adjacency, head: int) -> int:
+def _blocks_to_read(base: BaseGraph, plan: OverlayPlan, lists: Adjacency, head: int) -> int:
     """All of the list's, or none if that is trouble."""
     tally = plan.tally[0]
     tally.cells_left -= length_of(head)
@@ -289,7 +294,7 @@ def _blocks_to_read(base: BaseGraph, plan: Plan, lists: Adjacency, head: int) ->
 
 
 @kernel
-def _append_list(base: BaseGraph, plan: Plan, lists: Adjacency, vertex: int) -> None:
+def _append_list(base: BaseGraph, plan: OverlayPlan, lists: Adjacency, vertex: int) -> None:
     head = head_of(lists, vertex)
     for index in range(_blocks_to_read(base, plan, lists, head)):
         block = block_at(lists, head, index)
@@ -299,7 +304,7 @@ def _append_list(base: BaseGraph, plan: Plan, lists: Adjacency, vertex: int) -> 
 
 @inline
 def _retract_suspects(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, task: _Task
+    base: BaseGraph, limits: LatestLimits | None, overlay: Overlay, plan: OverlayPlan, task: _Task
 ) -> None:
     """Take out of a hub's totals, and put back as terms, the arcs that may differ or drop out."""
     first, at = plan.tally[0].terms, newest_patch(overlay, task.vertex)
@@ -323,7 +328,7 @@ def _retract_suspects(
 
 @inline
 def _search_for_unlisted(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, task: _Task
+    base: BaseGraph, limits: LatestLimits | None, overlay: Overlay, plan: OverlayPlan, task: _Task
 ) -> None:
     if not base.is_quiet:
         plan.tally[0].trouble = NEEDS_QUIET
@@ -343,7 +348,12 @@ def _search_for_unlisted(
 
 @inline
 def _apply_patches(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, node: Any, moment: int
+    base: BaseGraph,
+    limits: LatestLimits | None,
+    overlay: Overlay,
+    plan: OverlayPlan,
+    node: Any,
+    moment: int,
 ) -> None:
     stored, at = plan.terms[node.first : plan.tally[0].terms], newest_patch(overlay, node.vertex)
     while at != ABSENT:
@@ -362,7 +372,7 @@ def _apply_patches(
 
 @inline
 def _keep_latest(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, plan: Plan, first: int
+    base: BaseGraph, limits: LatestLimits | None, overlay: Overlay, plan: OverlayPlan, first: int
 ) -> None:
     """Take copies from the oldest terms of each group that has too many."""
     if limits is None:
@@ -406,7 +416,7 @@ def _rank(base: BaseGraph, overlay: Overlay, term: Any) -> Rank:
 
 
 @kernel
-def _sift_down(base: BaseGraph, overlay: Overlay, plan: Plan, place: int, size: int) -> None:
+def _sift_down(base: BaseGraph, overlay: Overlay, plan: OverlayPlan, place: int, size: int) -> None:
     heap = plan.heap
     while True:
         oldest = place

@@ -41,7 +41,7 @@ from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIF
 from graphtide.graph.retention.times import time_in_payload
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, number_at
-from graphtide.model.latest import Limits
+from graphtide.model.latest import LatestLimits
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.updates import Op
 
@@ -79,7 +79,9 @@ class _Copy(NamedTuple):
 
 
 @kernel
-def add_removals(base: BaseGraph, limits: Limits | None, overlay: Overlay, given: Removals) -> int:
+def add_removals(
+    base: BaseGraph, limits: LatestLimits | None, overlay: Overlay, given: Removals
+) -> int:
     """Returns the first moment that the overlay cannot describe."""
     count, earlier = len(given.events), 0
     for i in range(count):
@@ -117,7 +119,7 @@ def _rank(lists: Adjacency, given: Removals, sought: _Sought, entry: int, payloa
 @inline
 def _remove(
     base: BaseGraph,
-    limits: Limits | None,
+    limits: LatestLimits | None,
     overlay: Overlay,
     given: Removals,
     sought: _Sought,
@@ -162,7 +164,12 @@ def _copies_gone(overlay: Overlay, vertex: int, entry: int, cell_payload: int) -
 
 @kernel
 def _take(
-    base: BaseGraph, limits: Limits | None, overlay: Overlay, sought: _Sought, copy: _Copy, at: int
+    base: BaseGraph,
+    limits: LatestLimits | None,
+    overlay: Overlay,
+    sought: _Sought,
+    copy: _Copy,
+    at: int,
 ) -> bool:
     """From a moment on. Says whether that could be described."""
     if copy.patch != ABSENT:
@@ -185,7 +192,7 @@ def _take(
 
 @inline
 def _is_among_latest(
-    base: BaseGraph, limits: Limits | None, vertex: int, entry: int, payload: int
+    base: BaseGraph, limits: LatestLimits | None, vertex: int, entry: int, payload: int
 ) -> bool:
     """Expiry need not ask: when such an arc expires, all older ones have too."""
     if not is_limited(limits, entry):

@@ -17,7 +17,7 @@ from graphtide.dataflow.serving.view import View
 from graphtide.graph.columns import room_for
 from graphtide.graph.old_rows import OldRows
 from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import VertexRows
 from graphtide.graph.views import HUB
 from graphtide.kernels.lanes import padded
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
@@ -53,7 +53,7 @@ class Dump:
     def __init__(
         self,
         graph: Partition,
-        rows: Rows,
+        rows: VertexRows,
         reader: Reader,
         position: int,
         view: View,

@@ -21,7 +21,7 @@ from graphtide.graph.retention.times import time_at, times_in
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.compiling import kernel, uncompiled
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.questions import EdgeList, edge_row, most_edges, newest_copies
+from graphtide.protocol.queries import EdgeList, edge_row, most_edges, newest_copies
 from graphtide.protocol.schema import KINDS
 from graphtide.protocol.times import NO_TIME
 

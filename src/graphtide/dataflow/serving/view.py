@@ -13,9 +13,9 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.cache import CachedRows
+from graphtide.dataflow.operators.cache_candidates import nominate
 from graphtide.dataflow.operators.hub_outputs import HubRows, prefetch_version, published_row
-from graphtide.dataflow.operators.nominees import nominate
-from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
+from graphtide.dataflow.operators.scan import LayerInputs, Scratch, compute_group
 from graphtide.graph.buckets import IdTable, look_up
 from graphtide.kernels.atomics import compare_and_swap, fence
 from graphtide.kernels.compiling import inline, kernel
@@ -36,7 +36,7 @@ class View(NamedTuple):
 
     edition: int  # counts views from 1: a repair publishes the same position again
     table: IdTable
-    inputs: Inputs
+    inputs: LayerInputs
     slots: Int32s  # by vertex
     hubs: HubRows
     cached: CachedRows

@@ -31,7 +31,7 @@ _SAMPLES = 256
 _LEAST_IN_SAMPLE = 8
 
 
-class Busy(NamedTuple):
+class BusyLists(NamedTuple):
     """The busy lists of one call."""
 
     numbers: Int64s
@@ -39,19 +39,19 @@ class Busy(NamedTuple):
     growth: Int64s  # [shards, lists]: cells that their heads do not count yet
 
 
-def divide(pool: Pool, lists: Adjacency, arcs: Arcs, longest: int) -> tuple[Queues, Busy]:
+def divide(pool: Pool, lists: Adjacency, arcs: Arcs, longest: int) -> tuple[Queues, BusyLists]:
     """The indexes of the arcs for each shard. No list is busy if it might pass `longest`."""
     count, growth = len(arcs.copies), np.zeros((pool.cores, 2 * _MOST_BUSY), np.int64)
     if pool.cores > 1 and count > pool.grain(ARCS_FOR_THREADS):
         numbers = _commonest(arcs.vertices)
         lengths = uncompiled(length_of)(lists.heads[numbers])
         if (numbers := numbers[lengths + MOST_REPEATS * count <= longest]).size:
-            busy = Busy(numbers, lists.heads[numbers], growth)
+            busy = BusyLists(numbers, lists.heads[numbers], growth)
             queues, results = scatter_by(pool, count, ARCS_FOR_THREADS, _spread, lists, arcs, busy)
             if all(results):
                 return queues, busy
     none = np.zeros(0, np.int64)
-    return scatter(pool, arcs.vertices, ARCS_FOR_THREADS), Busy(none, none, growth)
+    return scatter(pool, arcs.vertices, ARCS_FOR_THREADS), BusyLists(none, none, growth)
 
 
 def _commonest(vertices: Int64s) -> Int64s:
@@ -63,7 +63,7 @@ def _commonest(vertices: Int64s) -> Int64s:
 
 
 @inline
-def _place_of(busy: Busy, number: int) -> int:
+def _place_of(busy: BusyLists, number: int) -> int:
     found = -1
     for place in range(len(busy.numbers)):
         found = place if busy.numbers[place] == number else found
@@ -71,19 +71,19 @@ def _place_of(busy: Busy, number: int) -> int:
 
 
 @inline
-def is_busy(busy: Busy, number: int) -> bool:
+def is_busy(busy: BusyLists, number: int) -> bool:
     return _place_of(busy, number) >= 0
 
 
 @inline
-def place_if_spread(busy: Busy, number: int) -> int:
+def place_if_spread(busy: BusyLists, number: int) -> int:
     """Among the busy lists, or else -1."""
     place = _place_of(busy, number)
     return place if place >= 0 and is_hashed(busy.heads[place]) else -1
 
 
 @kernel
-def _spread(work: Work, lists: Adjacency, arcs: Arcs, busy: Busy, queues: Queues) -> bool:
+def _spread(work: Work, lists: Adjacency, arcs: Arcs, busy: BusyLists, queues: Queues) -> bool:
     """False if a removal may take either of two arcs, which different threads would have."""
     box, addressees, flags = queues.boxes[work.thread], queues.addressees[work.thread], 0
     for some in claims(work):

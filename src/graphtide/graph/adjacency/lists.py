@@ -26,7 +26,7 @@ from graphtide.graph.adjacency.arcs import (
 from graphtide.graph.adjacency.blocks import MOST_REPEATS
 from graphtide.graph.adjacency.busy_lists import (
     ARCS_FOR_THREADS,
-    Busy,
+    BusyLists,
     divide,
     is_busy,
     place_if_spread,
@@ -94,7 +94,7 @@ _TOO_LONG = -1
 _WORD_BYTES = 4
 
 
-class Usage(NamedTuple):
+class BlockUsage(NamedTuple):
     """What the blocks of some lists take, by size class."""
 
     blocks: Int64s
@@ -118,7 +118,7 @@ class Bookkeeping(NamedTuple):
 
 class _Task(NamedTuple):
     arcs: Arcs
-    busy: Busy
+    busy: BusyLists
     done: Int64s  # by shard: the arc to go on with
     longest: int  # of a list
 
@@ -201,14 +201,14 @@ class Lists:
         """Another family, with no lists yet, for the same kind of arcs."""
         return Lists(self.short_order, self._threads, self._hash_key, self.attribute_width)
 
-    def usage(self) -> Usage:
+    def usage(self) -> BlockUsage:
         """Any thread may ask."""
         allocators, words = self._allocators.copy(), pages.class_words(self._page_order)
         # Those that may never have been filled, and so have yet to take their memory.
         unfilled = pages.SPARE_PAGES + (0 if self._reserved.is_dense else len(words))
         spares = max(0, int(allocators[:, pages.SPARES].min()) - unfilled)
         blocks = allocators[:, pages.USED :][:, : len(words)].sum(axis=0)
-        return Usage(blocks, _WORD_BYTES * words, len(allocators) * spares * self.page_bytes)
+        return BlockUsage(blocks, _WORD_BYTES * words, len(allocators) * spares * self.page_bytes)
 
     def count_segments(self, lists: Int64s) -> Int64s:
         """How many each of these lists has."""
@@ -331,7 +331,7 @@ class Lists:
         of_changes = (self.touched.members, self.rehashed.members, self.checksums.sums)
         return Bookkeeping(*of_memory, self._published.array, self._is_published, *of_changes)
 
-    def _balance(self, busy: Busy, *, merges: bool) -> None:
+    def _balance(self, busy: BusyLists, *, merges: bool) -> None:
         """Merging would bring the arcs of different threads together, so it comes last."""
         while len(busy.numbers):
             arguments = (self.adjacency, self.bookkeeping, busy, merges)
@@ -493,7 +493,9 @@ def _change(
 
 
 @kernel
-def _balance(work: Work, lists: Adjacency, books: Bookkeeping, busy: Busy, merges: bool) -> bool:
+def _balance(
+    work: Work, lists: Adjacency, books: Bookkeeping, busy: BusyLists, merges: bool
+) -> bool:
     """Give spread lists their lengths, and leaves to match. False if that needs more room."""
     heap, had_room = _heap_of(lists, books, work.thread), True
     for some in claims(work):

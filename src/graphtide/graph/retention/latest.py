@@ -23,7 +23,7 @@ from graphtide.graph.retention.recency import TIME_WORDS, Ranking, changes_to_la
 from graphtide.graph.retention.shortlists import Shortlists
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.threads import Pool
-from graphtide.model.latest import UNLIMITED, Limits
+from graphtide.model.latest import UNLIMITED, LatestLimits
 from graphtide.protocol.arrays import Int64s
 
 _VERTICES_IN_A_SLICE = 1 << 17  # for each core, when all choose
@@ -33,7 +33,7 @@ class Latest:
     """`counted` is right from `choose` until the stored lists next change."""
 
     def __init__(
-        self, limits: Limits, stored: Lists, index: Index, flags: Column, pool: Pool
+        self, limits: LatestLimits, stored: Lists, index: Index, flags: Column, pool: Pool
     ) -> None:
         self.limits, self.counted = limits, stored.empty_like()
         # The counted arcs of the types that have a limit. A giant's others must not be searched.

@@ -18,7 +18,7 @@ from graphtide.graph.index import FREE, Index
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import NEIGHBOUR, TAG_MASK, VERTEX, ops_of
 from graphtide.graph.snapshot.pieces import (
-    Kind,
+    PieceKind,
     Summary,
     edges_in,
     edges_piece,
@@ -28,7 +28,7 @@ from graphtide.graph.snapshot.pieces import (
     names_piece,
 )
 from graphtide.graph.snapshot.restoring import adopt_list
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
@@ -40,17 +40,17 @@ _CELLS_FOR_AN_EDGE_BYTE = 1 / 16  # at least, so that those are few in a large g
 _SET, _REMOVED = 1, 2  # what later happens to a vertex
 
 
-class Features(NamedTuple):
+class SnapshotFeatures(NamedTuple):
     """Those of some distinct, owned vertices. They may be zeros."""
 
     ids: Int64s
     features: Float32s  # of each in turn, as in `graphtide.graph.widths`
 
-    def select(self, which: Bools, widths: Widths) -> "Features":
-        return Features(self.ids[which], widths.select(self.ids, self.features, which))
+    def select(self, which: Bools, widths: Widths) -> "SnapshotFeatures":
+        return SnapshotFeatures(self.ids[which], widths.select(self.ids, self.features, which))
 
 
-class Edges(NamedTuple):
+class SnapshotEdges(NamedTuple):
     """Some edges, each as either of its arcs, but with ids in place of numbers."""
 
     vertices: Int64s
@@ -59,9 +59,11 @@ class Edges(NamedTuple):
     copies: Int64s
     attributes: Float32s
 
-    def select(self, which: Bools) -> "Edges":
+    def select(self, which: Bools) -> "SnapshotEdges":
         chosen = np.flatnonzero(which)
-        return Edges._make(each.take(chosen, axis=0) if len(each) else each for each in self)
+        return SnapshotEdges._make(
+            each.take(chosen, axis=0) if len(each) else each for each in self
+        )
 
     def as_arcs(self, number: Callable[[Int64s], Int64s]) -> Arcs:
         keys = number(self.neighbours) << TAG_BITS | self.tags
@@ -69,26 +71,26 @@ class Edges(NamedTuple):
 
 
 def contents_of(
-    image: Image,
+    image: Snapshot,
     graph: Partition,
     later: tuple[Int64s, Float32s] | None = None,
     progress: Callable[[float], None] = lambda _: None,
-) -> Iterator[Features | Edges]:
+) -> Iterator[SnapshotFeatures | SnapshotEdges]:
     """After the `later` records and their features. `graph` is an empty one of its partition.
 
     No vertex comes twice. Edges that the split list assigns elsewhere may come too.
     """
     reader = _Reader(image, graph)
     records = later[0] if later else np.zeros((0, 3), np.int64)
-    if not (len(records) or image.find(Kind.CHANGED_EDGES, Kind.CHANGED_FEATURES)):
-        yield from reader.read(Kind.FEATURES, Kind.EDGES, progress=progress)
+    if not (len(records) or image.find(PieceKind.CHANGED_EDGES, PieceKind.CHANGED_FEATURES)):
+        yield from reader.read(PieceKind.FEATURES, PieceKind.EDGES, progress=progress)
         return
     changed = _Changed(reader, records)
-    for part in reader.read(Kind.FEATURES, Kind.EDGES, changed, progress):
+    for part in reader.read(PieceKind.FEATURES, PieceKind.EDGES, changed, progress):
         yield part
         while changed.found:
             _add(graph, changed.found.pop())
-    for part in reader.read(Kind.CHANGED_FEATURES, Kind.CHANGED_EDGES):
+    for part in reader.read(PieceKind.CHANGED_FEATURES, PieceKind.CHANGED_EDGES):
         _add(graph, part)
     del reader, changed
     adopt_list(graph, image.listed)
@@ -97,46 +99,50 @@ def contents_of(
     yield from contents_of(take_image(graph, 0), graph)
 
 
-def pieces_of(contents: Iterable[Features | Edges], summary: Summary) -> Iterator[memoryview]:
+def pieces_of(
+    contents: Iterable[SnapshotFeatures | SnapshotEdges], summary: Summary
+) -> Iterator[memoryview]:
     """A snapshot that holds these. It counts the summary's `numbers` itself."""
     index, widths = Index(), summary.widths
     for part in contents:
         known = len(index.ids)
-        if isinstance(part, Edges):
-            yield edges_piece(Kind.EDGES, part.as_arcs(index.add))
+        if isinstance(part, SnapshotEdges):
+            yield edges_piece(PieceKind.EDGES, part.as_arcs(index.add))
         elif len(part.ids):
             order = (numbers := index.add(part.ids)).argsort()
-            yield features_piece(Kind.FEATURES, numbers[order], widths.take(*part, order))
+            yield features_piece(PieceKind.FEATURES, numbers[order], widths.take(*part, order))
         if len(index.ids) > known:
             yield names_piece(np.arange(known, len(index.ids)), index.ids[known:])
     yield summary._replace(numbers=len(index.ids)).piece()
 
 
 class _Reader:
-    def __init__(self, image: Image, graph: Partition) -> None:
+    def __init__(self, image: Snapshot, graph: Partition) -> None:
         self.image, self.widths, self.pool = image, graph.widths, graph.pool
         self.ids = np.full(image.summary.numbers, FREE)
-        for _, group in image.read({Kind.NAMES: names_in}, self.pool):
+        for _, group in image.read({PieceKind.NAMES: names_in}, self.pool):
             for numbers, ids in group:
                 self.ids[numbers] = ids
 
     def read(
         self,
-        of_features: Kind,
-        of_edges: Kind,
+        of_features: PieceKind,
+        of_edges: PieceKind,
         held_back: "_Changed | None" = None,
         progress: Callable[[float], None] = lambda _: None,
-    ) -> Iterator[Features | Edges]:
-        def features(words: Int64s) -> list[Features | Edges]:
+    ) -> Iterator[SnapshotFeatures | SnapshotEdges]:
+        def features(words: Int64s) -> list[SnapshotFeatures | SnapshotEdges]:
             numbers, rows = features_in(words, self.widths.unit)
-            part = Features(self.ids.take(numbers), rows)
+            part = SnapshotFeatures(self.ids.take(numbers), rows)
             return [held_back.other_features(part, numbers) if held_back else part]
 
-        def edges(words: Int64s) -> list[Features | Edges]:
-            parts: list[Features | Edges] = []
+        def edges(words: Int64s) -> list[SnapshotFeatures | SnapshotEdges]:
+            parts: list[SnapshotFeatures | SnapshotEdges] = []
             for arcs in edges_in(words, self.widths.payload):
                 ends = self.ids.take(arcs.vertices), self.ids.take(arcs.neighbours)
-                part = Edges(*ends, arcs.keys & TAG_MASK, arcs.copies.copy(), arcs.attributes)
+                part = SnapshotEdges(
+                    *ends, arcs.keys & TAG_MASK, arcs.copies.copy(), arcs.attributes
+                )
                 parts.append(held_back.other_edges(part, arcs) if held_back else part)
             return parts
 
@@ -150,11 +156,11 @@ class _Changed:
     """Takes out of what is read all that a change may concern, and leaves that in `found`."""
 
     def __init__(self, reader: _Reader, records: Int64s) -> None:
-        self.found: list[Features | Edges] = []
+        self.found: list[SnapshotFeatures | SnapshotEdges] = []
         image, ops, self._widths = reader.image, ops_of(records), reader.widths
         changes, edges = (
             sum(place.size_bytes for place in image.find(kind))
-            for kind in (Kind.CHANGED_EDGES, Kind.EDGES)
+            for kind in (PieceKind.CHANGED_EDGES, PieceKind.EDGES)
         )
         cells = (
             _CELLS_FOR_A_CHANGE * (len(records) + changes // 4) + _CELLS_FOR_AN_EDGE_BYTE * edges
@@ -163,8 +169,8 @@ class _Changed:
         self._filter = np.zeros(1 << self._order - 3, np.uint8)  # a bit for each cell
         self._note(*(records[are_edges(ops), end] for end in (VERTEX, NEIGHBOUR)))
         featured = [records[ops == Op.SET_FEATURES, VERTEX]]
-        for part in reader.read(Kind.CHANGED_FEATURES, Kind.CHANGED_EDGES):
-            if isinstance(part, Edges):
+        for part in reader.read(PieceKind.CHANGED_FEATURES, PieceKind.CHANGED_EDGES):
+            if isinstance(part, SnapshotEdges):
                 self._note(part.vertices, part.neighbours)
             else:
                 featured.append(part.ids)
@@ -178,13 +184,13 @@ class _Changed:
 
         reader.pool.map(len(reader.ids), 1 << 18, mark)
 
-    def other_features(self, part: Features, numbers: Int64s) -> Features:
+    def other_features(self, part: SnapshotFeatures, numbers: Int64s) -> SnapshotFeatures:
         if not (is_changed := self._fates.take(numbers) != 0).any():
             return part
         self.found.append(part.select(is_changed, self._widths))
         return part.select(~is_changed, self._widths)
 
-    def other_edges(self, part: Edges, arcs: Arcs) -> Edges:
+    def other_edges(self, part: SnapshotEdges, arcs: Arcs) -> SnapshotEdges:
         cells = self._cells(part.vertices, part.neighbours)
         is_changed = self._filter.take(cells >> 3) >> (cells & 7) & 1 != 0
         if self._has_removals:
@@ -205,12 +211,12 @@ class _Changed:
         return (bits >> np.uint64(64 - self._order)).view(np.int64)
 
 
-def _add(graph: Partition, part: Features | Edges) -> None:
+def _add(graph: Partition, part: SnapshotFeatures | SnapshotEdges) -> None:
     def number(ids: Int64s) -> Int64s:
         graph.add_vertices(ids[graph.numbers_of(ids) == 0])
         return graph.numbers_of(ids)
 
-    if isinstance(part, Edges):
+    if isinstance(part, SnapshotEdges):
         arcs = part.as_arcs(number)
         graph.change_arcs(Arcs.join(arcs, arcs.reversed()), Changes())
     else:

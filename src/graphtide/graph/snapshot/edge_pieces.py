@@ -24,7 +24,7 @@ from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, TAG_BITS, A
 from graphtide.graph.checksums import term_of, weight_of
 from graphtide.graph.snapshot.packing import (
     EDGES_IN_A_CHUNK,
-    Chunk,
+    PackingSpace,
     end_run,
     key_in,
     pack_chunk,
@@ -32,7 +32,7 @@ from graphtide.graph.snapshot.packing import (
     unpack_chunk,
     words_for_edges,
 )
-from graphtide.graph.snapshot.pieces import HEADER_WORDS, Kind, seal_in_place
+from graphtide.graph.snapshot.pieces import HEADER_WORDS, PieceKind, seal_in_place
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of
 from graphtide.kernels.threads import Pool, Work, claims
@@ -74,7 +74,9 @@ def pack_lists(
         joined = np.empty(starts[-1] + sizes[-1], np.int64)
         pool.share(count, 1, _join_rows, rows, sizes, starts, joined)
         rooms = np.split(joined, starts[begins_a_piece][1:] - HEADER_WORDS)
-        pieces += [seal_in_place(Kind.EDGES, each) for each in rooms if len(each) > HEADER_WORDS]
+        pieces += [
+            seal_in_place(PieceKind.EDGES, each) for each in rooms if len(each) > HEADER_WORDS
+        ]
         total += sum(pool.share(count, 1, _sum_of_stretches, lists, joined, sizes, starts, chunks))
     return pieces, total
 
@@ -115,7 +117,7 @@ def _pack_stretch(
     first_block: int,
     last: int,
     stop_block: int,
-    chunk: Chunk,
+    chunk: PackingSpace,
     words: Int64s,
 ) -> tuple[int, np.uint64]:
     """Pack the arcs between two cuts that stand for their edges.
@@ -150,7 +152,7 @@ def _pack_stretch(
 
 
 @kernel
-def sum_of_edges(lists: Adjacency, words: Int64s, chunk: Chunk) -> np.uint64:
+def sum_of_edges(lists: Adjacency, words: Int64s, chunk: PackingSpace) -> np.uint64:
     """What the arcs in these chunks add to a checksum. Those that are removed subtract."""
     at, total = 0, np.uint64(0)
     while 0 <= at < len(words):
@@ -168,9 +170,9 @@ def sum_of_edges(lists: Adjacency, words: Int64s, chunk: Chunk) -> np.uint64:
 
 
 @inline
-def _chunk_of(chunks: _Chunks, thread: int) -> Chunk:
+def _chunk_of(chunks: _Chunks, thread: int) -> PackingSpace:
     own = chunks.integers[thread]
-    return Chunk(own[0], own[1], own[2], chunks.attributes[thread])
+    return PackingSpace(own[0], own[1], own[2], chunks.attributes[thread])
 
 
 @kernel

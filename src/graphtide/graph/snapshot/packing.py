@@ -32,7 +32,7 @@ _FIELDS = ((NUMBER_SHIFT, _NUMBER_MASK), (COPY_BITS, TAG_MASK), (0, MAX_COPIES),
 _WORDS_FOR_A_CHUNK = 16  # besides two for each edge
 
 
-class Chunk(NamedTuple):
+class PackingSpace(NamedTuple):
     """Working space for one. An entry's highest bit says that its copies are removed."""
 
     vertices: Int64s  # by run
@@ -41,10 +41,10 @@ class Chunk(NamedTuple):
     attributes: Float32s
 
     @staticmethod
-    def empty(attribute_width: int) -> "Chunk":
+    def empty(attribute_width: int) -> "PackingSpace":
         vertices, lengths, entries = np.empty((3, EDGES_IN_A_CHUNK), np.int64)
         attributes = np.empty((EDGES_IN_A_CHUNK, attribute_width), np.float32)
-        return Chunk(vertices, lengths, entries, attributes)
+        return PackingSpace(vertices, lengths, entries, attributes)
 
 
 def words_for_edges(count: int, attribute_width: int) -> int:
@@ -103,7 +103,7 @@ def unpack_column(words: Int64s, at: int, values: Int64s, shift: int, mask: int)
 
 
 @kernel
-def pack_chunk(chunk: Chunk, runs: int, edges: int, words: Int64s, at: int) -> int:
+def pack_chunk(chunk: PackingSpace, runs: int, edges: int, words: Int64s, at: int) -> int:
     """Returns where it ends. Without edges it writes nothing."""
     if edges == 0:
         return at
@@ -121,7 +121,7 @@ def pack_chunk(chunk: Chunk, runs: int, edges: int, words: Int64s, at: int) -> i
 
 
 @kernel
-def unpack_chunk(words: Int64s, at: int, chunk: Chunk) -> tuple[int, int]:
+def unpack_chunk(words: Int64s, at: int, chunk: PackingSpace) -> tuple[int, int]:
     """Returns where it ends, or `MALFORMED`, and how many runs it has."""
     runs, edges = words[at] >> 32, words[at] & 0xFFFFFFFF
     if not 0 < runs <= edges <= EDGES_IN_A_CHUNK:
@@ -153,14 +153,14 @@ def signed_copies_in(entry: int) -> int:
 
 
 @inline
-def end_run(chunk: Chunk, runs: int, vertex: int, length: int) -> int:
+def end_run(chunk: PackingSpace, runs: int, vertex: int, length: int) -> int:
     """Returns how many runs there are then. One without edges is left out."""
     chunk.vertices[np.uint64(runs)], chunk.lengths[np.uint64(runs)] = vertex, length
     return runs + (length > 0)
 
 
 @kernel
-def pack_arcs(arcs: Arcs, chunk: Chunk, words: Int64s) -> int:
+def pack_arcs(arcs: Arcs, chunk: PackingSpace, words: Int64s) -> int:
     """Each stands for an edge, and none is without copies. Returns how many words they took."""
     at = 0
     for first in range(0, len(arcs.copies), EDGES_IN_A_CHUNK):
@@ -177,7 +177,7 @@ def pack_arcs(arcs: Arcs, chunk: Chunk, words: Int64s) -> int:
 
 
 @kernel
-def unpack_arcs(words: Int64s, at: int, chunk: Chunk, arcs: Arcs) -> tuple[int, int]:
+def unpack_arcs(words: Int64s, at: int, chunk: PackingSpace, arcs: Arcs) -> tuple[int, int]:
     """Fill `arcs` with whole chunks. Returns where those end, or `MALFORMED`, and their edges."""
     count = 0
     while 0 <= at < len(words) and count + EDGES_IN_A_CHUNK <= len(arcs.copies):

@@ -29,7 +29,7 @@ from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.snapshot.packing import (
     EDGES_IN_A_CHUNK,
     MALFORMED,
-    Chunk,
+    PackingSpace,
     pack_arcs,
     pack_column,
     unpack_arcs,
@@ -53,7 +53,7 @@ _MOST_NUMBERS = 1 << 31
 _CHUNKS_UNPACKED_AT_ONCE = 192
 
 
-class Kind(IntEnum):
+class PieceKind(IntEnum):
     NAMES = 0
     FEATURES = 1
     EDGES = 2
@@ -77,7 +77,7 @@ class Summary(NamedTuple):
         counts = (self.position, self.numbers, self.list_version, widths.unit, widths.attributes)
         words = np.array([*counts, len(widths.of_types), *widths.of_types], np.int64)
         clock = np.array([~self.clock] * widths.has_times, np.int64)
-        piece = seal(Kind.SUMMARY, clock, words, self.partial)
+        piece = seal(PieceKind.SUMMARY, clock, words, self.partial)
         self.of(sealed := words_of(piece))
         _require_equal([sealed], [np.concatenate([clock, words, self.partial])])
         return piece
@@ -99,12 +99,12 @@ def require_sound(is_sound: bool | np.bool_) -> None:
         raise UnknownFormat("the snapshot is not the image of any such partition")
 
 
-def seal(kind: Kind, *parts: Int64s) -> memoryview:
+def seal(kind: PieceKind, *parts: Int64s) -> memoryview:
     """A piece that has copies of these arrays, one after another."""
     return seal_in_place(kind, np.concatenate([np.zeros(HEADER_WORDS, np.int64), *parts]))
 
 
-def seal_in_place(kind: Kind, room: Int64s) -> memoryview:
+def seal_in_place(kind: PieceKind, room: Int64s) -> memoryview:
     """Make a piece of these words, of which the first `HEADER_WORDS` are unused."""
     piece, words = room.view(np.uint8).data, len(room) - HEADER_WORDS
     HEADER.pack_into(piece, 0, MAGIC, SNAPSHOT_FORMAT, 0, kind, words)
@@ -119,8 +119,8 @@ def is_sealed(piece: memoryview) -> bool:
     return bool(is_known and (magic, checksum) == (MAGIC, _checksum(piece)))
 
 
-def kind_of(piece: memoryview) -> Kind:
-    return Kind(HEADER.unpack_from(piece)[3])
+def kind_of(piece: memoryview) -> PieceKind:
+    return PieceKind(HEADER.unpack_from(piece)[3])
 
 
 def words_of(piece: memoryview) -> Int64s:
@@ -134,7 +134,7 @@ def _require_equal(read: Iterable[NDArray[Any]], written: Iterable[NDArray[Any]]
 
 def names_piece(numbers: Int64s, ids: Int64s) -> memoryview:
     """For some numbers, in order."""
-    piece = seal(Kind.NAMES, _pack_numbers(numbers), ids)
+    piece = seal(PieceKind.NAMES, _pack_numbers(numbers), ids)
     _require_equal(names_in(words_of(piece)), (numbers, ids))
     return piece
 
@@ -146,7 +146,7 @@ def names_in(words: Int64s) -> tuple[Int64s, Int64s]:
     return numbers, ids
 
 
-def features_piece(kind: Kind, numbers: Int64s, features: Float32s) -> memoryview:
+def features_piece(kind: PieceKind, numbers: Int64s, features: Float32s) -> memoryview:
     """For some numbers, in order. Their features are laid out as in `graphtide.graph.widths`."""
     room, within = room_for_features(numbers, *features.shape)
     within[:] = features
@@ -172,11 +172,11 @@ def features_in(words: Int64s, unit: int) -> tuple[Int64s, Float32s]:
     return numbers, rest[1:].view(np.float32)[: rest[0]].reshape(-1, unit)
 
 
-def edges_piece(kind: Kind, arcs: Arcs) -> memoryview:
+def edges_piece(kind: PieceKind, arcs: Arcs) -> memoryview:
     """Either arc of an edge may stand for it."""
     width = arcs.attributes.shape[1]
     words = np.empty(words_for_edges(len(arcs.copies), width), np.int64)
-    piece, first = seal(kind, words[: pack_arcs(arcs, Chunk.empty(width), words)]), 0
+    piece, first = seal(kind, words[: pack_arcs(arcs, PackingSpace.empty(width), words)]), 0
     for read in edges_in(words_of(piece), width):
         _require_equal(read, (column[first : first + len(read.copies)] for column in arcs))
         first += len(read.copies)
@@ -186,7 +186,7 @@ def edges_piece(kind: Kind, arcs: Arcs) -> memoryview:
 
 def edges_in(words: Int64s, attribute_width: int) -> Iterator[Arcs]:
     """One arc of each edge, in slices."""
-    chunk, at = Chunk.empty(attribute_width), 0
+    chunk, at = PackingSpace.empty(attribute_width), 0
     chunks = 1 + min(_CHUNKS_UNPACKED_AT_ONCE // (1 + attribute_width), len(words) // 256)
     while at < len(words):
         arcs = Arcs.empty(chunks * EDGES_IN_A_CHUNK, attribute_width)

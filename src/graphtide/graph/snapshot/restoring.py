@@ -23,8 +23,14 @@ from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.ids_by_owner import IdsByOwner
-from graphtide.graph.snapshot.pieces import Kind, edges_in, features_in, names_in, require_sound
-from graphtide.graph.snapshot.snapshot import Image, in_groups
+from graphtide.graph.snapshot.pieces import (
+    PieceKind,
+    edges_in,
+    features_in,
+    names_in,
+    require_sound,
+)
+from graphtide.graph.snapshot.snapshot import Snapshot, in_groups
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList
 from graphtide.graph.views import OWNED
@@ -37,8 +43,11 @@ _CHANGED_BYTES_AT_ONCE = 1 << 19  # of pieces, for each core. They take many tim
 _ARCS_AT_ONCE = 1 << 17
 _IDS_AT_ONCE = 1 << 15  # for each core
 _AHEAD = 48
-_PASSES = {Kind.NAMES: 2, Kind.EDGES: 2}  # over pieces of each kind, at most, if more than one
-_PASSES_OVER_A_PATCH = {Kind.NAMES: 5, Kind.EDGES: 3, Kind.CHANGED_EDGES: 2}
+_PASSES = {
+    PieceKind.NAMES: 2,
+    PieceKind.EDGES: 2,
+}  # over pieces of each kind, at most, if more than one
+_PASSES_OVER_A_PATCH = {PieceKind.NAMES: 5, PieceKind.EDGES: 3, PieceKind.CHANGED_EDGES: 2}
 
 T = TypeVar("T")
 
@@ -46,7 +55,7 @@ T = TypeVar("T")
 class Patch(NamedTuple):
     """An image, and which of the ids that it names are to be restored from it, if not all."""
 
-    image: Image
+    image: Snapshot
     selects: Callable[[Int64s], Bools] | None = None
 
 
@@ -65,7 +74,7 @@ class _Numbering(NamedTuple):
 
 
 def restore(
-    graph: Partition, image: Image, progress: Callable[[float], None] = lambda _: None
+    graph: Partition, image: Snapshot, progress: Callable[[float], None] = lambda _: None
 ) -> None:
     """Fill an empty partition. Raises `UnknownFormat` if the image is not one of that partition."""
     restore_patches(graph, [Patch(image)], image.listed, progress)
@@ -101,7 +110,7 @@ class _Restoring:
         self, graph: Partition, patches: Sequence[Patch], progress: Callable[[float], None]
     ) -> None:
         self._graph, self._patches, self._progress = graph, patches, progress
-        edges = (place for image, _ in patches for place in image.find(Kind.EDGES))
+        edges = (place for image, _ in patches for place in image.find(PieceKind.EDGES))
         self._of_edges = sum(place.size_bytes for place in edges)
         self._done, self._work = 0, 1 + self._of_edges  # in bytes read, and as much to make lists
         for image, selects in patches:
@@ -118,7 +127,9 @@ class _Restoring:
         ]
         builder.lay_out()
         for at, (image, _) in enumerate(patches):
-            for _ in self._read(image, {Kind.EDGES: partial(self._give, numbering_for(at), place)}):
+            for _ in self._read(
+                image, {PieceKind.EDGES: partial(self._give, numbering_for(at), place)}
+            ):
                 pass
         builder.finish(
             lambda done: self._progress((self._done + done * self._of_edges) / self._work)
@@ -149,11 +160,11 @@ class _Restoring:
         for ids in ordered.slices(graph.worker, _IDS_AT_ONCE * graph.pool.cores):
             graph.add_vertices(ids, are_distinct=True)
 
-    def _add_in_order(self, image: Image) -> _Numbering:
+    def _add_in_order(self, image: Snapshot) -> _Numbering:
         """That of the image, in which the loader has put hubs together."""
         graph, numbering = self._graph, _Numbering.empty(Patch(image))
         if not graph.vertex_count:
-            graph.reserve(sum(place.size_bytes for place in image.find(Kind.NAMES)) // 8)
+            graph.reserve(sum(place.size_bytes for place in image.find(PieceKind.NAMES)) // 8)
         for named, ids in self._names(image):
             new = np.flatnonzero((numbers := graph.numbers_of(ids)) == 0)
             numbers[new] = graph.add_vertices(ids.take(new), are_distinct=True)
@@ -174,7 +185,7 @@ class _Restoring:
                 for arcs in self._arcs_in(words, is_selected):
                     is_needed[arcs.neighbours] = True
 
-            for _ in self._read(image, {Kind.EDGES: mark, Kind.CHANGED_EDGES: mark}):
+            for _ in self._read(image, {PieceKind.EDGES: mark, PieceKind.CHANGED_EDGES: mark}):
                 pass
         named = self._names(image)
         needed = [ids[selects(ids) | is_needed[some]] if selects else ids for some, ids in named]
@@ -189,15 +200,15 @@ class _Restoring:
                 numbering.is_selected[numbers] = patch.selects(ids)
         return numbering
 
-    def _names(self, image: Image) -> Iterator[tuple[Int64s, Int64s]]:
-        for group in self._read(image, {Kind.NAMES: names_in}):
+    def _names(self, image: Snapshot) -> Iterator[tuple[Int64s, Int64s]]:
+        for group in self._read(image, {PieceKind.NAMES: names_in}):
             numbers, ids = map(np.concatenate, zip(*group, strict=True))
             require_sound(numbers.max() < image.summary.numbers)
             require_sound(self._graph.widths.are_known(ids))
             yield numbers, ids
 
     def _take(
-        self, image: Image, numbering: _Numbering, count: Callable[[Arcs], None]
+        self, image: Snapshot, numbering: _Numbering, count: Callable[[Arcs], None]
     ) -> list[Int64s]:
         """Set the features, and count the edges. Returns the pieces of changed edges, checked."""
         stored, changed_edges = self._graph.raw_features, list[Int64s]()
@@ -214,11 +225,11 @@ class _Restoring:
             list(self._numbered(numbering, words, may_remove=True))
             return partial(changed_edges.append, words.copy())
 
-        readers: dict[Kind, Callable[[Int64s], Callable[[], None] | None]] = {
-            Kind.FEATURES: of_features,
-            Kind.EDGES: partial(self._give, numbering, count),
-            Kind.CHANGED_FEATURES: of_changed_features,
-            Kind.CHANGED_EDGES: of_changed_edges,
+        readers: dict[PieceKind, Callable[[Int64s], Callable[[], None] | None]] = {
+            PieceKind.FEATURES: of_features,
+            PieceKind.EDGES: partial(self._give, numbering, count),
+            PieceKind.CHANGED_FEATURES: of_changed_features,
+            PieceKind.CHANGED_EDGES: of_changed_edges,
         }
         for group in self._read(image, readers):
             for rest in filter(None, group):
@@ -277,7 +288,7 @@ class _Restoring:
                 graph.lists.change(Arcs.join(*joined))
 
     def _read(
-        self, image: Image, readers: Mapping[Kind, Callable[[Int64s], T]]
+        self, image: Snapshot, readers: Mapping[PieceKind, Callable[[Int64s], T]]
     ) -> Iterator[list[T]]:
         for places, results in image.read(readers, self._graph.pool):
             yield results

@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol, Self, TypeVar
 from graphtide.graph.checksums import Spoiled
 from graphtide.graph.snapshot.pieces import (
     HEADER,
-    Kind,
+    PieceKind,
     Summary,
     is_sealed,
     require_sound,
@@ -50,19 +50,19 @@ class InMemory:
         """It has none."""
 
 
-class Place(NamedTuple):
+class PiecePlace(NamedTuple):
     """Where a piece is."""
 
-    kind: Kind
+    kind: PieceKind
     offset: int
     size_bytes: int
 
 
-class Image(NamedTuple):
+class Snapshot(NamedTuple):
     """Only what cannot be derived. Its bytes lack the split list, which `under` adds."""
 
     content: Content
-    places: list[Place]
+    places: list[PiecePlace]
     summary: Summary
     listed: SplitList = SplitList()  # under which it is to be restored
 
@@ -72,11 +72,11 @@ class Image(NamedTuple):
         places, offset = [], 0
         while offset + HEADER.size <= content.size_bytes:
             *_, kind, words = HEADER.unpack(content.read(offset, HEADER.size))
-            require_sound(kind <= Kind.SUMMARY)
-            places.append(Place(Kind(kind), offset, HEADER.size + 8 * words))
+            require_sound(kind <= PieceKind.SUMMARY)
+            places.append(PiecePlace(PieceKind(kind), offset, HEADER.size + 8 * words))
             offset += places[-1].size_bytes
             progress(min(1, offset / content.size_bytes))
-        require_sound(0 < offset == content.size_bytes and places[-1].kind is Kind.SUMMARY)
+        require_sound(0 < offset == content.size_bytes and places[-1].kind is PieceKind.SUMMARY)
         summary = Summary.of(_words_at(content, places[-1]))
         content.drop_cache()
         return cls(content, places, summary)
@@ -93,22 +93,22 @@ class Image(NamedTuple):
     def pieces(self) -> Iterator[memoryview]:
         return (self.content.read(each.offset, each.size_bytes) for each in self.places)
 
-    def find(self, *kinds: Kind) -> list[Place]:
+    def find(self, *kinds: PieceKind) -> list[PiecePlace]:
         """The pieces of these kinds, in order."""
         return [place for place in self.places if place.kind in kinds]
 
     def read(
         self,
-        readers: Mapping[Kind, Callable[[Int64s], T]],
+        readers: Mapping[PieceKind, Callable[[Int64s], T]],
         pool: Pool,
         bytes_for_a_core: int = 8 << 20,
-    ) -> Iterator[tuple[list[Place], list[T]]]:
+    ) -> Iterator[tuple[list[PiecePlace], list[T]]]:
         """What they make of the words of their kinds of pieces, on all threads, a group at a time.
 
         Raises `Spoiled`.
         """
 
-        def read(place: Place, _: int) -> T:
+        def read(place: PiecePlace, _: int) -> T:
             return readers[place.kind](_words_at(self.content, place))
 
         size_bytes = bytes_for_a_core * pool.cores
@@ -148,7 +148,7 @@ def in_groups(items: Iterable[T], size_of: Callable[[T], int], size: int) -> Ite
         yield group
 
 
-def _words_at(content: Content, place: Place) -> Int64s:
+def _words_at(content: Content, place: PiecePlace) -> Int64s:
     piece = content.read(place.offset, place.size_bytes)
     if not is_sealed(piece):
         raise Spoiled("a snapshot has changed since it was fetched: a disk or memory has failed")

@@ -35,10 +35,10 @@ from graphtide.graph.snapshot.edge_pieces import (
     stands_for_its_edge,
     sum_of_edges,
 )
-from graphtide.graph.snapshot.packing import Chunk
+from graphtide.graph.snapshot.packing import PackingSpace
 from graphtide.graph.snapshot.pieces import (
     FEATURES_IN_A_PIECE,
-    Kind,
+    PieceKind,
     Summary,
     edges_piece,
     features_in,
@@ -47,7 +47,7 @@ from graphtide.graph.snapshot.pieces import (
     seal_in_place,
     words_of,
 )
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.unsplit import as_arcs, gathered_from_others
 from graphtide.graph.views import OWNED, SPLIT, Vertices
 from graphtide.kernels.compiling import inline, kernel
@@ -137,8 +137,8 @@ class Save:
         if names:
             self._name(unnamed[:names])
         if edges:
-            piece = edges_piece(Kind.CHANGED_EDGES, kept.first(edges))
-            chunk = Chunk.empty(graph.widths.payload)
+            piece = edges_piece(PieceKind.CHANGED_EDGES, kept.first(edges))
+            chunk = PackingSpace.empty(graph.widths.payload)
             self._of_lists += int(sum_of_edges(graph.adjacency, words_of(piece), chunk))
             self._emit(piece)
 
@@ -157,7 +157,7 @@ class Save:
         self._name(unnamed[graph.raw_features.are_set(unnamed)])
         numbers = numbers[self.holds(numbers)] if len(unnamed) else numbers
         for some in self._by_piece(len(numbers)):
-            self._write_features(Kind.CHANGED_FEATURES, numbers[some])
+            self._write_features(PieceKind.CHANGED_FEATURES, numbers[some])
 
     def holds(self, numbers: Int64s) -> Bools:
         """Which of these have been named."""
@@ -206,9 +206,9 @@ class Save:
         if len(named := first + np.flatnonzero(is_named)):
             self._emit(names_piece(named, ids if is_named.all() else ids[is_named]))
         if len(featured := first + np.flatnonzero(is_featured)):
-            self._write_features(Kind.FEATURES, featured)
+            self._write_features(PieceKind.FEATURES, featured)
 
-    def _write_features(self, kind: Kind, numbers: Int64s) -> None:
+    def _write_features(self, kind: PieceKind, numbers: Int64s) -> None:
         rows, unit = self._rows_for(numbers), self._graph.widths.unit
         room, features = room_for_features(numbers, rows, unit)
         self._graph.raw_features.read(numbers, features)
@@ -261,7 +261,7 @@ class Save:
         if len(strangers := distinct(ids[numbers == 0])):
             numbers[numbers == 0] = len(graph.ids) + strangers.searchsorted(ids[numbers == 0])
             self._emit(names_piece(len(graph.ids) + np.arange(len(strangers)), strangers))
-        self._emit(edges_piece(Kind.EDGES, as_arcs(edges, numbers, graph.widths.payload)))
+        self._emit(edges_piece(PieceKind.EDGES, as_arcs(edges, numbers, graph.widths.payload)))
         return len(strangers)
 
 
@@ -285,9 +285,9 @@ class Streamed:
                 save.close()
 
 
-def take_image(graph: Partition, position: int) -> Image:
+def take_image(graph: Partition, position: int) -> Snapshot:
     """A whole snapshot at once, in memory."""
-    return Image.of(Streamed(graph, position))._replace(listed=graph.split_list)
+    return Snapshot.of(Streamed(graph, position))._replace(listed=graph.split_list)
 
 
 def snapshot_bytes(graph: Partition) -> int:

@@ -23,8 +23,8 @@ import numpy as np
 from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
 from graphtide.log.messages import ANY_ROOM, EdgePrice, Progress, least_room
-from graphtide.log.sequencer.pacing import Pacer
-from graphtide.log.sequencer.trickle import Trickle
+from graphtide.log.sequencer.pacing import WritePacer
+from graphtide.log.sequencer.token_bucket import Trickle
 from graphtide.protocol.updates import added_ends, count_additions, most_additions
 
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
@@ -77,7 +77,7 @@ class Admission:
         health: LogHealth | None = None,
         outline: GraphOutline | None = None,
     ) -> None:
-        self.pacer = Pacer()
+        self.pacer = WritePacer()
         self.trickle = Trickle()
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known

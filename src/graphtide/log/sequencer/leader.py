@@ -20,7 +20,7 @@ from itertools import count, repeat
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES
-from graphtide.log.flow_control import FEW_WRITERS, Census, Crowd
+from graphtide.log.flow_control import FEW_WRITERS, LingerPolicy, WriterCount
 from graphtide.log.messages import (
     ANY_ROOM,
     HEARTBEAT_S,
@@ -28,12 +28,11 @@ from graphtide.log.messages import (
     MAX_SOURCES,
     AcceptClock,
     AddSources,
+    AdmissionQuery,
     Advance,
-    Answer,
+    BatchPlacement,
     Claim,
     Commit,
-    Cut,
-    Enquiry,
     FenceTables,
     Forget,
     Identity,
@@ -41,14 +40,15 @@ from graphtide.log.messages import (
     Location,
     Mark,
     MoveBookmark,
+    OrderRecord,
     Outcome,
-    Placement,
     Probe,
-    Recap,
+    RecentPositionsQuery,
     ReplyTo,
     Request,
-    Run,
-    Usage,
+    SequencerAnswer,
+    SequenceRun,
+    SequencerUsage,
     Verdict,
     Withdraw,
 )
@@ -86,8 +86,8 @@ _NO_ADDITIONS = (0,) * MAX_BATCHES_PER_RECORD
 class Proposal(NamedTuple):
     """A cut, and what to send to which reply address once it is appended."""
 
-    cut: Cut
-    answers: list[tuple[ReplyTo, Answer]]
+    cut: OrderRecord
+    answers: list[tuple[ReplyTo, SequencerAnswer]]
 
 
 @dataclass(slots=True)
@@ -137,7 +137,16 @@ class _Uncommitted:
         return self._next_offset
 
 
-_Decidable = Commit | Withdraw | Enquiry | Probe | Recap | Forget | MoveBookmark | FenceTables
+_Decidable = (
+    Commit
+    | Withdraw
+    | AdmissionQuery
+    | Probe
+    | RecentPositionsQuery
+    | Forget
+    | MoveBookmark
+    | FenceTables
+)
 
 
 class _Queued(NamedTuple):
@@ -161,13 +170,13 @@ class _Draft:
     is_trickling: bool  # it is not open, but takes what the trickle has credit for
     end: int
     room: int  # for additions
-    latest_time_ms: int  # as in `Answer`
-    fence: int  # as in `Cut`
+    latest_time_ms: int  # as in `SequencerAnswer`
+    fence: int  # as in `OrderRecord`
     additions: int = 0
     positions: dict[Identity, int] = field(default_factory=dict)
     writers: set[str] = field(default_factory=set)  # of the runs
-    runs: list[Run] = field(default_factory=list)
-    placements: list[Placement] = field(default_factory=list)
+    runs: list[SequenceRun] = field(default_factory=list)
+    placements: list[BatchPlacement] = field(default_factory=list)
     withdrawn: dict[Identity, None] = field(default_factory=dict)  # a set that keeps its order
     new_names: set[str] = field(default_factory=set)
     bookmarks: dict[str, bytes] = field(default_factory=dict)
@@ -189,7 +198,7 @@ class _Draft:
         ):
             last.count += len(identities)
         else:
-            self.runs.append(Run(identity.writer, identity.sequence, len(identities)))
+            self.runs.append(SequenceRun(identity.writer, identity.sequence, len(identities)))
             self.writers.add(identity.writer)
         return positions
 
@@ -227,11 +236,11 @@ class Leader:
         self._has_recaps = False
         self._recent = Recent(state.position)
         self._has_commits = False
-        self._crowd = Crowd()
-        self._census = Census()
+        self._crowd = LingerPolicy()
+        self._census = WriterCount()
         if state.pace_bytes_per_s:  # or each waiting writer would be offered the whole trickle
             self._census.assume(min(len(state.active_writers), _MOST_ASSUMED_WRITERS), now_s)
-        self._paced = Census()  # the writers that have had to wait for the pacer
+        self._paced = WriterCount()  # the writers that have had to wait for the pacer
         self._uncounted_s = now_s  # writers may have been waiting then, unseen
         self._giants = GiantTurns(state.position)
         self._audited_s = now_s
@@ -290,7 +299,7 @@ class Leader:
         if isinstance(request, Probe):
             if request.progress:
                 self._admission.note_progress(request.progress, now_s)
-        elif isinstance(request, Recap):
+        elif isinstance(request, RecentPositionsQuery):
             self._has_recaps |= request.is_awaited
         elif not (isinstance(request, Commit) and request.is_streamed):
             self._urgent += 1
@@ -327,7 +336,7 @@ class Leader:
         if draft.end == state.position and self._is_tick_due(time_ms):
             draft.end, has_tick = draft.end + 1, True
         new_bytes = sum(each.location.size_bytes for each in draft.placements)
-        cut = Cut(
+        cut = OrderRecord(
             index=state.index + 1,
             sequencer=self._name,
             clock_ms=max(state.clock_ms + 1, int((now_s - self._clock_origin_s) * 1000)),
@@ -364,7 +373,7 @@ class Leader:
         is_behind = (is_trickling and room > 0) or (is_open and self._is_queue_full())
         reason = BEHIND if is_behind else self._admission.reason
         answer = functools.partial(
-            Answer,
+            SequencerAnswer,
             clock_ms=cut.clock_ms,
             sequencer=self._name,
             hold_s=hold_s,
@@ -392,7 +401,7 @@ class Leader:
             answers.append((reply, own))
         return Proposal(cut, answers)
 
-    def confirm(self, cut: Cut, now_s: float) -> None:
+    def confirm(self, cut: OrderRecord, now_s: float) -> None:
         """The proposed cut has been appended."""
         self._state.apply(cut)
         self._recent.note(cut.end, self._proposed_s)
@@ -421,8 +430,8 @@ class Leader:
     def _is_queue_full(self) -> bool:
         return self._admission.pacer.queue_s > FULL_QUEUE_S
 
-    def _usage(self) -> Usage:
-        return Usage(
+    def _usage(self) -> SequencerUsage:
+        return SequencerUsage(
             names=self._state.names,
             sessions=self._state.sessions,
             runs=self._state.runs,
@@ -481,7 +490,7 @@ class Leader:
                 break  # a cut has room for one
             abandoned = len(draft.abandoned)
             outcomes = self._decide(request, draft, now_s)
-            decided.append(_Decision(queued.reply, outcomes, isinstance(request, Enquiry)))
+            decided.append(_Decision(queued.reply, outcomes, isinstance(request, AdmissionQuery)))
             self._claims -= _claims_of(request)
             room -= len(outcomes) + len(draft.abandoned) - abandoned  # each repeats a name
         self._urgent = self._queued()
@@ -500,7 +509,7 @@ class Leader:
         return waited_s < wait_s and shard.may_yet_come(request.location)
 
     def _decide(self, request: _Decidable, draft: _Draft, now_s: float) -> list[Outcome]:
-        if isinstance(request, Recap):
+        if isinstance(request, RecentPositionsQuery):
             return [Outcome(Verdict.DONE, each) for each in self._recent.positions(now_s)]
         if isinstance(request, Commit):
             return self._commit(request, draft, now_s)
@@ -513,7 +522,9 @@ class Leader:
             return [self._forget(request, draft)]
         if isinstance(request, Withdraw):
             return [self._withdraw(identity, draft) for identity in request.identities]
-        must_wait = isinstance(request, Enquiry) and (not draft.is_open or self._is_queue_full())
+        must_wait = isinstance(request, AdmissionQuery) and (
+            not draft.is_open or self._is_queue_full()
+        )
         # What this cut adds has not been acknowledged yet, so a read index need not wait for it.
         return [Outcome(Verdict.WAIT if must_wait else Verdict.DONE, self._state.position)]
 
@@ -565,7 +576,7 @@ class Leader:
                     self._giants.note_accepted(identity, draft.end)
         if slots:
             self._shards[commit.location.shard].take(commit.location)
-            draft.placements.append(Placement(commit.location, slots))
+            draft.placements.append(BatchPlacement(commit.location, slots))
         return outcomes
 
     def _is_one_new_run(self, commit: Commit, stored: _Stored, draft: _Draft) -> bool:

@@ -38,7 +38,7 @@ class _Window(NamedTuple):
     size_bytes: int
 
 
-class Pacer:
+class WritePacer:
     """Call `note_workers` and `flow` before each cut."""
 
     def __init__(self) -> None:

@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from graphtide.log.messages import ANY_ROOM, Cut, Forget, Identity, Inherit, Run
+from graphtide.log.messages import ANY_ROOM, Forget, Identity, Inherit, OrderRecord, SequenceRun
 from graphtide.log.sequencer.tombstones import Tombstones
 from graphtide.protocol.formats import with_log_format, without_log_format
 from graphtide.protocol.schema import NO_TIME
@@ -97,7 +97,7 @@ class Writer(msgspec.Struct, array_like=True):
         """For a restored cluster. Its runs end before position 0, which counts as being there."""
         return msgspec.structs.replace(self, positions=array("q", (-each for each in self.counts)))
 
-    def add(self, run: Run, position: int) -> None:
+    def add(self, run: SequenceRun, position: int) -> None:
         """Remember a run of new sequences, which begins at `position`."""
         place = bisect_right(self.sequences, run.sequence)
         self.sequences.insert(place, run.sequence)
@@ -226,7 +226,7 @@ class SequencerState(msgspec.Struct):
         """Whether a commit, sent knowing of the time `seen_ms`, may predate a withdrawal."""
         return seen_ms < max(self.withdrawn_at_ms(identity), self.clock_ms - COMMIT_LIFE_MS)
 
-    def apply(self, cut: Cut | None) -> None:
+    def apply(self, cut: OrderRecord | None) -> None:
         """Take in the next record of the order stream: a cut, or None for garbage."""
         self.index += 1
         if cut is None:
@@ -306,7 +306,7 @@ class SequencerState(msgspec.Struct):
                 self.sessions += is_session(name)
                 self.runs += len(writer.counts)
 
-    def _remember(self, run: Run, position: int, clock_ms: int) -> None:
+    def _remember(self, run: SequenceRun, position: int, clock_ms: int) -> None:
         writer = self._activate(run.writer, clock_ms)
         writer.add(run, position)
         self.runs += 1
@@ -357,7 +357,7 @@ class SequencerState(msgspec.Struct):
                 self._shorten(writer, IDLE_WRITES)
                 self.idle_writers[name] = self.active_writers.pop(name)
 
-    def _note_withdrawals(self, cut: Cut) -> None:
+    def _note_withdrawals(self, cut: OrderRecord) -> None:
         for identity in cut.withdrawn:
             self.withdrawn_ms.setdefault(identity.writer, {})[identity.sequence] = cut.clock_ms
         self.withdrawals += len(cut.withdrawn)

@@ -21,7 +21,7 @@ _FAILOVER_GAPS = 2  # a node may cause one as it goes and one as it returns, in 
 _WARY_S, _WARY_FOR_S = 2.0, 10.0  # more patience, for so long after being replaced while running
 
 
-class Patience:
+class TakeoverPolicy:
     """One sequencer's, over all its terms and the times between."""
 
     def __init__(self) -> None:

@@ -1,4 +1,4 @@
-"""A compiler's process. Its argument is its parent's pid, and its input is a `Request`."""
+"""A compiler's process. Its argument is its parent's pid, and its input is a `CompileRequest`."""
 
 import sys
 from contextlib import suppress
@@ -6,13 +6,13 @@ from contextlib import suppress
 import msgspec
 
 from graphtide.node import tuning
-from graphtide.node.compiler.child import Request
+from graphtide.node.compiler.child import CompileRequest
 from graphtide.system.linux import PROC, die_with
 
 _KILLED_FIRST = "1000"  # the highest score that a process can have with the OOM killer
 
 
-def _fulfil(request: Request) -> None:
+def _fulfil(request: CompileRequest) -> None:
     from graphtide.model.files import load_model, stand_in
     from graphtide.node.compiler.parallel import compile_listed
     from graphtide.node.compiler.signatures import WORKER, Signatures, traits_of
@@ -39,7 +39,7 @@ def _fulfil(request: Request) -> None:
 
 def main() -> None:
     die_with(int(sys.argv[1]))
-    request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Request)
+    request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=CompileRequest)
     if request.is_background:
         tuning.lower_thread_priority()
     with suppress(OSError):  # it may be read-only

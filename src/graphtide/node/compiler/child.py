@@ -23,7 +23,7 @@ SERVER_VARIABLES = {"OPENBLAS_NUM_THREADS": "1", "NUMBA_OPT": "2"}
 logger = logging.getLogger(__name__)
 
 
-class Request(msgspec.Struct, frozen=True):
+class CompileRequest(msgspec.Struct, frozen=True):
     """By default, it is for what every worker needs, and what one with this model needs besides."""
 
     cores: int
@@ -42,7 +42,7 @@ class Compiler:
         self._child: subprocess.Popen[bytes] | None = None
 
     @contextmanager
-    def running(self, request: Request) -> Iterator[Callable[[], bool]]:
+    def running(self, request: CompileRequest) -> Iterator[Callable[[], bool]]:
         """Yields a function that tells whether it is done. Then waits, or raises `ClusterError`.
 
         The child is the first to be killed for memory. Another then goes on, with half the cores.
@@ -74,7 +74,7 @@ class Compiler:
                 child.kill()
                 child.wait()
 
-    def _start(self, request: Request, output: IO[str]) -> subprocess.Popen[bytes]:
+    def _start(self, request: CompileRequest, output: IO[str]) -> subprocess.Popen[bytes]:
         command = [sys.executable, "-m", "graphtide.node.compiler", str(os.getpid())]
         variables = os.environ | SERVER_VARIABLES
         with tempfile.TemporaryFile() as given:
@@ -85,7 +85,7 @@ class Compiler:
             )
         return self._child
 
-    def attempt(self, request: Request) -> None:
+    def attempt(self, request: CompileRequest) -> None:
         """For a caller that can compile for itself, only more slowly."""
         try:
             with self.running(request):

@@ -13,10 +13,10 @@ from typing import Any, NamedTuple, cast
 
 from graphtide.metadata.worker_totals import Port
 from graphtide.node.listener import Caller, Listener
-from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk
 from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
+from graphtide.node.reads.query_connections import Handler, QuestionConnection, QuestionDesk
 from graphtide.protocol import reads
-from graphtide.protocol.questions import ASKS
+from graphtide.protocol.queries import ASKS
 from graphtide.protocol.reads import GREETING, ID_BYTES, MAX_IDS, REQUEST, Answer
 from graphtide.system.tls import server_context
 

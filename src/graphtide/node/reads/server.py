@@ -19,12 +19,17 @@ from graphtide.node.exchange.secure_socket import receive_exactly
 from graphtide.node.listener import Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.node.reads.connections import BEAT_S, is_remote, log_refusal
-from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk, StreamWire
 from graphtide.node.reads.pausing import next_pause_s, pause_to_ask_ms, worker_costs
+from graphtide.node.reads.query_connections import (
+    Handler,
+    QuestionConnection,
+    QuestionDesk,
+    StreamWire,
+)
 from graphtide.node.reads.threads import MAX_DESCRIPTOR, Ending, OwnedIds, ReadThreads
 from graphtide.protocol import reads
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.questions import ASKS, Outcome, Question, Reply, Topic
+from graphtide.protocol.queries import ASKS, QueryOutcome, QueryReply, QueryRequest, Topic
 from graphtide.protocol.reads import GREETING, MAX_IDS, MAX_SILENCE_S
 from graphtide.system.tls import is_encrypted
 
@@ -34,7 +39,7 @@ TURNS_IN_A_PAUSE = 2.5
 PAUSES_BETWEEN_STATUSES = 4
 
 _UNREAD_BYTES = 1 << 18
-_LOADING = Reply.failure(Outcome.LATER, "it is still loading")._replace(mark=reads.STALE)
+_LOADING = QueryReply.failure(QueryOutcome.LATER, "it is still loading")._replace(mark=reads.STALE)
 _REASONS = {
     Ending.TOO_MANY_IDS: f"a read has more ids than the limit of {MAX_IDS}",
     Ending.FOREIGN_ID: "an id is negative, or belongs to another partition",
@@ -164,9 +169,9 @@ class ReadServer:
             if not asks and connection.descriptor not in self._clients:
                 connection.close()
 
-    def _take_question(self, question: Question, reply: Callable[[Reply], None]) -> None:
-        def count_and_reply(answer: Reply) -> None:
-            if answer.outcome == Outcome.DONE:
+    def _take_question(self, question: QueryRequest, reply: Callable[[QueryReply], None]) -> None:
+        def count_and_reply(answer: QueryReply) -> None:
+            if answer.outcome == QueryOutcome.DONE:
                 self._assumed_ids += (ids := len(answer.body) // self._row_bytes)
                 self._stale_assumed_ids += ids if answer.mark else 0
             reply(answer)

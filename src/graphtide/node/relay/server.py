@@ -19,13 +19,13 @@ import numpy as np
 
 from graphtide.client.read.asking import Asker
 from graphtide.client.read.direct import Addresses, DirectRoute
-from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
-from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.lookup import MISSING, LookupCounters, ReplicaSet, RowLookup
+from graphtide.client.read.pacing import ReadPacer
 from graphtide.node.reads.connections import ReadConnection, Server
-from graphtide.node.reads.desk import Handler
 from graphtide.node.reads.pausing import RELAY_COSTS
+from graphtide.node.reads.query_connections import Handler
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.questions import Question, Reply
+from graphtide.protocol.queries import QueryReply, QueryRequest
 from graphtide.protocol.reads import (
     ANY_PARTITION,
     BUSY,
@@ -202,7 +202,7 @@ class _Desk:
     def __init__(
         self, token: str, replica_set: ReplicaSet, counters: LookupCounters, send: _Send
     ) -> None:
-        self.pacer = Pacer(self._depart)
+        self.pacer = ReadPacer(self._depart)
         self.route = DirectRoute(token, replica_set, self.pacer, counters)
         self.asker = Asker(token, replica_set)
         self._asking: set[asyncio.Task[None]] = set()  # the loop does not keep its tasks alive
@@ -213,7 +213,7 @@ class _Desk:
         self._gathered_ids = 0
         self._last_was_shared = False
 
-    def pass_on(self, question: Question, reply: Callable[[Reply], None]) -> None:
+    def pass_on(self, question: QueryRequest, reply: Callable[[QueryReply], None]) -> None:
         """Questions are not merged. One is held for long enough to hear a worker's reason."""
         own = question._replace(origin=hash((question.caller, question.origin)))
 
@@ -250,7 +250,7 @@ class _Convoy:
     ) -> None:
         wanted = np.frombuffer(b"".join([read.ids for read in reads]), np.int64)
         deadline = max(read.deadline for read in reads)
-        self.lookup = Lookup(wanted, 0, deadline, replica_set, self._progress)
+        self.lookup = RowLookup(wanted, 0, deadline, replica_set, self._progress)
         self._reads = reads
         self._route = route
         self._send = send

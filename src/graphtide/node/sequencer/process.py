@@ -42,8 +42,8 @@ from graphtide.log.messages import (
     NODES_SUBJECT,
     READERS_SUBJECT,
     WRITERS_SUBJECT,
-    Cut,
     Location,
+    OrderRecord,
     ReplyTo,
     decode_request,
     encode_answer,
@@ -61,7 +61,7 @@ from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import STORED_LIFE_S, Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
-from graphtide.log.sequencer.takeover import TAKEOVER_S, Patience
+from graphtide.log.sequencer.takeover import TAKEOVER_S, TakeoverPolicy
 from graphtide.log.sequencer.timekeeping import Timekeeper, least_leap_ms
 from graphtide.log.sequencer.trimming import GracePeriod, last_offsets, trim
 from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
@@ -108,7 +108,7 @@ class Sequencer:
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
         self._alarm_s = -math.inf  # when it last learned of one
-        self._patience = Patience()
+        self._patience = TakeoverPolicy()
         self._announced = 0, b""  # the index and bytes of the last record that it heard of
 
     async def run(self) -> None:
@@ -285,7 +285,7 @@ class Sequencer:
             self._log.publish(reply.subject, encode_answer(answer, reply.nonce))
         return True
 
-    async def _append(self, cut: Cut) -> bool:
+    async def _append(self, cut: OrderRecord) -> bool:
         """Try until the stream has a record at the cut's index, and say whether it is this cut.
 
         False also once this node is unfit to lead. The cut may then be stored, as after a crash.

@@ -17,7 +17,7 @@ from graphtide.snapshots.stores.blobs import StorageError
 from graphtide.snapshots.stores.folder import Folder
 from graphtide.snapshots.stores.intake import drop_from_cache
 from graphtide.snapshots.stores.parts import PART_BYTES, count_parts, new_buffer
-from graphtide.snapshots.stores.wire import Busy, PartHeader, Reply, Request
+from graphtide.snapshots.stores.wire import BlobBusy, PartHeader, StoreReply, StoreRequest
 
 _ANSWERS_AT_ONCE = 128
 _TRANSFER_PATIENCE_S = 10.0
@@ -36,7 +36,7 @@ class StoreServer:
 
     def _answer_or_refuse(self, connection: socket.socket, caller: Caller) -> None:
         try:
-            request = wire.receive(connection, Request)
+            request = wire.receive(connection, StoreRequest)
             if not hmac.compare_digest(request.token.encode(), self._token.encode()):
                 raise StorageError("the token is wrong")
             if not caller.admit():
@@ -46,37 +46,37 @@ class StoreServer:
                 self._answer(connection, request)
         except (OSError, StorageError) as error:
             logger.log(caller.log_level, "refused a request: %s", error)
-            wire.send(connection, Reply(str(error), is_busy=isinstance(error, Busy)))
+            wire.send(connection, StoreReply(str(error), is_busy=isinstance(error, BlobBusy)))
 
-    def _answer(self, connection: socket.socket, request: Request) -> None:
+    def _answer(self, connection: socket.socket, request: StoreRequest) -> None:
         if request.verb == "put":
             self._put(connection, request)
         elif request.verb == "room":
             borrowed_bytes = self._folder.borrowed_bytes(request.blob, request.room_bytes)
             self._folder.expect_room(request.room_bytes, borrowed_bytes)
-            wire.send(connection, Reply())
+            wire.send(connection, StoreReply())
         else:
             self._get(connection, request)
 
-    def _put(self, connection: socket.socket, request: Request) -> None:
+    def _put(self, connection: socket.socket, request: StoreRequest) -> None:
         folder, blob, buffer = self._folder, request.blob, new_buffer(PART_BYTES)
         whole = next((each for each in folder.blobs() if each.begun == blob != each), None)
         if whole:  # the reply to its last part was lost
-            wire.send(connection, Reply(parts=count_parts(whole)))
+            wire.send(connection, StoreReply(parts=count_parts(whole)))
             return
         with folder.receiving(blob, request.room_bytes, urgent=request.urgent) as intake:
             while not intake.whole:
-                wire.send(connection, Reply(parts=intake.parts))
+                wire.send(connection, StoreReply(parts=intake.parts))
                 while (size_bytes := wire.receive(connection, PartHeader).size_bytes) is None:
                     pass
                 wire.receive_into(connection, buffer[:size_bytes])
                 folder.extend(intake, intake.parts * PART_BYTES + size_bytes)
                 intake.add(buffer[:size_bytes])
-        wire.send(connection, Reply(parts=intake.parts))
+        wire.send(connection, StoreReply(parts=intake.parts))
 
-    def _get(self, connection: socket.socket, request: Request) -> None:
+    def _get(self, connection: socket.socket, request: StoreRequest) -> None:
         with self._folder.open(request.blob) as file:
-            wire.send(connection, Reply())
+            wire.send(connection, StoreReply())
             if request.verb == "get":
                 size_bytes = request.blob.size_bytes
                 end = size_bytes if request.end is None else min(request.end, size_bytes)

@@ -3,7 +3,7 @@
 import msgspec
 
 from graphtide.log.connection import Log
-from graphtide.log.rpc import canvass
+from graphtide.log.rpc import scatter_gather
 from graphtide.metadata.worker_totals import Connections
 
 STATUS_SUBJECT = "stores.status"
@@ -24,5 +24,5 @@ async def gather_store_status(log: Log, timeout_s: float) -> list[StoreStatus]:
         answers.append(msgspec.msgpack.decode(answer, type=StoreStatus))
         return False
 
-    await canvass(log, [STATUS_SUBJECT], take, timeout_s)
+    await scatter_gather(log, [STATUS_SUBJECT], take, timeout_s)
     return answers

@@ -38,11 +38,11 @@ from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.catalogue import Catalogue, as_manifest, manifest_key
 from graphtide.snapshots.content import FETCHED_AT_ONCE_BYTES
 from graphtide.snapshots.holds import held_blob_names
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.manifest import SavedSnapshot
 from graphtide.snapshots.stores import calls
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder, read_parts
-from graphtide.snapshots.stores.wire import Busy, Request, Verb
+from graphtide.snapshots.stores.wire import BlobBusy, StoreRequest, Verb
 
 _LEAST_ROUND_S = 1.0
 _ROUNDS_PER_S = 50  # of all the stores of a large cluster together
@@ -76,7 +76,7 @@ class Upkeep:
         self._failing_since_s: dict[str, float] = {}  # by store
         self._failed: set[str] = set()  # in this round, so that a silent one costs one timeout
         # As of the last sweep:
-        self._held: list[Snapshot] = []
+        self._held: list[SavedSnapshot] = []
         self._layouts: dict[int, Layout] = {}
         self._replicas: tuple[Replica, ...] = ()
         self._retired: set[str] = set()
@@ -146,7 +146,7 @@ class Upkeep:
         topology = as_topology(found.get(TOPOLOGY_KEY))
         self._replicas = topology.without("retiring").replicas
         layouts = {each.layout.number: each.layout for each in self._replicas}
-        held, garbage = list[Snapshot](), list[Blob]()
+        held, garbage = list[SavedSnapshot](), list[Blob]()
         for blob, key in keys.items():
             if blob.cluster not in (own.identity, *own.former_identities):
                 continue  # it may be all that is left of a cluster that was here
@@ -188,7 +188,7 @@ class Upkeep:
         held = await held_blob_names(self._registry.log, blob.layout, blob.partition)
         return blob.begun.name in held
 
-    async def _repair(self, snapshot: Snapshot, layout: Layout, holders: list[Store]) -> None:
+    async def _repair(self, snapshot: SavedSnapshot, layout: Layout, holders: list[Store]) -> None:
         """Give each holder its copy, and find others in place of those that do not count."""
         supply = partial(self._supply, snapshot.blob)
         lost = [
@@ -226,7 +226,7 @@ class Upkeep:
         return [store for store in failed if self._is_lost(store) and not store.is_beside_log]
 
     async def _well_placed(
-        self, snapshot: Snapshot, layout: Layout, holders: list[Store]
+        self, snapshot: SavedSnapshot, layout: Layout, holders: list[Store]
     ) -> list[Store]:
         """Holders may have come to share a machine, or were chosen before the right stores ran."""
         if all(store.is_beside_log for store in holders):
@@ -249,7 +249,7 @@ class Upkeep:
         try:
             if store.name != self._store.name and not calls.has(store, self._ask("has", blob)):
                 self._send(blob, store)
-        except Busy:
+        except BlobBusy:
             logger.debug("another is sending %s to %s", blob.name, store.name)
         except (OSError, StorageError) as error:
             if store.name not in self._failing_since_s:
@@ -265,8 +265,8 @@ class Upkeep:
             calls.upload(store, self._ask("put", blob), parts_from)
         logger.info("copied %s to %s", blob.name, store.name)
 
-    def _ask(self, verb: Verb, blob: Blob) -> Request:
-        return Request(self._config.token, verb, blob)
+    def _ask(self, verb: Verb, blob: Blob) -> StoreRequest:
+        return StoreRequest(self._config.token, verb, blob)
 
 
 async def _is_running(server_url: str, token: str) -> bool:

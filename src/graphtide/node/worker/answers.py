@@ -22,15 +22,22 @@ from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.worker import Worker
 from graphtide.model.weights import Model
-from graphtide.node.reads.desk import QuestionDesk
+from graphtide.node.reads.query_connections import QuestionDesk
 from graphtide.node.startup import crash
 from graphtide.node.worker.fair_queue import FairQueue
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.view import ServedView
-from graphtide.protocol import questions
+from graphtide.protocol import queries
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import Error, InvalidInput, Unauthorized
-from graphtide.protocol.questions import HOLD_S, PROOF_BYTES, Outcome, Question, Reply, Topic
+from graphtide.protocol.queries import (
+    HOLD_S,
+    PROOF_BYTES,
+    QueryOutcome,
+    QueryReply,
+    QueryRequest,
+    Topic,
+)
 from graphtide.protocol.reads import STALE
 from graphtide.protocol.updates import Batch, decode
 
@@ -44,8 +51,8 @@ _Compute = Callable[[Base], bytes | None]
 
 
 class _Job(NamedTuple):
-    question: Question
-    reply: Callable[[Reply], None]
+    question: QueryRequest
+    reply: Callable[[QueryReply], None]
     until_s: float  # when it is given up, unless it has been begun
 
 
@@ -56,7 +63,7 @@ class Answerer:
         self, worker: Worker, model: Model, view: ServedView, token: str, desk: QuestionDesk
     ) -> None:
         self._publication, self._graph, self._view = worker.publication, worker.graph, view
-        self._proof = questions.admin_proof(token)
+        self._proof = queries.admin_proof(token)
         self._loop, self._desk = asyncio.get_running_loop(), desk
         self._of_loop, self._of_thread = Assumer(model), Assumer(model)
         self._early: list[_Job] = []  # for a position that is not published yet
@@ -65,8 +72,8 @@ class Answerer:
         self._slow: FairQueue[tuple[_Job, int, _Compute]] = FairQueue()
         threading.Thread(target=self._run, name="questions", daemon=True).start()
 
-    def handle(self, question: Question, reply: Callable[[Reply], None]) -> None:
-        """See `graphtide.node.reads.desk`."""
+    def handle(self, question: QueryRequest, reply: Callable[[QueryReply], None]) -> None:
+        """See `graphtide.node.reads.query_connections`."""
         self._begin(_Job(question, reply, time.monotonic() + HOLD_S))
 
     def review(self) -> None:
@@ -119,13 +126,13 @@ class Answerer:
             job, mark, _ = overdue
             job.reply(_later(_NO_TIME, mark))
 
-    def _parse(self, question: Question) -> tuple[_Compute | None, _Compute]:
+    def _parse(self, question: QueryRequest) -> tuple[_Compute | None, _Compute]:
         graph = self._graph
-        ids, rest = questions.decode_body(question.body, graph.schema)
+        ids, rest = queries.decode_body(question.body, graph.schema)
         if question.topic == Topic.ASSUMING:
             if graph.workers > 1:
-                raise InvalidInput(questions.SHARDED)
-            questions.require_assumable(batch := decode(rest, graph.schema))
+                raise InvalidInput(queries.SHARDED)
+            queries.require_assumable(batch := decode(rest, graph.schema))
             self._publication.keep_totals()
             patiently = partial(self._of_thread.read, spare_bytes=self._view.spare_bytes)
             return partial(_assume, self._of_loop.read_quickly, ids, batch), partial(
@@ -172,21 +179,27 @@ def _assume(
     return None if (rows := read(base, ids, batch)) is None else rows.tobytes()
 
 
-def _attempt(compute: _Compute, base: Base, mark: int) -> Reply | None:
+def _attempt(compute: _Compute, base: Base, mark: int) -> QueryReply | None:
     try:
         body = compute(base)
     except Error as error:
         return _refusal(error)
-    return None if body is None else Reply(Outcome.DONE, mark, base.position, base.clock, body)
+    return (
+        None
+        if body is None
+        else QueryReply(QueryOutcome.DONE, mark, base.position, base.clock, body)
+    )
 
 
-def _refusal(error: Error) -> Reply:
+def _refusal(error: Error) -> QueryReply:
     if isinstance(error, InvalidInput):
-        return Reply.failure(Outcome.INVALID, error)
+        return QueryReply.failure(QueryOutcome.INVALID, error)
     is_unauthorized = isinstance(error, Unauthorized)
-    return Reply.failure(Outcome.UNAUTHORIZED if is_unauthorized else Outcome.TOO_COSTLY, error)
+    return QueryReply.failure(
+        QueryOutcome.UNAUTHORIZED if is_unauthorized else QueryOutcome.TOO_COSTLY, error
+    )
 
 
-def _later(reason: str, mark: int = STALE) -> Reply:
+def _later(reason: str, mark: int = STALE) -> QueryReply:
     """With no mark, it is worth asking again even for a client that has another's stale reply."""
-    return Reply.failure(Outcome.LATER, reason)._replace(mark=mark)
+    return QueryReply.failure(QueryOutcome.LATER, reason)._replace(mark=mark)

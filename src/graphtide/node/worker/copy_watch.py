@@ -17,7 +17,7 @@ from graphtide.log.connection import Log
 from graphtide.log.health import hearing_snapshot_requests
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.snapshots.copies import BUCKET, reporting_holdings
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.manifest import SavedSnapshot
 from graphtide.snapshots.own_disk import OwnDisk
 from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Blob, StorageError
@@ -48,13 +48,13 @@ class CopyWatch:
     """Looks now and then, and tells surveys what it has seen in the bucket."""
 
     def __init__(self, log: Log, snapshots: Snapshots, partition: int) -> None:
-        self.newest: Snapshot | None = None  # at the last look
+        self.newest: SavedSnapshot | None = None  # at the last look
         self.is_lacking = False  # whether that had too few copies
         self._log = log
         self._snapshots = snapshots
         self._partition = partition
         self._interval_s = max(LEAST_LOOK_INTERVAL_S, snapshots.layout.workers / _LOOKS_PER_S)
-        self._endangered: Snapshot | None = None
+        self._endangered: SavedSnapshot | None = None
         self._pause_s = self._next_try_s = 0.0
         self._requested, self._requested_s = 0, -math.inf
 

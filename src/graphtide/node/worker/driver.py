@@ -28,9 +28,9 @@ from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.worker import pacing
 from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Copy, Dumps
-from graphtide.node.worker.outflow import Outflow
 from graphtide.node.worker.phases import PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
+from graphtide.node.worker.snapshot_stream import Outflow
 
 RECENT_WINDOWS = 32
 HUBS_LISTED = 8

@@ -14,7 +14,7 @@ from graphtide.graph.snapshot.writing import snapshot_bytes
 from graphtide.log.connection import Log
 from graphtide.log.health import Growth, publish_growth
 from graphtide.node.worker.copy_watch import CopyWatch
-from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.manifest import SavedSnapshot
 
 STEP_BYTES = 1 << 20  # smaller changes are not worth telling
 
@@ -22,7 +22,7 @@ _LOOK_INTERVAL_S = 0.2
 _REPEAT_AFTER_S = 5.0
 
 
-class Sizes:
+class PartitionSizes:
     """A partition's estimated sizes since its snapshot. No I/O.
 
     Estimates are compared with each other where possible, so that their error cancels out, and a
@@ -36,7 +36,7 @@ class Sizes:
         if not self._sizes or abs(size_bytes - self._sizes[-1][1]) >= STEP_BYTES:
             self._sizes.append((position, size_bytes))
 
-    def growth_since(self, snapshot: Snapshot) -> int:
+    def growth_since(self, snapshot: SavedSnapshot) -> int:
         sizes = self._sizes
         while len(sizes) > 1 and sizes[1][0] <= snapshot.position:
             sizes.popleft()
@@ -47,7 +47,7 @@ class Sizes:
 
 async def keep_reporting_growth(log: Log, worker: Worker, copies: CopyWatch) -> NoReturn:
     """Go on until cancelled."""
-    sizes, told, told_s = Sizes(), None, -math.inf
+    sizes, told, told_s = PartitionSizes(), None, -math.inf
     while True:
         await asyncio.sleep(_LOOK_INTERVAL_S)
         snapshot = copies.newest

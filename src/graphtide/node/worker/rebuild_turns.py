@@ -25,7 +25,7 @@ from typing import NamedTuple, NoReturn
 
 from graphtide.dataflow.worker import Worker
 from graphtide.log.connection import Log, Message
-from graphtide.log.rpc import answering, canvass, if_answered
+from graphtide.log.rpc import answering, if_answered, scatter_gather
 from graphtide.metadata.worker_totals import Traffic
 
 ASKING_S = 0.5
@@ -197,5 +197,5 @@ class RebuildTurns:
             latest[standing.replica] = standing
             return False
 
-        await canvass(self._log, [_SUBJECT], take, ASKING_S, ASKING_S / 2)
+        await scatter_gather(self._log, [_SUBJECT], take, ASKING_S, ASKING_S / 2)
         return [each for each in latest.values() if each.replica != self._replica]

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from graphtide.dataflow.repartition import Repartition
-from graphtide.graph.snapshot.snapshot import Image
+from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Layout, read_topology
@@ -56,7 +56,7 @@ async def fetch_start(
     partitioner: Partitioner,
     loading: Loading,
     disk: OwnDisk,
-) -> Image | Repartition:
+) -> Snapshot | Repartition:
     """Waits, for ever if need be, for sound copies."""
     own = Snapshots(registry, layout, storage, partitioner, disk)
     while True:
@@ -73,7 +73,7 @@ async def fetch_start(
 
 async def _try_to_fetch(
     registry: Registry, storage: Storage, own: Snapshots, partition: int, loading: Loading
-) -> Image | Repartition:
+) -> Snapshot | Repartition:
     while (position := await own.newest_position(partition)) is None:
         others = (await read_topology(registry)).layouts - {own.layout}
         if not others:

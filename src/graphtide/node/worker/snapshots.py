@@ -30,12 +30,12 @@ from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
-from graphtide.node.worker.outflow import Outflow
+from graphtide.node.worker.snapshot_stream import Outflow
 from graphtide.node.worker.vertex_cuts import store_removals
 from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Blob, StorageError
-from graphtide.snapshots.stores.patience import run_in_thread
+from graphtide.snapshots.stores.retries import run_in_thread
 
 TURNS = 8
 REPLAY_RECORDS = 1_500_000  # about a second's work for one core

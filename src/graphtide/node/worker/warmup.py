@@ -11,7 +11,7 @@ from graphtide.dataflow.warmup import compile_for, compile_kernels, compile_ques
 from graphtide.kernels.caching import filled_on_demand
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
-from graphtide.node.compiler.child import Compiler, Request
+from graphtide.node.compiler.child import Compiler, CompileRequest
 from graphtide.node.exchange.pump import compile_pump
 from graphtide.node.reads.source import compile_source
 from graphtide.node.reads.threads import compile_threads
@@ -39,7 +39,7 @@ class KernelLoader:
     def load_all(self, model: Model | None = None, model_file: bytes = b"") -> None:
         """As `compile_all`. Give the file that the model came from. One thread may call it."""
         feature_limit = model.schema.feature_limit if model else 0
-        request = Request(self._cores, model_file, feature_limit, is_background=True)
+        request = CompileRequest(self._cores, model_file, feature_limit, is_background=True)
         with filled_on_demand(partial(self._compiler.attempt, request)):
             compile_all(model)
 

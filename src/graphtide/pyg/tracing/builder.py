@@ -20,7 +20,7 @@ from graphtide.model.program import (
     Combine,
     Concatenate,
     Constant,
-    Features,
+    InputFeatures,
     Linear,
     Normalize,
     Operation,
@@ -37,7 +37,7 @@ class Unsupported(Exception):
     """The reason why something cannot be exported, and what to do. The tracer adds where it is."""
 
 
-class Arcs(NamedTuple):
+class TracedArcs(NamedTuple):
     """The columns of an edge_index."""
 
     relation: Relation
@@ -46,7 +46,7 @@ class Arcs(NamedTuple):
     is_matrix: bool = False  # the model takes an adj_t, whose self loops GCN treats differently
 
 
-Domain = int | Arcs  # what a value has rows for: a type's vertices, or arcs
+Domain = int | TracedArcs  # what a value has rows for: a type's vertices, or arcs
 
 
 class Input(Struct, frozen=True):
@@ -90,7 +90,7 @@ class Pole(Apply, frozen=True):
     """A negative power of what may be 0. Torch has infinity there, unless the model replaces it."""
 
 
-class Builder:
+class ProgramBuilder:
     """Each method returns the value that it computes."""
 
     def __init__(self) -> None:
@@ -214,7 +214,7 @@ class Builder:
 
     def aggregate(
         self,
-        arcs: Arcs,
+        arcs: TracedArcs,
         value: Value | None,
         aggregator: Any = "sum",
         message: Any = "row",
@@ -287,8 +287,12 @@ class Builder:
 
         `features` has, for each type, the width of each of its inputs, in the order of its columns.
         """
-        operations: list[Operation] = [Features(type) for type, some in enumerate(features) if some]
-        starts = {each.type: n for n, each in enumerate(operations) if isinstance(each, Features)}
+        operations: list[Operation] = [
+            InputFeatures(type) for type, some in enumerate(features) if some
+        ]
+        starts = {
+            each.type: n for n, each in enumerate(operations) if isinstance(each, InputFeatures)
+        }
         numbers: dict[Value, Value] = {}
         for value in self.needed_by(*outputs):
             operation, type = self.operations[value], self.domains[value]

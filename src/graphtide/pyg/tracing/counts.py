@@ -29,7 +29,7 @@ READS = (
 
 
 @dataclass
-class Counts:
+class TracedCounts:
     """What all those of one call share."""
 
     vertices: Collection[int]  # of each type
@@ -47,7 +47,7 @@ class Count:
     """It is not an int, or `range` and `math.log` would read it unseen."""
 
     value: Any
-    counts: Counts
+    counts: TracedCounts
     is_whole: bool = False  # it is the number of vertices or of arcs, and not computed from that
     row_numbers: int = 1  # if it is a whole count times the numbers in each row, as `numel` is
     owner: object = None  # the type of vertex that a whole count is of, since two may be as large
@@ -138,7 +138,7 @@ def _is_alike_from(fewest: int, comparison: Callable[..., Any], bound: Any) -> b
     return bool(bound < fewest or (bound == fewest and comparison in (operator.lt, operator.ge)))
 
 
-class Shape(tuple[Any, ...]):
+class TracedShape(tuple[Any, ...]):
     """In place of a `torch.Size`, which holds only ints."""
 
     __class__ = torch.Size  # type: ignore[assignment]  # for isinstance
@@ -155,7 +155,7 @@ class Shape(tuple[Any, ...]):
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
-        return Shape(part) if isinstance(key, slice) else part
+        return TracedShape(part) if isinstance(key, slice) else part
 
 
 def as_int(*args: Any, **kwargs: Any) -> Any:
@@ -171,7 +171,7 @@ def as_int(*args: Any, **kwargs: Any) -> Any:
 def as_type(*args: Any, **kwargs: Any) -> Any:
     """What the model calls in place of `type`, so that a count does not give itself away."""
     found = type(*args, **kwargs)
-    return args[0].__class__ if found in (Count, Shape) else found
+    return args[0].__class__ if found in (Count, TracedShape) else found
 
 
 def plain(nested: Any) -> Any:

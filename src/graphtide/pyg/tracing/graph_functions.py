@@ -17,29 +17,29 @@ from torch import Tensor
 from torch_geometric import nn, utils
 from torch_geometric.nn.aggr.fused import FusedAggregation
 
-from graphtide.model.program import Attend, Source, Value
+from graphtide.model.program import Attend, AttentionSource, Value
 from graphtide.pyg.tracing import messages, row_functions
 from graphtide.pyg.tracing.authors import is_librarys
 from graphtide.pyg.tracing.builder import (
     DST,
     SRC,
-    Arcs,
-    Builder,
     Carry,
     Gather,
+    ProgramBuilder,
     Softmax,
+    TracedArcs,
     Unsupported,
 )
 from graphtide.pyg.tracing.symbols import (
     WHOLE_GRAPH,
-    Call,
     Ids,
-    Index,
     Kinds,
     Mask,
     Refused,
-    Rows,
     Symbol,
+    TracedCall,
+    TracedIndex,
+    TracedRows,
     array,
 )
 
@@ -57,100 +57,104 @@ OTHER_EDGES = (
 )
 
 
-def _arcs_of(edge_index: object) -> Arcs:
+def _arcs_of(edge_index: object) -> TracedArcs:
     """An edge_index as arcs from its first row to its second."""
-    if not (isinstance(edge_index, Index) and sorted(edge_index.ends) == [SRC, DST]):
+    if not (isinstance(edge_index, TracedIndex) and sorted(edge_index.ends) == [SRC, DST]):
         raise Unsupported(OTHER_EDGES)
     return edge_index.arcs if edge_index.ends[0] == SRC else messages.reverse(edge_index.arcs)
 
 
-def _end_of(index: object) -> tuple[Arcs, int]:
-    if not (isinstance(index, Index) and len(index.ends) == 1):
+def _end_of(index: object) -> tuple[TracedArcs, int]:
+    if not (isinstance(index, TracedIndex) and len(index.ends) == 1):
         raise Unsupported(WHOLE_GRAPH)
     return index.arcs, index.ends[0]
 
 
-def _gather(builder: Builder, value: Value, arcs: Arcs, end: int) -> Value:
+def _gather(builder: ProgramBuilder, value: Value, arcs: TracedArcs, end: int) -> Value:
     if builder.domains[value] != arcs.types[end]:
         raise Unsupported(OTHER_TYPE)
     return builder.add(Gather(value, end), arcs, builder.widths[value])
 
 
-def _on_arcs(call: Call, argument: Any, arcs: Arcs, dim: int = 0) -> Rows:
+def _on_arcs(call: TracedCall, argument: Any, arcs: TracedArcs, dim: int = 0) -> TracedRows:
     """The rows that an argument has for these arcs, along `dim`."""
     if not isinstance(argument, Symbol):
         shape, axis = tuple(argument.shape), dim % argument.dim()
-        return Rows(call.uniform(argument, shape, axis, arcs), shape, axis)
-    if not isinstance(argument, Rows) or call.builder.domains[argument.value] != arcs:
+        return TracedRows(call.uniform(argument, shape, axis, arcs), shape, axis)
+    if not isinstance(argument, TracedRows) or call.builder.domains[argument.value] != arcs:
         raise Unsupported(OTHER_EDGES)
     if argument.axis != dim % len(argument.shape):
         raise Unsupported(WHOLE_GRAPH)
     return argument
 
 
-def _carry(call: Call, rows: Rows, arcs: Arcs, result: Tensor, fill: Value | None = None) -> Rows:
+def _carry(
+    call: TracedCall, rows: TracedRows, arcs: TracedArcs, result: Tensor, fill: Value | None = None
+) -> TracedRows:
     value = call.builder.add(Carry(rows.value, fill), arcs, rows.columns.size)
-    return Rows(value, tuple(result.shape))
+    return TracedRows(value, tuple(result.shape))
 
 
 # Indexing.
 
 
-def _index_select(call: Call, input: Any, dim: int, index: Any) -> Any:
-    if not isinstance(index, Index):
+def _index_select(call: TracedCall, input: Any, dim: int, index: Any) -> Any:
+    if not isinstance(index, TracedIndex):
         return row_functions.rearrange(call, input, dim, index)
     (arcs, end), shape = _end_of(index), tuple(call.result.shape)
     if not isinstance(input, Symbol):
         axis = dim % len(shape)
-        input = Rows(call.uniform(input, tuple(input.shape), axis, arcs.types[end]), shape, axis)
+        input = TracedRows(
+            call.uniform(input, tuple(input.shape), axis, arcs.types[end]), shape, axis
+        )
     if isinstance(input, Ids):
         raise Unsupported(
             f"it fetches the integers of the example's {input.name} for each edge, which is not "
             "served. Make them part of x, and cast them or look up their rows before that"
         )
-    if not isinstance(input, Rows) or input.axis != dim % len(shape):
+    if not isinstance(input, TracedRows) or input.axis != dim % len(shape):
         raise Unsupported(OTHER_EDGES)
-    return Rows(_gather(call.builder, input.value, arcs, end), shape, input.axis)
+    return TracedRows(_gather(call.builder, input.value, arcs, end), shape, input.axis)
 
 
-def _getitem(call: Call, input: Any, key: Any) -> Any:
+def _getitem(call: TracedCall, input: Any, key: Any) -> Any:
     first, *rest = key if isinstance(key, tuple) and key else (key,)
     takes_rest = all(x is Ellipsis or (type(x) is slice and x == _EVERYTHING) for x in rest)
-    if isinstance(input, Index) and len(input.ends) == 2:
+    if isinstance(input, TracedIndex) and len(input.ends) == 2:
         if isinstance(first, int | list) and takes_rest:
-            return Index(input.arcs, tuple(np.array(input.ends)[np.ravel(first)].tolist()))
+            return TracedIndex(input.arcs, tuple(np.array(input.ends)[np.ravel(first)].tolist()))
         if len(rest) == 1 and isinstance(rest[0], Mask) and rest[0].whole == input.arcs:
-            return Index(rest[0].part, input.ends)
+            return TracedIndex(rest[0].part, input.ends)
     if isinstance(first, Mask) and takes_rest:
-        if isinstance(input, Index) and input.arcs == first.whole:
-            return Index(first.part, input.ends)
+        if isinstance(input, TracedIndex) and input.arcs == first.whole:
+            return TracedIndex(first.part, input.ends)
         return _carry(call, _on_arcs(call, input, first.whole), first.part, call.result)
-    if isinstance(first, Index) and takes_rest:
+    if isinstance(first, TracedIndex) and takes_rest:
         return _index_select(call, input, 0, first)
     return row_functions.rearrange(call, input, key)
 
 
-def _unbind(call: Call, input: Any, dim: int = 0) -> Any:
-    if isinstance(input, Index) and len(input.ends) == 2 and dim == 0:
-        return tuple(Index(input.arcs, (end,)) for end in input.ends)
+def _unbind(call: TracedCall, input: Any, dim: int = 0) -> Any:
+    if isinstance(input, TracedIndex) and len(input.ends) == 2 and dim == 0:
+        return tuple(TracedIndex(input.arcs, (end,)) for end in input.ends)
     return row_functions.rearrange(call, input, dim)
 
 
-def _flip(call: Call, input: Any, dims: Any) -> Any:
-    if isinstance(input, Index) and len(input.ends) == 2 and np.ravel(dims).tolist() == [0]:
-        return Index(input.arcs, input.ends[::-1])
+def _flip(call: TracedCall, input: Any, dims: Any) -> Any:
+    if isinstance(input, TracedIndex) and len(input.ends) == 2 and np.ravel(dims).tolist() == [0]:
+        return TracedIndex(input.arcs, input.ends[::-1])
     return row_functions.rearrange(call, input, dims)
 
 
-def _stack(call: Call, tensors: list[Any], dim: int = 0) -> Any:
-    if dim == 0 and len(tensors) == 2 and all(isinstance(each, Index) for each in tensors):
+def _stack(call: TracedCall, tensors: list[Any], dim: int = 0) -> Any:
+    if dim == 0 and len(tensors) == 2 and all(isinstance(each, TracedIndex) for each in tensors):
         (arcs, first), (others, second) = map(_end_of, tensors)
         if arcs == others:
-            return Index(arcs, (first, second))
+            return TracedIndex(arcs, (first, second))
     return row_functions.HANDLERS["stack"](call, tensors, dim)
 
 
-def _equal(call: Call, input: Any, other: Any) -> Symbol:
+def _equal(call: TracedCall, input: Any, other: Any) -> Symbol:
     if isinstance(input, Kinds) and isinstance(other, int):
         return Mask(input.arcs, input.numbered(other))
     return row_functions.is_infinite(call, input, other)
@@ -159,7 +163,7 @@ def _equal(call: Call, input: Any, other: Any) -> Symbol:
 # Self loops. Weights that were not given are refused only if they are used, so they pass through.
 
 
-def _with_loops(arcs: Arcs, self_loops: str | None, has_loops: bool) -> Arcs:
+def _with_loops(arcs: TracedArcs, self_loops: str | None, has_loops: bool) -> TracedArcs:
     if arcs.types[SRC] != arcs.types[DST]:
         raise Unsupported("there are no self loops between two types; pass add_self_loops=False")
     if arcs.has_loops and self_loops is None:
@@ -169,15 +173,19 @@ def _with_loops(arcs: Arcs, self_loops: str | None, has_loops: bool) -> Arcs:
 
 
 def _looped(
-    call: Call, edge_index: Index, edge_attr: Any, arcs: Arcs, fill: Callable[[Rows], Value | None]
-) -> tuple[Index, Any]:
+    call: TracedCall,
+    edge_index: TracedIndex,
+    edge_attr: Any,
+    arcs: TracedArcs,
+    fill: Callable[[TracedRows], Value | None],
+) -> tuple[TracedIndex, Any]:
     if edge_attr is not None and not isinstance(edge_attr, Refused):
         rows = _on_arcs(call, edge_attr, edge_index.arcs)
         edge_attr = _carry(call, rows, arcs, call.result[1], fill(rows))
-    return Index(arcs, edge_index.ends), edge_attr
+    return TracedIndex(arcs, edge_index.ends), edge_attr
 
 
-def _fill(call: Call, fill_value: Any, arcs: Arcs, rows: Rows) -> Value | None:
+def _fill(call: TracedCall, fill_value: Any, arcs: TracedArcs, rows: TracedRows) -> Value | None:
     if isinstance(fill_value, str):
         if fill_value != "mean":
             raise Unsupported(
@@ -188,15 +196,15 @@ def _fill(call: Call, fill_value: Any, arcs: Arcs, rows: Rows) -> Value | None:
     return call.builder.constant(arcs.types[DST], row)
 
 
-def _remove_self_loops(call: Call, edge_index: Index, edge_attr: Any = None) -> Any:
+def _remove_self_loops(call: TracedCall, edge_index: TracedIndex, edge_attr: Any = None) -> Any:
     _arcs_of(edge_index)
     arcs = _with_loops(edge_index.arcs, "never", False)
     return _looped(call, edge_index, edge_attr, arcs, lambda _: None)
 
 
 def _add_self_loops(
-    call: Call,
-    edge_index: Index,
+    call: TracedCall,
+    edge_index: TracedIndex,
     edge_attr: Any = None,
     fill_value: Any = None,
     num_nodes: Any = None,
@@ -207,8 +215,8 @@ def _add_self_loops(
 
 
 def _add_remaining_self_loops(
-    call: Call,
-    edge_index: Index,
+    call: TracedCall,
+    edge_index: TracedIndex,
     edge_attr: Any = None,
     fill_value: Any = None,
     num_nodes: Any = None,
@@ -219,7 +227,7 @@ def _add_remaining_self_loops(
     builder, before = call.builder, edge_index.arcs
     arcs = _with_loops(before, "never", True)
 
-    def fill(rows: Rows) -> Value | None:
+    def fill(rows: TracedRows) -> Value | None:
         default = _fill(call, fill_value, arcs, rows)
         if default is None or before.has_loops:
             raise Unsupported(
@@ -242,37 +250,39 @@ def _add_remaining_self_loops(
 
 
 def _scatter(
-    call: Call, src: Any, index: Any, dim: int = 0, dim_size: Any = None, reduce: str = "sum"
-) -> Rows:
+    call: TracedCall, src: Any, index: Any, dim: int = 0, dim_size: Any = None, reduce: str = "sum"
+) -> TracedRows:
     arcs, end = _end_of(index)
     if reduce not in _AGGREGATORS:
         raise Unsupported(f"it aggregates by {reduce!r}; use sum, mean, max, min, var or std")
     rows = _on_arcs(call, src, arcs, dim)
     value = messages.aggregate(call.builder, rows.value, end, _AGGREGATORS[reduce])
-    return Rows(value, tuple(call.result.shape), rows.axis)
+    return TracedRows(value, tuple(call.result.shape), rows.axis)
 
 
 def _index_add(
-    call: Call, input: Any, dim: int, index: Any, source: Any = None, src: Any = None
-) -> Rows:
+    call: TracedCall, input: Any, dim: int, index: Any, source: Any = None, src: Any = None
+) -> TracedRows:
     total = _scatter(call, src if source is None else source, index, dim)
     return total.with_value(call.builder.combine(total.value, "add", call.lift(input, total)))
 
 
 def _by_module(
     name: str,
-    call: Call,
+    call: TracedCall,
     module: object,
-    x: Rows,
+    x: TracedRows,
     index: Any = None,
     ptr: Any = None,
     dim_size: Any = None,
     dim: int = -2,
-) -> Rows:
+) -> TracedRows:
     return _scatter(call, x, index, dim, dim_size, name)
 
 
-def _fused(call: Call, module: FusedAggregation, *args: Any, **kwargs: Any) -> list[Rows]:
+def _fused(
+    call: TracedCall, module: FusedAggregation, *args: Any, **kwargs: Any
+) -> list[TracedRows]:
     names = [name.removesuffix("Aggregation").lower() for name in module.aggr_names]
     return [
         _by_module(name, replace(call, result=call.result[0]), module, *args, **kwargs)
@@ -280,13 +290,18 @@ def _fused(call: Call, module: FusedAggregation, *args: Any, **kwargs: Any) -> l
     ]
 
 
-def _degree(call: Call, index: Any, num_nodes: Any = None, dtype: Any = None) -> Rows:
+def _degree(call: TracedCall, index: Any, num_nodes: Any = None, dtype: Any = None) -> TracedRows:
     return _scatter(call, torch.ones(1), index)
 
 
 def _softmax(
-    call: Call, src: Any, index: Any = None, ptr: Any = None, num_nodes: Any = None, dim: int = 0
-) -> Rows:
+    call: TracedCall,
+    src: Any,
+    index: Any = None,
+    ptr: Any = None,
+    num_nodes: Any = None,
+    dim: int = 0,
+) -> TracedRows:
     arcs, end = _end_of(index)
     rows = _on_arcs(call, src, arcs, dim)
     return rows.with_value(call.builder.add(Softmax(rows.value, end), arcs, rows.columns.size))
@@ -313,11 +328,13 @@ def _require_unchanged(conv: nn.MessagePassing) -> None:
         )
 
 
-def _rgcn(call: Call, conv: nn.RGCNConv, x: Any, edge_index: Any, edge_type: Any = None) -> Rows:
+def _rgcn(
+    call: TracedCall, conv: nn.RGCNConv, x: Any, edge_index: Any, edge_type: Any = None
+) -> TracedRows:
     _require_unchanged(conv)
     builder, arcs = call.builder, _arcs_of(edge_index)
     sent, own = x if isinstance(x, tuple) else (x, x)
-    if not (isinstance(sent, Rows) and isinstance(own, Rows)):
+    if not (isinstance(sent, TracedRows) and isinstance(own, TracedRows)):
         raise Unsupported("it has no features; give it the rows of an Embedding as x")
     if not (isinstance(edge_type, Kinds) and edge_type.arcs == arcs):
         raise Unsupported("its edge_type is not simply the example's; pass that as it is")
@@ -335,20 +352,22 @@ def _rgcn(call: Call, conv: nn.RGCNConv, x: Any, edge_index: Any, edge_type: Any
         total = messages.aggregate(builder, message, end, _AGGREGATORS[conv.aggr])
         parts.append(builder.linear(total, array(weight).T))
     bias = 0 if conv.bias is None else array(conv.bias)
-    return Rows(builder.with_constant(builder.fold("add", parts), "add", bias), call.result.shape)
+    return TracedRows(
+        builder.with_constant(builder.fold("add", parts), "add", bias), call.result.shape
+    )
 
 
 def _chebyshev_norm(
-    call: Call,
+    call: TracedCall,
     conv: nn.ChebConv,
-    edge_index: Index,
+    edge_index: TracedIndex,
     num_nodes: Any,
     edge_weight: Any,
     normalization: str | None,
     lambda_max: Any = None,
     dtype: Any = None,
     batch: Any = None,
-) -> tuple[Index, Rows]:
+) -> tuple[TracedIndex, TracedRows]:
     """The Laplacian L, as 2 L / lambda_max - I."""
     if normalization is None:
         raise Unsupported('its scale depends on the whole graph; use normalization="sym" or "rw"')
@@ -364,12 +383,15 @@ def _chebyshev_norm(
     weight = builder.fold("multiply", [weight, *(_gather(builder, factor, arcs, e) for e in ends)])
     looped, fill = arcs._replace(has_loops=True), builder.constant(arcs.types[DST], scale - 1)
     value = builder.add(Carry(builder.with_constant(weight, "multiply", -scale), fill), looped, 1)
-    return Index(looped, edge_index.ends), Rows(value, call.result[1].shape)
+    return TracedIndex(looped, edge_index.ends), TracedRows(value, call.result[1].shape)
 
 
 def _hgt(
-    call: Call, conv: nn.HGTConv, x_dict: dict[str, Rows], edge_index_dict: dict[Any, Index]
-) -> dict[str, Rows]:
+    call: TracedCall,
+    conv: nn.HGTConv,
+    x_dict: dict[str, TracedRows],
+    edge_index_dict: dict[Any, TracedIndex],
+) -> dict[str, TracedRows]:
     _require_unchanged(conv)
     builder = call.builder
 
@@ -400,13 +422,18 @@ def _hgt(
             share = conv.skip[name].sigmoid().item()
             value = builder.with_constant(value, "multiply", share)
             value = builder.combine(value, "add", builder.with_constant(own, "multiply", 1 - share))
-        results[name] = Rows(value, result.shape)
+        results[name] = TracedRows(value, result.shape)
     return results
 
 
 def _hgt_source(
-    builder: Builder, conv: nn.HGTConv, edge_type: Any, index: Index, key: Value, value: Value
-) -> Source:
+    builder: ProgramBuilder,
+    conv: nn.HGTConv,
+    edge_type: Any,
+    index: TracedIndex,
+    key: Value,
+    value: Value,
+) -> AttentionSource:
     def by_head(module: nn.HeteroLinear, rows: Value) -> Value:
         blocks = module.weight[conv.edge_types_map[edge_type] :: len(conv.edge_types)]
         return builder.linear(rows, array(torch.block_diag(*blocks)).T)  # type: ignore[no-untyped-call]
@@ -416,10 +443,10 @@ def _hgt_source(
         raise Unsupported(OTHER_EDGES)
     priors = np.repeat(array(conv.p_rel["__".join(edge_type)]).ravel(), width) / math.sqrt(width)
     key = builder.with_constant(by_head(conv.k_rel, key), "multiply", priors)
-    return Source(arcs.relation, key, by_head(conv.v_rel, value))
+    return AttentionSource(arcs.relation, key, by_head(conv.v_rel, value))
 
 
-def _compiled(call: Call, *args: Any, **kwargs: Any) -> Symbol:
+def _compiled(call: TracedCall, *args: Any, **kwargs: Any) -> Symbol:
     raise Unsupported("it calls TorchScript, which cannot be followed; call that without torch.jit")
 
 

@@ -18,16 +18,16 @@ from torch import Tensor
 
 from graphtide.model.program import Apply, Combine, Constant, Linear, Select, Value
 from graphtide.protocol.arrays import Bools, Float64s, Int64s
-from graphtide.protocol.conventions import Lookup
-from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
+from graphtide.protocol.conventions import TableLookup
+from graphtide.pyg.tracing.builder import Input, ProgramBuilder, Unsupported
 from graphtide.pyg.tracing.graph_functions import HANDLERS
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.symbols import (
-    Call,
     Ids,
-    Rows,
     Symbol,
-    Table,
+    TracedCall,
+    TracedRows,
+    TracedTable,
     array,
     leaves,
     mapped,
@@ -60,7 +60,7 @@ def choice_in(given: Any, symbols: Mapping[int, Symbol], count: int) -> Choice |
     """With the arguments of `after`, for so many vertices."""
     ids, tables = (
         [each for each in leaves(given) if isinstance(symbols.get(id(each)), kind)]
-        for kind in (Ids, Table)
+        for kind in (Ids, TracedTable)
     )
     own = [array(x).reshape(count, x.shape[1:].numel()) for x in ids if x.shape[:1] == (count,)]
     if not own:
@@ -76,7 +76,7 @@ def _names(inputs: Iterable[Symbol]) -> frozenset[str]:
     )
 
 
-def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Ids:
+def after(name: str, call: TracedCall, given: Any, symbols: Mapping[int, Symbol]) -> Ids:
     """What the integer result of a call stands for.
 
     `given` is its arguments and keywords, and `symbols` are theirs, by the ids of the tensors.
@@ -101,20 +101,22 @@ def after(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> I
     )
 
 
-def lookups(name: str, ids: Sequence[Ids], call: Call) -> list[Lookup]:
+def lookups(name: str, ids: Sequence[Ids], call: TracedCall) -> list[TableLookup]:
     """Which columns of x choose which of the numbers that a call has looked up for each vertex."""
     columns, width = _all_columns(ids), call.result.shape[1:].numel()
     if name == "embedding" and (sources := _sources(call.builder, ids[0].rows)):
         each = width // len(sources)
-        return [Lookup(n * each, (n + 1) * each, by) for n, by in enumerate(sources) if by]
-    return [Lookup(0, width, tuple(sorted(set(columns))))] if columns else []
+        return [TableLookup(n * each, (n + 1) * each, by) for n, by in enumerate(sources) if by]
+    return [TableLookup(0, width, tuple(sorted(set(columns))))] if columns else []
 
 
-def _columns(builder: Builder, rows: Rows | None, inputs: Iterable[Symbol]) -> tuple[int, ...]:
+def _columns(
+    builder: ProgramBuilder, rows: TracedRows | None, inputs: Iterable[Symbol]
+) -> tuple[int, ...]:
     return tuple(sorted(set[int]().union(*_sources(builder, rows) or [_all_columns(inputs)])))
 
 
-def _sources(builder: Builder, rows: Rows | None) -> list[tuple[int, ...]]:
+def _sources(builder: ProgramBuilder, rows: TracedRows | None) -> list[tuple[int, ...]]:
     """The columns of x that each number of a row is computed from. Empty if that is not known."""
 
     @cache
@@ -144,12 +146,14 @@ def _all_columns(inputs: Iterable[Symbol]) -> tuple[int, ...]:
     return sum(found, ()) if all(found) else ()
 
 
-def _as_rows(name: str, call: Call, given: Any, symbols: Mapping[int, Symbol]) -> Rows | None:
+def _as_rows(
+    name: str, call: TracedCall, given: Any, symbols: Mapping[int, Symbol]
+) -> TracedRows | None:
     rows = {key: each.rows if isinstance(each, Ids) else None for key, each in symbols.items()}
     args, kwargs = mapped(given, lambda each: rows.get(id(each), each))
     if all(rows.values()) and takes(HANDLERS[name], call, *args, **kwargs):
         with suppress(Unsupported):
-            found: Rows = HANDLERS[name](call, *args, **kwargs)
+            found: TracedRows = HANDLERS[name](call, *args, **kwargs)
             return found
     return None
 

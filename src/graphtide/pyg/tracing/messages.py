@@ -15,23 +15,23 @@ from graphtide.model.checking import inputs_of
 from graphtide.model.program import (
     Apply,
     Attend,
+    AttentionSource,
     Combine,
     Concatenate,
     Constant,
     Linear,
     Select,
-    Source,
     Value,
 )
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.pyg.tracing.builder import (
     DST,
-    Arcs,
     Attributes,
-    Builder,
     Carry,
     Gather,
+    ProgramBuilder,
     Softmax,
+    TracedArcs,
     Unsupported,
     with_inputs,
 )
@@ -80,19 +80,19 @@ class _Affine(NamedTuple):
     edge: Float64s | None
 
 
-def aggregate(builder: Builder, message: Value, end: int, aggregator: str) -> Value:
+def aggregate(builder: ProgramBuilder, message: Value, end: int, aggregator: str) -> Value:
     """The aggregate of the messages along the arcs that have each vertex at this end."""
     domain = builder.domains[message]
-    assert isinstance(domain, Arcs)
+    assert isinstance(domain, TracedArcs)
     parts = _parts(builder, message)
     builder.used_attributes |= {v for v in parts if isinstance(builder.operations[v], Attributes)}
     return _Aggregation(builder, domain, end).of(message, aggregator)
 
 
-def on_the_heaviest_loop(builder: Builder, value: Value) -> Value:
+def on_the_heaviest_loop(builder: ProgramBuilder, value: Value) -> Value:
     """A value of self loops, for each vertex on its loop of the largest weight, or else 0."""
     loops = builder.domains[value]
-    assert isinstance(loops, Arcs)
+    assert isinstance(loops, TracedArcs)
     expansion, parts = _Expansion(builder, loops, DST, is_on_loops=False), []
     has_any = builder.with_constant(builder.aggregate(loops, None, "sum", "one"), "min", 1)
     for term in expansion.terms(value):
@@ -111,21 +111,21 @@ def on_the_heaviest_loop(builder: Builder, value: Value) -> Value:
     return builder.fold("add", parts)
 
 
-def reverse(arcs: Arcs) -> Arcs:
+def reverse(arcs: TracedArcs) -> TracedArcs:
     """The same arcs, from their dst to their src."""
     directions = {"forward": "reverse", "reverse": "forward", "both": "both"}
     relation = structs.replace(arcs.relation, direction=directions[arcs.relation.direction])
     return arcs._replace(relation=relation, types=arcs.types[::-1])
 
 
-def depends_on_ends(builder: Builder, value: Value) -> bool:
+def depends_on_ends(builder: ProgramBuilder, value: Value) -> bool:
     """Whether it is computed from more than the attributes of edges."""
-    if not isinstance(builder.domains[value], Arcs):
+    if not isinstance(builder.domains[value], TracedArcs):
         return True
     return any(isinstance(builder.operations[x], Gather | Softmax) for x in _parts(builder, value))
 
 
-def _parts(builder: Builder, value: Value) -> set[Value]:
+def _parts(builder: ProgramBuilder, value: Value) -> set[Value]:
     """A value of arcs, and all values of arcs that it is computed from."""
     parts = {value}
     for part in range(value, -1, -1):
@@ -137,7 +137,9 @@ def _parts(builder: Builder, value: Value) -> set[Value]:
 class _Expansion:
     """Multiplies out values of `arcs`: on the graph's own, or on the loops that were added."""
 
-    def __init__(self, builder: Builder, arcs: Arcs, end: int, is_on_loops: bool) -> None:
+    def __init__(
+        self, builder: ProgramBuilder, arcs: TracedArcs, end: int, is_on_loops: bool
+    ) -> None:
         self._builder, self._arcs, self._end, self._is_on_loops = builder, arcs, end, is_on_loops
         self._sender = arcs.types[1 - end]
 
@@ -276,7 +278,7 @@ class _Expansion:
 class _Aggregation:
     """Of messages along `arcs`, at one of their ends."""
 
-    def __init__(self, builder: Builder, arcs: Arcs, end: int) -> None:
+    def __init__(self, builder: ProgramBuilder, arcs: TracedArcs, end: int) -> None:
         self._builder = builder
         self._arcs = arcs if end == DST else reverse(arcs)
         self._sender, self._receiver = self._arcs.types
@@ -451,7 +453,7 @@ class _Aggregation:
         query = builder.constant(self._receiver, np.zeros(width_of_keys))
         operation = Attend(
             query if keys.own is None else keys.own,
-            (Source(self._arcs.relation, keys.sent, offer.sent, keys.edge, offer.edge),),
+            (AttentionSource(self._arcs.relation, keys.sent, offer.sent, keys.edge, offer.edge),),
             heads,
             self_loop=self._arcs.has_loops,
             loop_attributes=self._loop_attributes(message),

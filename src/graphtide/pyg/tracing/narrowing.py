@@ -8,10 +8,10 @@ from collections import defaultdict
 
 from graphtide.model.checking import inputs_of
 from graphtide.model.program import Aggregate, Combine, Linear, Value
-from graphtide.pyg.tracing.builder import Builder, Input, with_inputs
+from graphtide.pyg.tracing.builder import Input, ProgramBuilder, with_inputs
 
 
-def narrowed(builder: Builder, outputs: list[Value]) -> list[Value]:
+def narrowed(builder: ProgramBuilder, outputs: list[Value]) -> list[Value]:
     """Values that equal the outputs."""
     values, operations = builder.needed_by(*outputs), builder.operations
     readers: dict[Value, set[Value | None]] = {value: set() for value in values}
@@ -43,7 +43,7 @@ def narrowed(builder: Builder, outputs: list[Value]) -> list[Value]:
     return [new[output] for output in outputs]
 
 
-def _carried(builder: Builder, value: Value) -> list[Value]:
+def _carried(builder: ProgramBuilder, value: Value) -> list[Value]:
     """The inputs whose columns an operation keeps apart, and treats all alike and linearly."""
     match operation := builder.operations[value]:
         case Aggregate(_, int(input), "sum" | "mean", "row" | "weighted"):
@@ -65,12 +65,16 @@ def _narrows(operation: object) -> bool:
     return isinstance(operation, Linear) and len(operation.weight) < len(operation.weight.T)
 
 
-def _again(builder: Builder, value: Value, new: dict[Value, Value], width: int) -> Value:
+def _again(builder: ProgramBuilder, value: Value, new: dict[Value, Value], width: int) -> Value:
     return builder.add(with_inputs(builder.operations[value], new), builder.domains[value], width)
 
 
 def _moved(
-    builder: Builder, value: Value, origin: Value, steps: list[Value], new: dict[Value, Value]
+    builder: ProgramBuilder,
+    value: Value,
+    origin: Value,
+    steps: list[Value],
+    new: dict[Value, Value],
 ) -> Value:
     is_widening = value == steps[-1]
     linear = builder.operations[origin if is_widening else value]

@@ -9,7 +9,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from graphtide.pyg.tracing.symbols import Ids, Refused, Rows, Symbol, leaves
+from graphtide.pyg.tracing.symbols import Ids, Refused, Symbol, TracedRows, leaves
 
 PICKING = {"getitem", "index_select", "narrow", "split", "tensor_split"}
 _JOINING = {"cat", "concat", "concatenate", "vstack"}
@@ -21,7 +21,7 @@ _POOLING = {"sum", "mean", "max", "min", "amax", "amin", "std", "var", "norm", "
 class Pick:
     """Some vertices' rows were picked out of `tensor`, as a link predictor's decoder does."""
 
-    rows: Rows
+    rows: TracedRows
     tensor: Tensor
     key: Hashable = None  # which two picks share if they are of the same vertices
     length: int = 0  # how many were picked
@@ -40,7 +40,7 @@ class Picks(NamedTuple):
 
 
 def picks_of(
-    rows: Rows,
+    rows: TracedRows,
     type: object,
     tensor: Tensor,
     ids: Tensor,

@@ -7,7 +7,7 @@ from torch import Tensor
 
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing.picks import Pick
-from graphtide.pyg.tracing.symbols import Refused, Rows, Symbol, Table, leaves
+from graphtide.pyg.tracing.symbols import Refused, Symbol, TracedRows, TracedTable, leaves
 from graphtide.pyg.tracing.tracer import Note, Tracer
 
 _NONE = (
@@ -47,8 +47,8 @@ def embeddings(
     sizes, others, has_scores = {(count,) for _, count in counts}, list[Refused](), False
     for tensor in (each for each in leaves(result) if isinstance(each, Tensor)):
         symbol, (picks, are_unchanged, _, are_scores), _ = tracer.note_of(tensor) or Note(Symbol())
-        rows = tracer.as_rows(tensor, symbol) if isinstance(symbol, Table) else symbol
-        if isinstance(rows, Rows) and tracer.is_of_vertices(rows):
+        rows = tracer.as_rows(tensor, symbol) if isinstance(symbol, TracedTable) else symbol
+        if isinstance(rows, TracedRows) and tracer.is_of_vertices(rows):
             found.append(Pick(rows, tensor))
         elif are_unchanged or are_scores:
             picked += picks

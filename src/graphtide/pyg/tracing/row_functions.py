@@ -1,9 +1,9 @@
 """What torch's functions do to rows, whether those are of vertices or of arcs.
 
-Each handler has the signature of the function that it translates, after the `Call`. It is found by
-that function's name, so `torch.relu`, `functional.relu` and `Tensor.relu_` share one. Functions
-that move numbers about, and linear ones, need no handlers of their own: they are tried on the
-numbers of columns and on a basis.
+Each handler has the signature of the function that it translates, after the `TracedCall`. It is
+found by that function's name, so `torch.relu`, `functional.relu` and `Tensor.relu_` share one.
+Functions that move numbers about, and linear ones, need no handlers of their own: they are tried on
+the numbers of columns and on a basis.
 """
 
 import math
@@ -17,15 +17,15 @@ from torch import Tensor
 
 from graphtide.model.program import Apply, Combine, Select, Value
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.pyg.tracing.builder import Builder, Pole, Unsupported
+from graphtide.pyg.tracing.builder import Pole, ProgramBuilder, Unsupported
 from graphtide.pyg.tracing.symbols import (
     WHOLE_GRAPH,
-    Call,
-    Index,
     Infinite,
     Refused,
-    Rows,
     Symbol,
+    TracedCall,
+    TracedIndex,
+    TracedRows,
     array,
     leaves,
     mapped,
@@ -37,9 +37,9 @@ _SMALLEST_LOGARITHM = 1e-3  # log(x) is served as log1p(x - 1), which would lose
 _TINY = 1e-300  # in place of an epsilon of 0
 
 
-def _only_rows(arguments: object) -> list[Rows]:
+def _only_rows(arguments: object) -> list[TracedRows]:
     symbols = [each for each in leaves(arguments) if isinstance(each, Symbol)]
-    rows = [each for each in symbols if isinstance(each, Rows)]
+    rows = [each for each in symbols if isinstance(each, TracedRows)]
     if not rows or len(rows) < len(symbols):
         raise Unsupported(
             "it computes with the ids of vertices or with the list of edges itself. Leave "
@@ -48,24 +48,26 @@ def _only_rows(arguments: object) -> list[Rows]:
     return rows
 
 
-def _like_result(call: Call, *arguments: object) -> Rows:
+def _like_result(call: TracedCall, *arguments: object) -> TracedRows:
     """Rows in the shape to which the arguments were broadcast."""
     first, shape = _only_rows(arguments)[0], tuple(call.result.shape)
-    return Rows(first.value, shape, first.axis + len(shape) - len(first.shape))
+    return TracedRows(first.value, shape, first.axis + len(shape) - len(first.shape))
 
 
-def _same(call: Call, input: Symbol, *args: object, **kwargs: object) -> Symbol:
-    is_rounded = isinstance(input, Rows) and not call.result.is_floating_point()
+def _same(call: TracedCall, input: Symbol, *args: object, **kwargs: object) -> Symbol:
+    is_rounded = isinstance(input, TracedRows) and not call.result.is_floating_point()
     if is_rounded and call.function.__name__ in (*CASTS, "as_tensor"):
         raise Unsupported("it rounds rows to integers; do that before you write the features")
-    if isinstance(input, Index) and call.result.dtype not in (torch.int32, torch.int64):
+    if isinstance(input, TracedIndex) and call.result.dtype not in (torch.int32, torch.int64):
         raise Unsupported(
             "it casts ids to a type that cannot hold those of a large graph; keep them int64"
         )
     return input
 
 
-def _dropout(call: Call, input: Symbol, p: float = 0.5, training: bool = True, **_: Any) -> Symbol:
+def _dropout(
+    call: TracedCall, input: Symbol, p: float = 0.5, training: bool = True, **_: Any
+) -> Symbol:
     if training and p > 0:
         raise Unsupported("dropout is on even in eval mode; pass it training=self.training")
     return input
@@ -74,7 +76,7 @@ def _dropout(call: Call, input: Symbol, p: float = 0.5, training: bool = True, *
 # Functions that move numbers about.
 
 
-def rearrange(call: Call, *args: Any, **kwargs: Any) -> Any:
+def rearrange(call: TracedCall, *args: Any, **kwargs: Any) -> Any:
     """Give each number a code for its vertex and column, and see where the codes go."""
     inputs = list(dict.fromkeys(_only_rows([args, kwargs])))
     joined = call.builder.concatenate([each.value for each in inputs])
@@ -84,19 +86,19 @@ def rearrange(call: Call, *args: Any, **kwargs: Any) -> Any:
         codes[each] = torch.tensor(each.columns + start + width * _along(each.shape, each.axis))
         start += each.columns.size
 
-    def decode(moved: Tensor) -> Rows:
+    def decode(moved: Tensor) -> TracedRows:
         shape = tuple(moved.shape)
         for axis in (axis for axis, size in enumerate(shape) if size == count and moved.numel()):
             columns = moved.numpy() - width * _along(shape, axis)
             first = columns.take([0], axis)
             if (columns == first).all() and first.max() < width:
-                return Rows(call.builder.select(joined, first), shape, axis)
+                return TracedRows(call.builder.select(joined, first), shape, axis)
         raise Unsupported(
             "it picks out some vertices or edges, or mixes their rows up. Give it edge_index as an "
             "argument, and export what gives a row for every vertex, with method="
         )
 
-    args, kwargs = mapped((args, kwargs), lambda x: codes[x] if isinstance(x, Rows) else x)
+    args, kwargs = mapped((args, kwargs), lambda x: codes[x] if isinstance(x, TracedRows) else x)
     return mapped(call.function(*args, **kwargs), decode)
 
 
@@ -105,23 +107,25 @@ def _along(shape: tuple[int, ...], axis: int) -> Int64s:
     return np.arange(shape[axis]).reshape([-1 if n == axis else 1 for n in range(len(shape))])
 
 
-def _join(call: Call, tensors: list[Any], *args: Any, **kwargs: Any) -> Any:
+def _join(call: TracedCall, tensors: list[Any], *args: Any, **kwargs: Any) -> Any:
     first = _only_rows(tensors)[0]
 
-    def as_rows(each: Any) -> Rows:
-        if isinstance(each, Rows):
+    def as_rows(each: Any) -> TracedRows:
+        if isinstance(each, TracedRows):
             return each
-        like = Rows(first.value, tuple(each.shape), first.axis)
+        like = TracedRows(first.value, tuple(each.shape), first.axis)
         return like.with_value(call.lift(each, like))
 
     filled = (
-        each for each in tensors if (each.columns.size if isinstance(each, Rows) else each.numel())
+        each
+        for each in tensors
+        if (each.columns.size if isinstance(each, TracedRows) else each.numel())
     )
     return rearrange(call, [as_rows(each) for each in filled], *args, **kwargs)
 
 
-def _shaped_as(call: Call, input: object, other: object) -> Any:
-    if not isinstance(input, Rows):
+def _shaped_as(call: TracedCall, input: object, other: object) -> Any:
+    if not isinstance(input, TracedRows):
         return None
     return rearrange(call, input, torch.empty(call.result.shape))
 
@@ -129,15 +133,17 @@ def _shaped_as(call: Call, input: object, other: object) -> Any:
 # Linear functions.
 
 
-def _linear(call: Call, input: Rows, weight: Tensor, bias: Tensor | None = None) -> Rows:
-    if not (isinstance(input, Rows) and len(input.shape) == 2 and input.axis == 0):
+def _linear(
+    call: TracedCall, input: TracedRows, weight: Tensor, bias: Tensor | None = None
+) -> TracedRows:
+    if not (isinstance(input, TracedRows) and len(input.shape) == 2 and input.axis == 0):
         return _affine(call, input, weight, bias)
     matrix = np.atleast_2d(array(weight))
     value = call.builder.linear(input.value, matrix, 0 if bias is None else array(bias))
-    return Rows(value, tuple(call.result.shape))
+    return TracedRows(value, tuple(call.result.shape))
 
 
-def _affine(call: Call, *args: Any, **kwargs: Any) -> Rows:
+def _affine(call: TracedCall, *args: Any, **kwargs: Any) -> TracedRows:
     """Find the weights by giving the function a basis, in place of the vertices' rows."""
     input, *others = _only_rows([args, kwargs])
     if others and (call.function.__name__ != "addmm" or others != [args[0]]):
@@ -149,7 +155,9 @@ def _affine(call: Call, *args: Any, **kwargs: Any) -> Rows:
     count = next(n for n in range(width + 1, width + 9) if n not in shape)
     basis = torch.eye(count, width, dtype=torch.float64) * _BASIS_SCALE
     basis = basis.reshape(count, *input.columns.squeeze(input.axis).shape).movedim(0, input.axis)
-    args, kwargs = mapped((args, kwargs), lambda x: basis.clone() if isinstance(x, Rows) else x)
+    args, kwargs = mapped(
+        (args, kwargs), lambda x: basis.clone() if isinstance(x, TracedRows) else x
+    )
     try:
         images = call.function(*args, **kwargs).numpy()
     except RuntimeError as error:  # another argument is as long as the graph
@@ -159,10 +167,12 @@ def _affine(call: Call, *args: Any, **kwargs: Any) -> Rows:
     axis = images.shape.index(count)
     images = np.moveaxis(images, axis, 0).reshape(count, -1)
     weight = (images[:width] - images[-1]).T / _BASIS_SCALE
-    return Rows(call.builder.linear(input.value, weight, images[-1]), shape, axis)
+    return TracedRows(call.builder.linear(input.value, weight, images[-1]), shape, axis)
 
 
-def _scale_and_shift(call: Call, rows: Rows, weight: object, bias: object) -> Rows:
+def _scale_and_shift(
+    call: TracedCall, rows: TracedRows, weight: object, bias: object
+) -> TracedRows:
     for function, constant in (("multiply", weight), ("add", bias)):
         if constant is not None:
             rows = rows.with_value(
@@ -172,8 +182,8 @@ def _scale_and_shift(call: Call, rows: Rows, weight: object, bias: object) -> Ro
 
 
 def _batch_norm(
-    call: Call,
-    input: Rows,
+    call: TracedCall,
+    input: TracedRows,
     running_mean: Tensor | None,
     running_var: Tensor | None,
     weight: Tensor | None = None,
@@ -181,7 +191,7 @@ def _batch_norm(
     training: bool = False,
     momentum: float = 0.1,
     eps: float = 1e-5,
-) -> Rows:
+) -> TracedRows:
     if training or running_mean is None or running_var is None:
         raise Unsupported(
             "batch norm without running statistics depends on every other vertex; train it with "
@@ -196,41 +206,45 @@ def _batch_norm(
 # Functions of each number.
 
 
-def _each(function: Callable[..., Value]) -> Callable[..., Rows]:
+def _each(function: Callable[..., Value]) -> Callable[..., TracedRows]:
     """A handler, from a function of the builder, a value and any options."""
 
-    def handler(call: Call, input: Rows, *args: Any, inplace: bool = False, **kwargs: Any) -> Rows:
-        if len(_only_rows([input, args, kwargs])) > 1 or not isinstance(input, Rows):
+    def handler(
+        call: TracedCall, input: TracedRows, *args: Any, inplace: bool = False, **kwargs: Any
+    ) -> TracedRows:
+        if len(_only_rows([input, args, kwargs])) > 1 or not isinstance(input, TracedRows):
             raise Unsupported("its options are computed from rows; make them constants")
         return input.with_value(function(call.builder, input.value, *args, **kwargs))
 
     return handler
 
 
-def _applying(name: str) -> Callable[..., Rows]:
+def _applying(name: str) -> Callable[..., TracedRows]:
     return _each(lambda builder, x: builder.apply(x, name))
 
 
-def _scaled(builder: Builder, x: Value, factor: Any) -> Value:
+def _scaled(builder: ProgramBuilder, x: Value, factor: Any) -> Value:
     return builder.with_constant(x, "multiply", factor)
 
 
-def _elu(builder: Builder, x: Value, alpha: float = 1, inner: float = 1, outer: float = 1) -> Value:
+def _elu(
+    builder: ProgramBuilder, x: Value, alpha: float = 1, inner: float = 1, outer: float = 1
+) -> Value:
     return _scaled(builder, builder.apply(_scaled(builder, x, inner), "elu", alpha), outer)
 
 
-def _softplus(builder: Builder, x: Value, beta: float = 1, threshold: float = 20) -> Value:
+def _softplus(builder: ProgramBuilder, x: Value, beta: float = 1, threshold: float = 20) -> Value:
     if threshold != 20:
         raise Unsupported("softplus is served with its default threshold; use that")
     return _scaled(builder, builder.apply(_scaled(builder, x, beta), "softplus"), 1 / beta)
 
 
-def _clamp(builder: Builder, x: Value, min: Any = None, max: Any = None) -> Value:
+def _clamp(builder: ProgramBuilder, x: Value, min: Any = None, max: Any = None) -> Value:
     x = x if min is None else builder.with_constant(x, "max", array(min))
     return x if max is None else builder.with_constant(x, "min", array(max))
 
 
-def _power(builder: Builder, x: Value, exponent: Any) -> Value:
+def _power(builder: ProgramBuilder, x: Value, exponent: Any) -> Value:
     exponent = float(array(exponent))
     if exponent in (1, 2, 3, 4):
         return builder.fold("multiply", [x] * int(exponent))
@@ -248,12 +262,12 @@ def _power(builder: Builder, x: Value, exponent: Any) -> Value:
     return builder.apply(x, "power", exponent)
 
 
-def _has_square(builder: Builder, x: Value) -> bool:
+def _has_square(builder: ProgramBuilder, x: Value) -> bool:
     operations = (builder.operations[value] for value in builder.needed_by(x))
     return any(isinstance(each, Combine) and each.left == each.right for each in operations)
 
 
-def _logarithm(builder: Builder, x: Value, shift: float) -> Value:
+def _logarithm(builder: ProgramBuilder, x: Value, shift: float) -> Value:
     if builder.lower_bound(x) + shift < _SMALLEST_LOGARITHM:
         raise Unsupported(
             f"it takes the logarithm of a number that may be below {_SMALLEST_LOGARITHM}; use "
@@ -262,7 +276,7 @@ def _logarithm(builder: Builder, x: Value, shift: float) -> Value:
     return builder.apply(builder.with_constant(x, "add", shift - 1), "log1p")
 
 
-def _prelu(call: Call, input: Rows, weight: Tensor) -> Rows:
+def _prelu(call: TracedCall, input: TracedRows, weight: Tensor) -> TracedRows:
     builder, slopes = call.builder, array(weight).reshape(-1, *[1] * (len(input.shape) - 2))
     if slopes.size == 1:
         return input.with_value(builder.apply(input.value, "leaky_relu", slopes.item()))
@@ -273,13 +287,13 @@ def _prelu(call: Call, input: Rows, weight: Tensor) -> Rows:
 
 def _pairwise(
     function: str,
-    call: Call,
+    call: TracedCall,
     input: Any,
     other: Any,
     *,
     alpha: float = 1,
     rounding_mode: Any = None,
-) -> Rows:
+) -> TracedRows:
     builder, like = call.builder, _like_result(call, input, other)
     left, right = call.lift(input, like), _scaled(builder, call.lift(other, like), alpha)
     row = builder.row_of(right)
@@ -295,23 +309,28 @@ def _pairwise(
     return like.with_value(builder.combine(left, function, right))
 
 
-def _swapped(function: str, call: Call, input: Any, other: Any) -> Rows:
+def _swapped(function: str, call: TracedCall, input: Any, other: Any) -> TracedRows:
     return _pairwise(function, call, other, input)
 
 
-def is_infinite(call: Call, input: Symbol, other: object = math.inf) -> Infinite:
+def is_infinite(call: TracedCall, input: Symbol, other: object = math.inf) -> Infinite:
     """The comparison with which GCN finds the vertices that have no edges."""
-    operation = call.builder.operations[input.value] if isinstance(input, Rows) else None
+    operation = call.builder.operations[input.value] if isinstance(input, TracedRows) else None
     is_power = isinstance(operation, Apply) and operation.function == "power"
     if not (
-        is_power and isinstance(input, Rows) and isinstance(other, float) and other == math.inf
+        is_power
+        and isinstance(input, TracedRows)
+        and isinstance(other, float)
+        and other == math.inf
     ):
         raise Unsupported("it compares rows; use relu, clamp, maximum or minimum instead")
     return Infinite(input.value)
 
 
-def _fill(call: Call, input: Rows, mask: object, value: object) -> Rows:
-    if not (isinstance(input, Rows) and mask == Infinite(input.value) and not array(value).any()):
+def _fill(call: TracedCall, input: TracedRows, mask: object, value: object) -> TracedRows:
+    if not (
+        isinstance(input, TracedRows) and mask == Infinite(input.value) and not array(value).any()
+    ):
         raise Unsupported("it overwrites part of a tensor; build a new one with torch.cat instead")
     power = call.builder.operations[input.value]
     return input.with_value(call.builder.apply(power.input, "power", power.parameter))
@@ -320,7 +339,7 @@ def _fill(call: Call, input: Rows, mask: object, value: object) -> Rows:
 # Functions of a whole row, or of each of its heads.
 
 
-def _groups(input: Rows, dim: Any) -> Int64s:
+def _groups(input: TracedRows, dim: Any) -> Int64s:
     """The columns that each reduction along these axes takes: [groups, members]."""
     every = range(len(input.shape))
     axes = sorted(every if dim in (None, (), []) else {every[each] for each in np.ravel(dim)})
@@ -332,14 +351,14 @@ def _groups(input: Rows, dim: Any) -> Int64s:
 
 def _reduce(
     function: str,
-    call: Call,
-    input: Rows,
+    call: TracedCall,
+    input: TracedRows,
     dim: Any = None,
     keepdim: bool = False,
     *,
     axis: Any = None,
     dtype: object = None,
-) -> Rows:
+) -> TracedRows:
     dim = axis if dim is None else dim
     builder, groups = call.builder, _groups(input, dim)
     factor = 1 / groups.shape[1] if function == "mean" else 1
@@ -351,10 +370,10 @@ def _reduce(
         value = builder.fold("add" if function in ("sum", "mean") else function, members)
     dropped = 0 if keepdim else sum(n % len(input.shape) < input.axis for n in np.ravel(dim))
     shape = tuple(leaves(call.result)[0].shape)
-    return Rows(_scaled(builder, value, factor), shape, input.axis - dropped)
+    return TracedRows(_scaled(builder, value, factor), shape, input.axis - dropped)
 
 
-def _extreme(function: str, call: Call, input: Rows, *args: Any, **kwargs: Any) -> Any:
+def _extreme(function: str, call: TracedCall, input: TracedRows, *args: Any, **kwargs: Any) -> Any:
     if isinstance(call.result, tuple):
         place = Refused("it uses where an extreme is; use only the extreme itself")
         return _reduce(function, call, input, *args, **kwargs), place
@@ -364,8 +383,13 @@ def _extreme(function: str, call: Call, input: Rows, *args: Any, **kwargs: Any) 
 
 
 def _norm(
-    call: Call, input: Rows, p: Any = 2, dim: Any = None, keepdim: bool = False, **_: Any
-) -> Rows:
+    call: TracedCall,
+    input: TracedRows,
+    p: Any = 2,
+    dim: Any = None,
+    keepdim: bool = False,
+    **_: Any,
+) -> TracedRows:
     _groups(input, dim)
     if p not in (2, "fro", None):
         raise Unsupported("only the norm with p=2 is served; use that")
@@ -374,53 +398,62 @@ def _norm(
     return total.with_value(call.builder.apply(total.value, "power", 0.5))
 
 
-def _by_group(call: Call, input: Rows, dim: Any, function: str, epsilon: float = 0) -> Rows:
+def _by_group(
+    call: TracedCall, input: TracedRows, dim: Any, function: str, epsilon: float = 0
+) -> TracedRows:
     builder, groups = call.builder, _groups(input, dim)
     parts = [builder.normalize(builder.select(input.value, g), function, epsilon) for g in groups]
     return input.with_value(builder.select(builder.concatenate(parts), np.argsort(groups.ravel())))
 
 
-def _softmax(function: str, call: Call, input: Rows, dim: int | None = None, **_: Any) -> Rows:
+def _softmax(
+    function: str, call: TracedCall, input: TracedRows, dim: int | None = None, **_: Any
+) -> TracedRows:
     implicit = 0 if len(input.shape) in (1, 3) else 1
     return _by_group(call, input, implicit if dim is None else dim, function)
 
 
 def _normalize(
-    call: Call, input: Rows, p: float = 2, dim: int = 1, eps: float = 1e-12, out: None = None
-) -> Rows:
+    call: TracedCall,
+    input: TracedRows,
+    p: float = 2,
+    dim: int = 1,
+    eps: float = 1e-12,
+    out: None = None,
+) -> TracedRows:
     if p == 2:
         return _by_group(call, input, dim, "l2", eps or _TINY)
     raise Unsupported("normalize is served with p=2; use that")
 
 
 def _layer_norm(
-    call: Call,
-    input: Rows,
+    call: TracedCall,
+    input: TracedRows,
     normalized_shape: Any,
     weight: Tensor | None = None,
     bias: Tensor | None = None,
     eps: float = 1e-5,
     function: str = "layer_norm",
-) -> Rows:
+) -> TracedRows:
     rows = _by_group(call, input, range(-np.size(normalized_shape), 0), function, eps or _TINY)
     return _scale_and_shift(call, rows, weight, bias)
 
 
 def _rms_norm(
-    call: Call, input: Rows, normalized_shape: Any, weight: Any = None, *, eps: float
-) -> Rows:
+    call: TracedCall, input: TracedRows, normalized_shape: Any, weight: Any = None, *, eps: float
+) -> TracedRows:
     return _layer_norm(call, input, normalized_shape, weight, None, eps, "rms_norm")
 
 
 def _spread(
     function: str,
-    call: Call,
-    input: Rows,
+    call: TracedCall,
+    input: TracedRows,
     dim: Any = None,
     unbiased: bool = True,
     keepdim: bool = False,
     correction: float | None = None,
-) -> Rows:
+) -> TracedRows:
     builder, groups = call.builder, _groups(input, None if isinstance(dim, bool) else dim)
     means = _reduce("mean", call, input, dim).value
     means = builder.select(means, np.argsort(groups.ravel()) // groups.shape[1])
@@ -433,7 +466,7 @@ def _spread(
     )
 
 
-def _lstm(call: Call, input: Rows, state: Any, weights: Any, *options: Any) -> Any:
+def _lstm(call: TracedCall, input: TracedRows, state: Any, weights: Any, *options: Any) -> Any:
     """Over a short sequence that each vertex has, as JumpingKnowledge's layers are."""
     has_biases, layers, _, _, is_two_way, is_batch_first = options
     if input.axis != int(not is_batch_first) or len(input.shape) != 3 or isinstance(state, Tensor):
@@ -449,10 +482,10 @@ def _lstm(call: Call, input: Rows, state: Any, weights: Any, *options: Any) -> A
         ways.append(_recur(builder, steps[::-1], *map(array, weights[4:]))[::-1])
     value = builder.concatenate([each for step in zip(*ways, strict=True) for each in step])
     last = Refused("it uses an LSTM's last state; take that from its outputs")
-    return Rows(value, tuple(call.result[0].shape), input.axis), last, last
+    return TracedRows(value, tuple(call.result[0].shape), input.axis), last, last
 
 
-def _recur(builder: Builder, steps: list[Value], *weights: Float64s) -> list[Value]:
+def _recur(builder: ProgramBuilder, steps: list[Value], *weights: Float64s) -> list[Value]:
     of_input, of_state, bias, other_bias = weights
     cell = builder.constant(builder.domains[steps[0]], np.zeros(of_state.shape[1]))
     outputs = [cell]
@@ -469,7 +502,7 @@ def _recur(builder: Builder, steps: list[Value], *weights: Float64s) -> list[Val
     return outputs[1:]
 
 
-def _whole_graph(call: Call, *args: Any, **kwargs: Any) -> Rows:
+def _whole_graph(call: TracedCall, *args: Any, **kwargs: Any) -> TracedRows:
     raise Unsupported(WHOLE_GRAPH)
 
 

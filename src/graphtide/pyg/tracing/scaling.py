@@ -11,27 +11,27 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from graphtide.pyg.tracing.counts import Count, Shape
+from graphtide.pyg.tracing.counts import Count, TracedShape
 from graphtide.pyg.tracing.symbols import mapped
 
 _FAR_LARGER = 2**26  # times, so that a trial stands for billions of vertices
 _SHAPES_ONLY, _DEVICES = torch.device("meta"), ("cpu", "cuda")
 
 
-def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[Shape]) -> Any:
+def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[TracedShape]) -> Any:
     """Its result, or None if it fails. The `shapes` are those of the tensors that are given."""
     with suppress(Exception):  # whichever it raises when it needs the numbers
         return _call(function, given, shapes)
     return None
 
 
-def _call(function: Callable[..., Any], given: Any, shapes: Sequence[Shape]) -> Any:
+def _call(function: Callable[..., Any], given: Any, shapes: Sequence[TracedShape]) -> Any:
     remaining = iter(shapes)
 
     def larger(argument: Any) -> Any:
         if type(argument) is Count:
             return argument.value * _FAR_LARGER or _FAR_LARGER - 1
-        if type(argument) is Shape:
+        if type(argument) is TracedShape:
             return tuple(map(larger, argument))
         if type(argument) is slice:
             return slice(*map(larger, (argument.start, argument.stop, argument.step)))

@@ -12,19 +12,19 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
-from graphtide.pyg.tracing.counts import Count, Counts, Shape, counts_in, plain
+from graphtide.pyg.tracing.counts import Count, TracedCounts, TracedShape, counts_in, plain
 from graphtide.pyg.tracing.gate import is_asked_by_the_model
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.scaling import scaled
 from graphtide.pyg.tracing.symbols import (
     KEPT_INSIDE,
-    Index,
     OfArcs,
     Refused,
-    Rows,
     Symbol,
-    Table,
+    TracedIndex,
+    TracedRows,
+    TracedTable,
     leaves,
 )
 
@@ -79,16 +79,16 @@ class Step(NamedTuple):
     args: Any
     kwargs: dict[str, Any]
     counts: list[Count]  # among its arguments
-    shapes: list[Shape]
+    shapes: list[TracedShape]
     is_of_constants: bool  # of which one is as long as the graph
 
 
-class Sizes:
+class TracedSizes:
     """Those of one traced call."""
 
     def __init__(
         self,
-        counts: Counts,
+        counts: TracedCounts,
         symbol_of: Callable[[Tensor], Symbol | None],
         type_of: Callable[[Symbol | None], int | None],
     ) -> None:
@@ -108,14 +108,14 @@ class Sizes:
         """Whatever else the example has for each of them grows with them."""
         self._given.add(edge_index.shape[1])
 
-    def shape_of(self, tensor: Tensor) -> Shape:
+    def shape_of(self, tensor: Tensor) -> TracedShape:
         """With counts for the lengths that grow."""
         if is_lazy(tensor):
-            return Shape()
+            return TracedShape()
         axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
         is_cut = bool(self.cut) and tensor in self.cut
         axes = (0, 1) if axis == 0 and tensor.layout != torch.strided else (axis,)
-        return Shape(
+        return TracedShape(
             Count(length, self.counts, n in axes, owner=self._owner(tensor, length), is_cut=is_cut)
             if n in axes or (axis is None and length in growing)
             else length
@@ -162,7 +162,7 @@ class Sizes:
             self.has_squeezed |= any(each.owner is None for each in counts_in(step.shapes))
         is_vague, starts = self._is_vague(step), self._starts_in(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
-            if any(starts) and isinstance(self._symbol_of(tensor), Rows):
+            if any(starts) and isinstance(self._symbol_of(tensor), TracedRows):
                 self._starts[tensor] = max(starts)
                 if len(starts) > 1:
                     yield tensor, _OUT_OF_LINE
@@ -214,11 +214,11 @@ class Sizes:
         """That of its vertices or arcs, if it has a symbol that says."""
         is_of_vertices = bool(tensor.dim()) and len(tensor) in self.counts.vertices
         match self._symbol_of(tensor):
-            case Rows(axis=axis):
+            case TracedRows(axis=axis):
                 return axis
-            case Index():
+            case TracedIndex():
                 return tensor.dim() - 1
-            case Table():
+            case TracedTable():
                 return 0 if is_of_vertices else None
             case Refused(place=""):  # the example's
                 return 0 if tensor.dim() and len(tensor) in self._given else None
@@ -233,15 +233,15 @@ class Sizes:
         types = [type for type, count in enumerate(self.counts.vertices) if count == length]
         symbol = self._symbol_of(tensor)
         type = self._type_of(symbol)
-        if isinstance(symbol, OfArcs) or (isinstance(symbol, Rows) and type is None):
+        if isinstance(symbol, OfArcs) or (isinstance(symbol, TracedRows) and type is None):
             return None  # they are arcs, and only as many by chance
         if len(types) < 2:
             return types[0] if types else None
-        return symbol if type is None and isinstance(symbol, Table) else type
+        return symbol if type is None and isinstance(symbol, TracedTable) else type
 
     def _has_a_width_that_grows(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
         """Whether rows are shaped by a count that is not a number of vertices or arcs at hand."""
-        if is_pygs or not isinstance(self._symbol_of(result), Rows):
+        if is_pygs or not isinstance(self._symbol_of(result), TracedRows):
             return False
         lengths = counts_in([step.shapes, self.shape_of(result)])
         whole = {*self.counts.vertices, *(each.value for each in lengths if each.is_whole)}
@@ -295,7 +295,7 @@ class Sizes:
         names = ("edge_index", "edge_attr", "fill_value", "num_nodes")
         given = dict(zip(names, step.args, strict=False)) | step.kwargs
         edges, count = self._symbol_of(given["edge_index"]), given.get("num_nodes")
-        if not isinstance(edges, Index):
+        if not isinstance(edges, TracedIndex):
             return OTHER_EDGES
         if type(count) is Count and count.is_cut and not has_cut_receivers:
             return _UP_TO_A_CUT
@@ -328,14 +328,14 @@ def _makes_pieces(step: Step) -> bool:
     return not any(isinstance(each, list | tuple) for each in given)
 
 
-def _takes_all_that_grows(key: object, shape: Shape) -> bool:
+def _takes_all_that_grows(key: object, shape: TracedShape) -> bool:
     parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
     if not all(each is ... or isinstance(each, int | slice) for each in parts):
         return False
     return all(_is_everything(part) for part, _ in _along_what_grows(key, shape))
 
 
-def _along_what_grows(key: object, shape: Shape) -> list[tuple[Any, int]]:
+def _along_what_grows(key: object, shape: TracedShape) -> list[tuple[Any, int]]:
     """The parts of an index that apply to such axes, each with the length of its axis."""
     given = key if isinstance(key, tuple | list) else (key,)
     parts = [each for each in given for _ in range(_axes_taken_by(each))]

@@ -10,7 +10,7 @@ from torch import Tensor
 
 from graphtide.model.program import Value
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.pyg.tracing.builder import Arcs, Builder, Domain, Unsupported
+from graphtide.pyg.tracing.builder import Domain, ProgramBuilder, TracedArcs, Unsupported
 
 WHOLE_GRAPH = (
     "it combines the rows of many vertices other than along edges, as pooling or a norm over the "
@@ -28,7 +28,7 @@ class Symbol:
 
 
 @dataclass(frozen=True)
-class Rows(Symbol):
+class TracedRows(Symbol):
     """A value. Its vertices or arcs lie along `axis`, and the other axes are its columns."""
 
     value: Value
@@ -41,15 +41,15 @@ class Rows(Symbol):
         shape = one_row(self.shape, self.axis)
         return np.arange(np.prod(shape)).reshape(shape)
 
-    def with_value(self, value: Value) -> "Rows":
-        return Rows(value, self.shape, self.axis)
+    def with_value(self, value: Value) -> "TracedRows":
+        return TracedRows(value, self.shape, self.axis)
 
 
 @dataclass(frozen=True)
-class Index(Symbol):
+class TracedIndex(Symbol):
     """The vertices at one end of each arc or, as an edge_index, at two."""
 
-    arcs: Arcs
+    arcs: TracedArcs
     ends: tuple[int, ...]
 
 
@@ -57,19 +57,19 @@ class Index(Symbol):
 class Kinds(Symbol):
     """An edge_type: arcs of number n are those of the relation `numbered[n]`."""
 
-    arcs: Arcs
-    numbered: Callable[[int], Arcs]
+    arcs: TracedArcs
+    numbered: Callable[[int], TracedArcs]
 
 
 @dataclass(frozen=True)
 class Mask(Symbol):
     """Is true for those arcs of `whole` that are in `part`."""
 
-    whole: Arcs
-    part: Arcs
+    whole: TracedArcs
+    part: TracedArcs
 
 
-OfArcs = Index | Kinds | Mask  # which have a number for each arc, and none for a vertex
+OfArcs = TracedIndex | Kinds | Mask  # which have a number for each arc, and none for a vertex
 
 
 @dataclass(frozen=True)
@@ -85,7 +85,7 @@ class Ids(Symbol):
 
     type: int
     name: str
-    rows: Rows | None = None  # the same numbers, if a program can compute them from x
+    rows: TracedRows | None = None  # the same numbers, if a program can compute them from x
     columns: tuple[int, ...] = ()  # of x, if they depend on nothing else
     steps: str = ""  # a digest of the functions that led to them
     is_changed: bool = False  # one of those has done more than move numbers about
@@ -94,7 +94,7 @@ class Ids(Symbol):
 
 
 @dataclass(frozen=True)
-class Table(Symbol):
+class TracedTable(Symbol):
     """Learned rows, which may prove to be one for each vertex of a type."""
 
     name: str
@@ -112,17 +112,17 @@ class Refused(Symbol):
 
 
 @dataclass(frozen=True)
-class Call:
+class TracedCall:
     """A call of a function, some of whose arguments stand for something."""
 
-    builder: Builder
+    builder: ProgramBuilder
     function: Callable[..., Any]
     result: Any
 
-    def lift(self, argument: object, like: Rows) -> Value:
+    def lift(self, argument: object, like: TracedRows) -> Value:
         """The value of an argument that is broadcast to the shape and the axis of `like`."""
         shape = one_row(like.shape, like.axis)
-        if isinstance(argument, Rows):
+        if isinstance(argument, TracedRows):
             if len(argument.shape) - argument.axis != len(like.shape) - like.axis:
                 raise Unsupported(WHOLE_GRAPH)
             return self.builder.select(argument.value, np.broadcast_to(argument.columns, shape))

@@ -24,11 +24,19 @@ from torch_geometric import nn
 from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
-from graphtide.protocol.conventions import Lookup
+from graphtide.protocol.conventions import TableLookup
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, integers, sizes
-from graphtide.pyg.tracing.builder import Arcs, Builder, Input, Unsupported
-from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, as_type, counts_in, plain
+from graphtide.pyg.tracing.builder import Input, ProgramBuilder, TracedArcs, Unsupported
+from graphtide.pyg.tracing.counts import (
+    READS,
+    Count,
+    TracedCounts,
+    as_int,
+    as_type,
+    counts_in,
+    plain,
+)
 from graphtide.pyg.tracing.gate import (
     DRAWS,
     REMEDY,
@@ -45,17 +53,17 @@ from graphtide.pyg.tracing.interception import Function, intercepted
 from graphtide.pyg.tracing.messages import depends_on_ends
 from graphtide.pyg.tracing.picks import PICKING, Picks, listed_ids, numbered, picks_after, picks_of
 from graphtide.pyg.tracing.row_functions import CASTS
-from graphtide.pyg.tracing.sizes import Sizes
+from graphtide.pyg.tracing.sizes import TracedSizes
 from graphtide.pyg.tracing.state import State
 from graphtide.pyg.tracing.symbols import (
-    Call,
     Ids,
-    Index,
     Kinds,
     Refused,
-    Rows,
     Symbol,
-    Table,
+    TracedCall,
+    TracedIndex,
+    TracedRows,
+    TracedTable,
     array,
     leaves,
     mapped,
@@ -137,16 +145,18 @@ class Tracer(TorchFunctionMode):
     ) -> None:
         super().__init__()
         self._gate = Gate(model, state)
-        self.sizes = Sizes(Counts(counts.values(), self._gate), self._symbol_of, self._type_of)
+        self.sizes = TracedSizes(
+            TracedCounts(counts.values(), self._gate), self._symbol_of, self._type_of
+        )
         self._setting, self.asked = setting, Setting()  # which questions the model has asked
         self._dtype = torch.promote_types(dtype, torch.float32)  # so that a cast to it never rounds
         self.path = self._gate.path
         self.knows_directions = True  # or else every list of edges is marked as directed
         self.widens = True  # every result to float64
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
-        self.builder = Builder()
+        self.builder = ProgramBuilder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
-        self.lookups: dict[tuple[int, str], Sequence[Lookup]] = {}
+        self.lookups: dict[tuple[int, str], Sequence[TableLookup]] = {}
         self.choices: dict[tuple[int, str], integers.Choice | None] = {}
         self.made_of_x: dict[tuple[int, str], Ids] = {}  # those of them that were not trained
         self.used_ids: set[tuple[int, str]] = set()  # likewise. Tables may be made of these.
@@ -189,7 +199,7 @@ class Tracer(TorchFunctionMode):
         if note is None:  # it is a constant, unless rows have got into its memory unseen
             is_dense = argument.layout == torch.strided and not is_lazy(argument)
             return shared if is_dense and argument.untyped_storage() in self._storages else None
-        if note.version == _version(argument) or isinstance(note.symbol, Table):
+        if note.version == _version(argument) or isinstance(note.symbol, TracedTable):
             return note
         # The first reason for a refusal is the more useful.
         return Note(note.symbol) if isinstance(note.symbol, Refused) else shared
@@ -229,13 +239,15 @@ class Tracer(TorchFunctionMode):
         is_frozen = isinstance(self._modules[-1], torch.fx.GraphModule)
         return _OF_FROZEN_DROPOUT if is_frozen else f"{_OF_DROPOUT}. {REMEDY}"
 
-    def as_rows(self, tensor: Tensor, table: Table) -> Rows | None:
+    def as_rows(self, tensor: Tensor, table: TracedTable) -> TracedRows | None:
         """A table as features, if it has a row for each vertex of some type."""
         type = self._type_with(len(tensor), table.name)
         return None if type is None else self._features(type, table.name, tensor)
 
     def is_of_vertices(self, symbol: object) -> bool:
-        return isinstance(symbol, Rows) and isinstance(self.builder.domains[symbol.value], int)
+        return isinstance(symbol, TracedRows) and isinstance(
+            self.builder.domains[symbol.value], int
+        )
 
     def __torch_function__(
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
@@ -253,10 +265,10 @@ class Tracer(TorchFunctionMode):
         """That of its vertices, if it says."""
         if isinstance(symbol, Ids):
             return symbol.type
-        if isinstance(symbol, Table):
+        if isinstance(symbol, TracedTable):
             taken_for = [type for type, name in self.tables if name == symbol.name]
             return taken_for[0] if len(taken_for) == 1 else None
-        domain = self.builder.domains[symbol.value] if isinstance(symbol, Rows) else None
+        domain = self.builder.domains[symbol.value] if isinstance(symbol, TracedRows) else None
         return domain if isinstance(domain, int) else None
 
     def _intercepted(self) -> AbstractContextManager[Callable[[dict[str, Any]], None]]:
@@ -446,7 +458,7 @@ class Tracer(TorchFunctionMode):
         changed = args[0] if name == "setitem" or is_assigned else result
         if not any(isinstance(each, Tensor) for each in leaves(changed)):
             return self._let_out(name, args, result, [note.symbol for note in notes.values()])
-        call = Call(self.builder, function, changed)
+        call = TracedCall(self.builder, function, changed)
         symbols: Any = refused
         if refused is None or handler in PASS_REFUSED:
             symbols = self._look_up(call, before, kwargs, notes)
@@ -454,10 +466,10 @@ class Tracer(TorchFunctionMode):
         self._mark_results(call, symbols, args, kwargs, notes)
         return result
 
-    def _handle(self, call: Call, handler: Any, args: Any, kwargs: Any, notes: Any) -> Any:
+    def _handle(self, call: TracedCall, handler: Any, args: Any, kwargs: Any, notes: Any) -> Any:
         def symbol(argument: Any) -> Any:
             found = notes[id(argument)].symbol if id(argument) in notes else argument
-            if isinstance(found, Table):
+            if isinstance(found, TracedTable):
                 is_weight = _name(call.function) in _PRODUCTS and argument is not args[0]
                 return (not is_weight and self.as_rows(argument, found)) or _widened(argument)
             if isinstance(found, Ids) and found.name == "x" and _is_float(call.result):
@@ -478,19 +490,21 @@ class Tracer(TorchFunctionMode):
             earlier = (each for each in leaves(symbols) if isinstance(each, Refused))
             return next(earlier, Refused(str(reason)))
 
-    def _look_up(self, call: Call, args: Any, kwargs: Any, notes: dict[int, Note]) -> Symbol | None:
+    def _look_up(
+        self, call: TracedCall, args: Any, kwargs: Any, notes: dict[int, Note]
+    ) -> Symbol | None:
         """What becomes of ids and tables, until a table's rows become features."""
         name, result, symbols = (
             _name(call.function),
             call.result,
             [n.symbol for n in notes.values()],
         )
-        ids, tables = ([s for s in symbols if isinstance(s, kind)] for kind in (Ids, Table))
+        ids, tables = ([s for s in symbols if isinstance(s, kind)] for kind in (Ids, TracedTable))
         if len(ids) + len(tables) < len(symbols) or not isinstance(result, Tensor):
             return None
         if ids and len(symbols) > 1:  # alone, they keep their name until they become features
             self.used_ids.update((each.type, each.name) for each in ids if isinstance(each, Ids))
-        names = " and ".join(each.name for each in tables if isinstance(each, Table))
+        names = " and ".join(each.name for each in tables if isinstance(each, TracedTable))
         if ids and isinstance(first := ids[0], Ids) and result.shape[:1] == self._shape(first.type):
             known = {key: note.symbol for key, note in notes.items()}
             if not result.is_floating_point():
@@ -502,9 +516,9 @@ class Tracer(TorchFunctionMode):
             if first.name == "x" and name in CASTS:
                 return self._as_floats(first, result)
         if not ids and name == "embedding" and args[0].equal(torch.arange(len(args[0]))):
-            return Table(names)
+            return TracedTable(names)
         if not ids and name == "cat" and len(result) == sum(map(len, args[0])):
-            return Table(names)
+            return TracedTable(names)
         return None
 
     def _as_floats(self, ids: Ids, tensor: Tensor) -> Symbol:
@@ -538,9 +552,9 @@ class Tracer(TorchFunctionMode):
         name: str,
         tensor: Tensor,
         made: Ids | None = None,
-        lookups: Sequence[Lookup] = (),
+        lookups: Sequence[TableLookup] = (),
         choice: integers.Choice | None = None,
-    ) -> Rows:
+    ) -> TracedRows:
         table = array(tensor).reshape(len(tensor), -1).copy()
         # What is made of x, or chosen by it, in two ways may be equal on the example alone.
         while (
@@ -552,7 +566,7 @@ class Tracer(TorchFunctionMode):
         if (earlier := self.choices.get((type, name))) and choice:  # equal on the example, at least
             choice = earlier._replace(names=tuple(sorted({*earlier.names, *choice.names})))
         self.choices[type, name] = choice or earlier
-        return Rows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
+        return TracedRows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
 
     def _let_out(self, name: str, args: Any, result: Any, symbols: list[Symbol]) -> Any:
         """A result that is no tensor. Whatever Python does with numbers cannot be followed.
@@ -577,22 +591,28 @@ class Tracer(TorchFunctionMode):
 
     def _is_alike_both_ways(self, symbol: Symbol) -> bool:
         """Whether each of its arcs has a reverse with the same numbers, on every graph."""
-        arcs: object = symbol.arcs if isinstance(symbol, Index | Kinds) else None
-        if isinstance(symbol, Rows) and not depends_on_ends(self.builder, symbol.value):
+        arcs: object = symbol.arcs if isinstance(symbol, TracedIndex | Kinds) else None
+        if isinstance(symbol, TracedRows) and not depends_on_ends(self.builder, symbol.value):
             arcs = self.builder.domains[symbol.value]
         if isinstance(symbol, Kinds):  # whose reverses may be of other kinds
             arcs = symbol.numbered(0)
-        return isinstance(arcs, Arcs) and (
+        return isinstance(arcs, TracedArcs) and (
             arcs.relation.direction == "both" or not self.knows_directions
         )
 
-    def _mark_results(self, call: Call, symbols: Any, args: Any, kwargs: Any, notes: Any) -> None:
+    def _mark_results(
+        self, call: TracedCall, symbols: Any, args: Any, kwargs: Any, notes: Any
+    ) -> None:
         tensors = leaves(call.result)
         symbols = (
             [symbols] * len(tensors) if isinstance(symbols, Symbol | None) else leaves(symbols)
         )
         for place, (tensor, symbol) in enumerate(zip(tensors, symbols, strict=True)):
-            if isinstance(symbol, Rows) and tensor.dtype in (torch.int8, torch.uint8, torch.int16):
+            if isinstance(symbol, TracedRows) and tensor.dtype in (
+                torch.int8,
+                torch.uint8,
+                torch.int16,
+            ):
                 symbol = Refused(_NARROW)
             if isinstance(symbol, Refused):
                 of_rows = any(is_of_rows(note.symbol) for note in notes.values())
@@ -604,7 +624,7 @@ class Tracer(TorchFunctionMode):
                 picks = self._picks(call, place, args, kwargs, notes) if is_free else None
                 self.mark(tensor, symbol, picks)
 
-    def _picks(self, call: Call, place: int, args: Any, kwargs: Any, notes: Any) -> Picks:
+    def _picks(self, call: TracedCall, place: int, args: Any, kwargs: Any, notes: Any) -> Picks:
         """Those of the result at this place among the call's."""
         name, first = _name(call.function), notes.get(id(args[0])) if args else None
         listed = listed_ids(name, args, kwargs)
@@ -714,13 +734,13 @@ def _is_in_place(function: Function) -> bool:
 
 
 def is_of_rows(symbol: Symbol) -> bool:
-    return isinstance(symbol, Rows) or (isinstance(symbol, Refused) and symbol.is_of_rows)
+    return isinstance(symbol, TracedRows) or (isinstance(symbol, Refused) and symbol.is_of_rows)
 
 
 def _is_of_graph(symbol: Symbol) -> bool:
     if isinstance(symbol, Refused):
         return symbol.is_of_graph or symbol.is_of_rows
-    return not isinstance(symbol, Ids | Table) or symbol.name == "x"
+    return not isinstance(symbol, Ids | TracedTable) or symbol.name == "x"
 
 
 def _version(tensor: Tensor) -> int:

@@ -41,7 +41,7 @@ from graphtide.snapshots.stores.blobs import (
 )
 from graphtide.snapshots.stores.bucket_scrub import Scrub
 from graphtide.snapshots.stores.parts import PART_BYTES, count_parts, is_sound, new_buffer, span_of
-from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread, run_in_thread
+from graphtide.snapshots.stores.retries import Lasting, RetryPolicy, in_thread, run_in_thread
 
 _PARTS_IN_FLIGHT = 16  # one connection to S3 carries 50 to 90 MB/s
 _DELETES_PER_REQUEST = 1000
@@ -287,11 +287,11 @@ def _unsound(blob: Blob) -> StorageError:
     return Lasting(f"the bucket's copy of {blob.name} is incomplete or corrupt")
 
 
-def _new_patience() -> Patience:
-    return Patience(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
+def _new_patience() -> RetryPolicy:
+    return RetryPolicy(_LEAST_OUTAGE_S, _LONGEST_OUTAGE_S)
 
 
-def insist_on(patience: Patience, request: Callable[[], _Result]) -> _Result:
+def insist_on(patience: RetryPolicy, request: Callable[[], _Result]) -> _Result:
     """Repeat a request to a bucket through passing failures. Raises `StorageError`."""
     result = patience.insist_on(talking_to_bucket()(request))
     patience.parts_moved += 1

@@ -13,7 +13,7 @@ from functools import partial
 
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.parts import count_parts, span_of
-from graphtide.snapshots.stores.patience import in_thread
+from graphtide.snapshots.stores.retries import in_thread
 
 _BYTES_PER_S = 1 << 20  # a quarter of a store's pace, since this traffic may be billed
 _LONGEST_PASS_S = 86_400.0  # a larger blob is read faster

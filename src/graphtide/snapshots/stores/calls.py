@@ -8,19 +8,19 @@ from msgspec.structs import replace
 from graphtide.metadata.stores import Store
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import StorageError, slices
-from graphtide.snapshots.stores.wire import PartHeader, Refusal, Request
+from graphtide.snapshots.stores.wire import PartHeader, Refusal, StoreRequest
 
 _PUT_PATIENCE_S = 10.0  # a busy disk is slow by design, and a silent store holds up nobody
 _ASK_PATIENCE_S = 3.0  # a worker may be waiting, and there are other stores
 
 
-def require(store: Store, request: Request) -> None:
+def require(store: Store, request: StoreRequest) -> None:
     """Raises unless the store says yes to a `has` or a `room`."""
     with _talking_to(store):
         wire.ask(store.address, request, _ASK_PATIENCE_S).close()
 
 
-def has(store: Store, request: Request) -> bool:
+def has(store: Store, request: StoreRequest) -> bool:
     """The store's answer to a `has`. Raises if it gives none."""
     try:
         require(store, request)
@@ -29,7 +29,7 @@ def has(store: Store, request: Request) -> bool:
     return True
 
 
-def download(store: Store, request: Request, start: int, buffer: memoryview) -> None:
+def download(store: Store, request: StoreRequest, start: int, buffer: memoryview) -> None:
     """Fill the buffer from `start` on. If the connection breaks, go on, if it had got anywhere."""
     with _talking_to(store):
         while buffer:
@@ -41,7 +41,7 @@ def download(store: Store, request: Request, start: int, buffer: memoryview) -> 
 
 def upload(
     store: Store,
-    request: Request,
+    request: StoreRequest,
     parts_from: Callable[[int], Iterable[memoryview | None]],
     on_stored: Callable[[int], None] = lambda _: None,
 ) -> None:

@@ -19,8 +19,8 @@ from graphtide.snapshots.stores import calls
 from graphtide.snapshots.stores.blobs import Blob, Delivery, PartReader, StorageError, checksum
 from graphtide.snapshots.stores.fanout import LONGEST_OUTAGE_S, Fanout
 from graphtide.snapshots.stores.parts import is_sound, new_buffer, span_of
-from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread, run_in_thread
-from graphtide.snapshots.stores.wire import Refusal, Request
+from graphtide.snapshots.stores.retries import Lasting, RetryPolicy, in_thread, run_in_thread
+from graphtide.snapshots.stores.wire import Refusal, StoreRequest
 
 _AVOIDED_S = 30.0  # for which a store that has failed a reader is asked last
 
@@ -42,7 +42,9 @@ class StoreClient:
         self, blob: Blob, parts: Iterable[memoryview], delivery: Delivery
     ) -> tuple[str, ...]:
         stores, size_bytes = await self._choose(blob, delivery), delivery.expected_bytes
-        request = Request(self._token, "put", blob, delivery.is_urgent, expected_bytes=size_bytes)
+        request = StoreRequest(
+            self._token, "put", blob, delivery.is_urgent, expected_bytes=size_bytes
+        )
         ring = await self._directory.ring(delivery.workers, request.room_bytes)
         fanout = Fanout(stores, ring, request)
         try:
@@ -59,7 +61,7 @@ class StoreClient:
         return await run_in_thread(reader.read_whole)
 
     async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
-        asking = partial(_is_known_to_have, Request(self._token, "has", blob))
+        asking = partial(_is_known_to_have, StoreRequest(self._token, "has", blob))
         found = await self._directory.find(stores)
         answers = await asyncio.gather(*(run_in_thread(partial(asking, each)) for each in found))
         return sum(answers) >= SAFE_COPIES
@@ -69,7 +71,7 @@ class StoreClient:
 
     async def _choose(self, blob: Blob, delivery: Delivery) -> list[Store]:
         """Stores with room if there are enough. The rest get their copy when they can take it."""
-        request = Request(self._token, "room", blob, expected_bytes=delivery.expected_bytes)
+        request = StoreRequest(self._token, "room", blob, expected_bytes=delivery.expected_bytes)
         ring = await self._directory.ring(delivery.workers, request.room_bytes)
         copies = copies_wanted(ring, delivery.workers, request.room_bytes)
         names = [store.name for store in ring]
@@ -88,10 +90,10 @@ class _Reader:
     def __init__(self, blob: Blob, stores: list[Store], token: str) -> None:
         self.hosts = {store.address[0] for store in stores}
         self._blob = blob
-        self._request = Request(token, "get", blob)
-        asking = partial(_is_known_to_have, Request(token, "has", blob))
+        self._request = StoreRequest(token, "get", blob)
+        asking = partial(_is_known_to_have, StoreRequest(token, "has", blob))
         self._answers = {store: in_thread(partial(asking, store)) for store in stores}
-        self._patience = Patience(0.0, LONGEST_OUTAGE_S)
+        self._patience = RetryPolicy(0.0, LONGEST_OUTAGE_S)
         self._counting = threading.Lock()
         self._downloads = Counter[Store]()  # in progress
         self._failed_s = dict.fromkeys(stores, -math.inf)
@@ -137,14 +139,14 @@ class _Reader:
         return has_failed, not has_it, self._downloads[store]
 
 
-def _is_known_to_have(request: Request, store: Store) -> bool:
+def _is_known_to_have(request: StoreRequest, store: Store) -> bool:
     try:
         return calls.has(store, request)
     except StorageError:
         return False
 
 
-def _agrees(request: Request, store: Store) -> bool:
+def _agrees(request: StoreRequest, store: Store) -> bool:
     try:
         calls.require(store, request)
     except StorageError as error:

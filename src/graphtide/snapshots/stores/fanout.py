@@ -18,8 +18,8 @@ from graphtide.metadata.stores import SAFE_COPIES, Store, well_placed
 from graphtide.snapshots.stores import calls
 from graphtide.snapshots.stores.blobs import StorageError
 from graphtide.snapshots.stores.parts import is_last
-from graphtide.snapshots.stores.patience import Lasting, Patience, in_thread
-from graphtide.snapshots.stores.wire import Busy, Refusal, Request
+from graphtide.snapshots.stores.retries import Lasting, RetryPolicy, in_thread
+from graphtide.snapshots.stores.wire import BlobBusy, Refusal, StoreRequest
 
 LONGEST_OUTAGE_S = 120.0  # of a store, that a transfer outlasts
 
@@ -35,7 +35,7 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Target:
     store: Store
-    patience: Patience = field(default_factory=lambda: Patience(0.0, LONGEST_OUTAGE_S))
+    patience: RetryPolicy = field(default_factory=lambda: RetryPolicy(0.0, LONGEST_OUTAGE_S))
     failure: str | None = None  # why it has been left behind
 
     @property
@@ -47,7 +47,7 @@ class _Target:
 class Fanout:
     """One upload to `stores`, which were chosen from `ring`."""
 
-    def __init__(self, stores: list[Store], ring: list[Store], request: Request) -> None:
+    def __init__(self, stores: list[Store], ring: list[Store], request: StoreRequest) -> None:
         self._targets = [_Target(store) for store in stores]
         self._ring = ring
         self._request = request
@@ -117,7 +117,7 @@ class Fanout:
             try:
                 parts_from = partial(self._parts_for, target)
                 calls.upload(target.store, self._request, parts_from, on_stored)
-            except Busy:
+            except BlobBusy:
                 raise
             except Refusal as refusal:
                 raise Lasting(str(refusal)) from refusal

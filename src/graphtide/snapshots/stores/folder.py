@@ -28,9 +28,9 @@ from typing import BinaryIO, NamedTuple, Self
 
 from graphtide.log.health import HELD_ROOM, LEFT_FOR_LOG_BYTES, OVERFLOW_SUFFIX, held_bytes
 from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
-from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
+from graphtide.snapshots.stores.intake import IncomingBlob, drop_from_cache, rest
 from graphtide.snapshots.stores.parts import Checker, count_parts, new_buffer, span_of
-from graphtide.snapshots.stores.wire import CHUNK_BYTES, Busy
+from graphtide.snapshots.stores.wire import CHUNK_BYTES, BlobBusy
 from graphtide.system.files import sync
 
 _PARTIAL = ".partial"
@@ -153,7 +153,7 @@ class Folder:
                     _delete(doomed)
 
     @contextmanager
-    def receiving(self, blob: Blob, room_bytes: int, *, urgent: bool) -> Iterator[Intake]:
+    def receiving(self, blob: Blob, room_bytes: int, *, urgent: bool) -> Iterator[IncomingBlob]:
         """Begin an upload, or resume it. Raises at once if the disk is too full for it.
 
         If the block has added the last part, the blob would survive a power cut when it ends.
@@ -161,8 +161,8 @@ class Folder:
         path = self._partial(blob)
         with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0) as file:
             if not (_lock(file, fcntl.LOCK_EX) and _is_named(file, path)):
-                raise Busy(f"{blob.name} is being sent already")
-            intake = Intake(blob, file, self._turn_at_disk, urgent)
+                raise BlobBusy(f"{blob.name} is being sent already")
+            intake = IncomingBlob(blob, file, self._turn_at_disk, urgent)
             if intake.parts == 0:
                 self._unbroken.add(blob.begun)
             try:
@@ -181,7 +181,7 @@ class Folder:
                     self._verified[whole] = _Stamp.of(os.fstat(file.fileno()))
                 self._unbroken.discard(blob.begun)
 
-    def extend(self, intake: Intake, size_bytes: int) -> None:
+    def extend(self, intake: IncomingBlob, size_bytes: int) -> None:
         """See that an upload is still wanted, and has so much room. Or raise `StorageError`."""
         if not _is_named(intake.file, self._partial(intake.blob)):
             raise StorageError(f"{intake.blob.name} has been overtaken, or given up")

@@ -19,7 +19,7 @@ _SYNC_BYTES = 4 << 20  # at most this much for each upload can stand in front of
 _MAX_REST_S = 0.25  # work that took longer was probably interrupted by a pause
 
 
-class Intake:
+class IncomingBlob:
     """An upload in progress. Uploads take turns at the disk, under `turn`."""
 
     def __init__(self, blob: Blob, file: BinaryIO, turn: threading.Lock, urgent: bool) -> None:

@@ -40,7 +40,7 @@ class Refusal(StorageError):
     """The other side answered, and said no."""
 
 
-class Busy(Refusal):
+class BlobBusy(Refusal):
     """Another connection is sending that blob, or was until a moment ago."""
 
 
@@ -50,7 +50,7 @@ class Opening(msgspec.Struct, frozen=True):
     token: str
 
 
-class Request(Opening, frozen=True):
+class StoreRequest(Opening, frozen=True):
     verb: Verb
     blob: Blob
     urgent: bool = False
@@ -69,7 +69,7 @@ class PartHeader(msgspec.Struct, frozen=True):
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=PART_BYTES)] | None
 
 
-class Reply(msgspec.Struct, frozen=True):
+class StoreReply(msgspec.Struct, frozen=True):
     refusal: str | None = None
     is_busy: bool = False
     parts: Natural = 0  # of the blob that is being put, that the store has fsynced
@@ -140,11 +140,11 @@ def _receive_some(connection: socket.socket, buffer: memoryview) -> int:
     return filled
 
 
-def expect_consent(connection: socket.socket) -> Reply:
+def expect_consent(connection: socket.socket) -> StoreReply:
     """Take the next reply, and raise `Refusal` if it is one."""
-    reply = receive(connection, Reply)
+    reply = receive(connection, StoreReply)
     if reply.refusal is not None:
-        raise (Busy if reply.is_busy else Refusal)(reply.refusal)
+        raise (BlobBusy if reply.is_busy else Refusal)(reply.refusal)
     return reply
 
 
@@ -158,7 +158,7 @@ def ask(address: Address, request: Opening, patience_s: float) -> socket.socket:
 
 def ask_with_reply(
     address: Address, request: Opening, patience_s: float
-) -> tuple[socket.socket, Reply]:
+) -> tuple[socket.socket, StoreReply]:
     connection = as_client(socket.create_connection(address, patience_s), request.token)
     try:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -13,7 +13,7 @@ import pytest
 
 from graphtide.cluster import programs
 from graphtide.cluster.layout import RunFolder
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.log.connection import Log, Message
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Assignment, Member, set_member
@@ -364,7 +364,10 @@ def test_an_idle_node_takes_over_only_in_the_replicas_that_it_is_deleted_with(
         called.update(nodes)
         raise EOFError
 
-    cluster, run = Options(replicas=2, spares=1).lay_out(range(1, 9)), RunFolder(tmp_path / "run")
+    cluster, run = (
+        ClusterOptions(replicas=2, spares=1).lay_out(range(1, 9)),
+        RunFolder(tmp_path / "run"),
+    )
     programs.prepare(cluster.settings_of(cluster.node(name)), run, tmp_path / "data")
     config = msgspec.json.decode((run.path / "worker.json").read_bytes(), type=WorkerConfig)
     called: set[str] = set()

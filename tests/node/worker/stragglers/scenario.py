@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
-from graphtide.cluster.local.options import Options
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.cluster.status import ClusterStatus
 from graphtide.metadata.membership import Assignment
 from graphtide.node.worker.stragglers.diagnosis import REPLACED_AFTER_S
@@ -166,7 +166,7 @@ def share_a_machine(rig: Rig) -> Fault:
 
 
 def main(folder: Path, workers: int, replicas: int, names: list[str]) -> None:
-    options = Options(workers=workers, replicas=replicas, spares=1, cores=1)
+    options = ClusterOptions(workers=workers, replicas=replicas, spares=1, cores=1)
     lodgers = {"spare-0": "worker-0"} if SHARING in names else {}
     rig = Rig(folder / "cluster", options, True, lodgers)
     os.environ["GRAPHTIDE_TOKEN"], urls = rig.access.token, rig.access.urls

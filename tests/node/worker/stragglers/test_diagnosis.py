@@ -10,7 +10,12 @@ from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.node.worker.stragglers import diagnosis
 from graphtide.node.worker.stragglers.diagnosis import FaultTracker, Vitals, diagnose
-from graphtide.node.worker.stragglers.links import _TCP_INFO, Counts, LogLinkWatch, trouble_between
+from graphtide.node.worker.stragglers.links import (
+    _TCP_INFO,
+    LinkCounts,
+    LogLinkWatch,
+    trouble_between,
+)
 from graphtide.node.worker.stragglers.usage import UsageTotals, denied_s
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.node.worker.view import ServedView
@@ -72,7 +77,7 @@ def test_bad_links_to_the_log_are_no_fault_if_others_have_them_or_wait_too(worke
 def test_one_bad_server_is_not_held_against_a_workers_links_to_the_log():
     class Connection:
         def __init__(self, round_trip_us):
-            self._counts = (Counts(0, 0, round_trip_us, 0, sent) for sent in (10, 11))
+            self._counts = (LinkCounts(0, 0, round_trip_us, 0, sent) for sent in (10, 11))
 
         def getsockopt(self, *_):
             return _TCP_INFO.pack(*next(self._counts))
@@ -237,16 +242,18 @@ def test_after_a_takeover_that_did_not_help_nobody_is_replaced_for_the_same_caus
 
 
 def test_what_the_kernels_counts_mean():
-    before = Counts(0, 0, 500, 10, 1000)
-    assert trouble_between(before, Counts(1, 0, 40_000, 15, 2000)) is None
-    assert trouble_between(before, Counts(0, 0, 500, 15, 1050)) == "lossy"
-    assert trouble_between(before, Counts(0, 0, 300_000, 10, 1010)) == "delayed"
-    assert trouble_between(before, Counts(0, 0, 300_000, 10, 1000)) is None  # an old measurement
-    assert trouble_between(before, Counts(0, 3, 500, 10, 1000)) == "cut off"
+    before = LinkCounts(0, 0, 500, 10, 1000)
+    assert trouble_between(before, LinkCounts(1, 0, 40_000, 15, 2000)) is None
+    assert trouble_between(before, LinkCounts(0, 0, 500, 15, 1050)) == "lossy"
+    assert trouble_between(before, LinkCounts(0, 0, 300_000, 10, 1010)) == "delayed"
+    assert (
+        trouble_between(before, LinkCounts(0, 0, 300_000, 10, 1000)) is None
+    )  # an old measurement
+    assert trouble_between(before, LinkCounts(0, 3, 500, 10, 1000)) == "cut off"
 
 
 def test_segments_that_were_resent_only_because_the_peer_was_busy_were_not_lost():
-    before, after = Counts(0, 0, 500, 10, 1000, 5), Counts(0, 0, 500, 15, 1050, 10)
+    before, after = LinkCounts(0, 0, 500, 10, 1000, 5), LinkCounts(0, 0, 500, 15, 1050, 10)
     assert trouble_between(before, after) is None
     assert trouble_between(before, after, is_to_log=True) == "lossy"
 

@@ -84,7 +84,7 @@ class Connection:
 
     def getsockopt(self, *_):
         self._looks += 1
-        counts = links.Counts(0, 0, 500, self._resent * self._looks, 10 * self._looks)
+        counts = links.LinkCounts(0, 0, 500, self._resent * self._looks, 10 * self._looks)
         return links._TCP_INFO.pack(*counts)
 
 

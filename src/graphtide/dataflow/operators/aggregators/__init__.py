@@ -30,8 +30,8 @@ import numpy as np
 from graphtide.dataflow.operators.aggregators import attention, extrema, moments, sums
 from graphtide.dataflow.operators.aggregators.messages import (
     RUN,
+    ArcMessage,
     Inbox,
-    Message,
     bytes_read,
     lanes_of,
     message_at,
@@ -198,8 +198,8 @@ def change(
     row: int,
     relation: int,
     own: int,
-    old: Message,
-    new: Message,
+    old: ArcMessage,
+    new: ArcMessage,
     copies: int,
 ) -> bool:
     """Copies of one arc go from the old message to the new one. Either may be none.
@@ -222,7 +222,7 @@ def _change_digits(
     totals: Totals,
     row: int,
     own: int,
-    message: Message,
+    message: ArcMessage,
     copies: int,
 ) -> bool:
     if functions is None:

@@ -32,8 +32,8 @@ from graphtide.dataflow.operators.aggregators.logits import (
 )
 from graphtide.dataflow.operators.aggregators.messages import (
     ATTRIBUTE,
+    ArcMessage,
     Inbox,
-    Message,
     message_at,
     tag_of,
 )
@@ -342,7 +342,7 @@ def _finish_head(
     row: int,
     cell: int,
     head: Head,
-    loop: Message,
+    loop: ArcMessage,
     target: int,
 ) -> None:
     """Write it to the row at `target`. The self loop may be none."""
@@ -387,7 +387,7 @@ def finish(
         source = functions.loop_sources[vertex_type, relation]
     cell = _cell(functions, relation, functions.heads)
     _stage_loop_attributes(functions, state, row, cell, max(source, 0), count, spare)
-    loop = self_loop(functions, source, own, spare) if source >= 0 else Message(0, 0, 0)
+    loop = self_loop(functions, source, own, spare) if source >= 0 else ArcMessage(0, 0, 0)
     store_at(target, width - LANES, splat(0.0))
     for head in range(functions.heads):
         cell = _cell(functions, relation, head)

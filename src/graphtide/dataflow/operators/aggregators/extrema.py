@@ -8,7 +8,12 @@ Each `LANES` columns of it are a *strip*. A maximum cannot retract a message, so
 
 import numpy as np
 
-from graphtide.dataflow.operators.aggregators.messages import Inbox, Message, lanes_of, message_at
+from graphtide.dataflow.operators.aggregators.messages import (
+    ArcMessage,
+    Inbox,
+    lanes_of,
+    message_at,
+)
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
     LANES,
@@ -46,7 +51,7 @@ def identity_of(aggregation: Aggregation, extreme: int) -> Lanes:
 
 
 @inline
-def candidate(aggregation: Aggregation, message: Message, extreme: int, column: int) -> Lanes:
+def candidate(aggregation: Aggregation, message: ArcMessage, extreme: int, column: int) -> Lanes:
     """What a message offers to a maximum."""
     lanes = lanes_of(aggregation, message, column)
     return lanes * splat_like(lanes, -1.0) if extreme else lanes
@@ -80,7 +85,9 @@ def add_minima(
 
 
 @inline
-def add(aggregation: Aggregation, state: Floats, row: int, relation: int, message: Message) -> None:
+def add(
+    aggregation: Aggregation, state: Floats, row: int, relation: int, message: ArcMessage
+) -> None:
     """Take in one message."""
     for extreme in range(aggregation.extremes):
         for column in range(0, aggregation.width, LANES):

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators.messages import (
-    Message,
+    ArcMessage,
     plus_attributes,
     rows_of_source,
 )
@@ -52,14 +52,14 @@ def head_of(functions: Functions, source: int, head: int, own: int) -> Head:
 
 
 @inline
-def self_loop(functions: Functions, source: int, own: int, attributes: int) -> Message:
+def self_loop(functions: Functions, source: int, own: int, attributes: int) -> ArcMessage:
     """The message of the vertex whose row is at `own` to itself."""
-    return Message(own + 8 * functions.offsets[source, _START], attributes, 0)
+    return ArcMessage(own + 8 * functions.offsets[source, _START], attributes, 0)
 
 
 @inline
 def value_of(
-    functions: Functions, head: Head, message: Message, column: int, example: Any
+    functions: Functions, head: Head, message: ArcMessage, column: int, example: Any
 ) -> Lanes:
     """Some columns of the head. Attributes have the type of `example`: a mean is float64."""
     at = head.first_value + column
@@ -71,7 +71,7 @@ def value_of(
 
 
 @inline
-def logit_of(functions: Functions, head: Head, message: Message, example: Any) -> float:
+def logit_of(functions: Functions, head: Head, message: ArcMessage, example: Any) -> float:
     """For GAT, it has yet to be `activated`."""
     rows, first = rows_of_source(functions, head.source), head.first_key
     if functions.function == Function.GAT:

@@ -31,7 +31,7 @@ RUN = 64  # messages that are added in registers, and how far ahead rows are pre
 ATTRIBUTE = np.float32(0)  # as an example of their type
 
 
-class Message(NamedTuple):
+class ArcMessage(NamedTuple):
     """The addresses of what one arc's message is made of, and the arc's tag."""
 
     row: int  # of the first column that it reads; 0 stands for no message
@@ -54,16 +54,16 @@ def tag_of(entry: int) -> int:
 
 
 @inline
-def absent(message: Message) -> Message:
+def absent(message: ArcMessage) -> ArcMessage:
     """What the same arc has before it comes, and after it has gone."""
-    return Message(0, message.attributes, message.tag)
+    return ArcMessage(0, message.attributes, message.tag)
 
 
 @inline
-def message_at(inbox: Inbox, i: int) -> Message:
+def message_at(inbox: Inbox, i: int) -> ArcMessage:
     """One of the messages."""
     at = np.uint64(i)
-    return Message(inbox.rows[at], inbox.attributes[at], np.int64(tag_of(inbox.entries[at])))  # type: ignore[arg-type]
+    return ArcMessage(inbox.rows[at], inbox.attributes[at], np.int64(tag_of(inbox.entries[at])))  # type: ignore[arg-type]
 
 
 @inline
@@ -114,13 +114,13 @@ def rows_of_source(functions: Functions, source: int) -> range:
 
 
 @inline
-def lanes_of(aggregation: Aggregation, message: Message, column: int) -> Lanes:
+def lanes_of(aggregation: Aggregation, message: ArcMessage, column: int) -> Lanes:
     """Some of a message's columns, in the type of the rows."""
     return _lanes_of(aggregation.functions, aggregation.identity, message, column)
 
 
 @inline
-def _lanes_of(functions: Functions | None, example: Any, message: Message, column: int) -> Lanes:
+def _lanes_of(functions: Functions | None, example: Any, message: ArcMessage, column: int) -> Lanes:
     if functions is None:
         return load_at(message.row, column, example)
     if functions.function == Function.WEIGHT:

@@ -11,7 +11,7 @@ import numpy as np
 
 from graphtide.dataflow.operators.aggregators import digits
 from graphtide.dataflow.operators.aggregators.digits import BASE
-from graphtide.dataflow.operators.aggregators.messages import Message, lanes_of
+from graphtide.dataflow.operators.aggregators.messages import ArcMessage, lanes_of
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     LANES,
@@ -54,7 +54,7 @@ def add(
     state: Int64s,
     row: int,
     relation: int,
-    message: Message,
+    message: ArcMessage,
     copies: int,
 ) -> None:
     """Negative copies retract."""

@@ -18,7 +18,7 @@ All but the maxima depend on the order of events, so nothing may compare or send
 from typing import NamedTuple
 
 from graphtide.dataflow.operators.aggregators.extrema import candidate, cell_of, identity_of
-from graphtide.dataflow.operators.aggregators.messages import Message
+from graphtide.dataflow.operators.aggregators.messages import ArcMessage
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import LANES, Lanes, any_lane, load, maximum, minimum, store, where
 from graphtide.model.aggregation import Aggregation
@@ -36,7 +36,7 @@ class Rankings(NamedTuple):
     floors: Floats
 
 
-class Ranking(NamedTuple):
+class RunnersUp(NamedTuple):
     """Of `LANES` lanes. A vacant place has the identity."""
 
     first: Lanes
@@ -46,22 +46,22 @@ class Ranking(NamedTuple):
 
 
 @inline
-def vacant(identity: Lanes) -> Ranking:
+def vacant(identity: Lanes) -> RunnersUp:
     """That of no messages."""
-    return Ranking(identity, identity, identity, identity)
+    return RunnersUp(identity, identity, identity, identity)
 
 
 @inline
-def ranking_at(rankings: Rankings, row: int, cell: int) -> Ranking:
+def ranking_at(rankings: Rankings, row: int, cell: int) -> RunnersUp:
     """Given the cell of its maxima."""
     others, at = rankings.others, OTHERS * cell
     second, third = load(others, row, at), load(others, row, at + LANES)
     floor = load(rankings.floors, row, cell)
-    return Ranking(load(rankings.maxima, row, cell), second, third, floor)
+    return RunnersUp(load(rankings.maxima, row, cell), second, third, floor)
 
 
 @inline
-def set_ranking(rankings: Rankings, row: int, cell: int, ranking: Ranking) -> None:
+def set_ranking(rankings: Rankings, row: int, cell: int, ranking: RunnersUp) -> None:
     """The reverse of `ranking_at`."""
     store(rankings.maxima, row, cell, ranking.first)
     store(rankings.others, row, OTHERS * cell, ranking.second)
@@ -70,53 +70,53 @@ def set_ranking(rankings: Rankings, row: int, cell: int, ranking: Ranking) -> No
 
 
 @inline
-def lost_lanes(ranking: Ranking) -> Lanes:
+def lost_lanes(ranking: RunnersUp) -> Lanes:
     """A mask of those whose maximum is not known."""
     return ranking.floor > ranking.first
 
 
 @inline
-def ranked(ranking: Ranking, lanes: Lanes) -> Ranking:
+def ranked(ranking: RunnersUp, lanes: Lanes) -> RunnersUp:
     """With one more message."""
     first, lanes = maximum(lanes, ranking.first), minimum(lanes, ranking.first)
     second, lanes = maximum(lanes, ranking.second), minimum(lanes, ranking.second)
     third, lanes = maximum(lanes, ranking.third), minimum(lanes, ranking.third)
-    return Ranking(first, second, third, maximum(lanes, ranking.floor))
+    return RunnersUp(first, second, third, maximum(lanes, ranking.floor))
 
 
 @inline
-def with_floor(ranking: Ranking, least: Lanes) -> Ranking:
+def with_floor(ranking: RunnersUp, least: Lanes) -> RunnersUp:
     """With more messages, of which it is only known that none exceeds `least`."""
-    return Ranking(ranking.first, ranking.second, ranking.third, maximum(least, ranking.floor))
+    return RunnersUp(ranking.first, ranking.second, ranking.third, maximum(least, ranking.floor))
 
 
 @inline
-def merged(ranking: Ranking, other: Ranking) -> Ranking:
+def merged(ranking: RunnersUp, other: RunnersUp) -> RunnersUp:
     """That of the messages of both."""
     ranking = ranked(ranked(ranked(ranking, other.first), other.second), other.third)
     return with_floor(ranking, other.floor)
 
 
 @inline
-def trimmed(ranking: Ranking, identity: Lanes) -> Ranking:
+def trimmed(ranking: RunnersUp, identity: Lanes) -> RunnersUp:
     """Without the messages below the floor, which might change unseen behind the gate."""
     first, second, third, floor = ranking
     first, second = where(floor > first, identity, first), where(floor > second, identity, second)
-    return Ranking(first, second, where(floor > third, identity, third), floor)
+    return RunnersUp(first, second, where(floor > third, identity, third), floor)
 
 
 @inline
-def _replaced(ranking: Ranking, before: Lanes, after: Lanes, identity: Lanes) -> Ranking:
+def _replaced(ranking: RunnersUp, before: Lanes, after: Lanes, identity: Lanes) -> RunnersUp:
     first, second, third, floor = ranking
     moves_up = before == first
     first, moves_up = where(moves_up, second, first), moves_up | (before == second)
     second, moves_up = where(moves_up, third, second), moves_up | (before == third)
-    without = Ranking(first, second, where(moves_up, identity, third), floor)
+    without = RunnersUp(first, second, where(moves_up, identity, third), floor)
     return ranked(without, where(floor > after, identity, after))
 
 
 @inline
-def _offered(aggregation: Aggregation, message: Message, extreme: int, column: int) -> Lanes:
+def _offered(aggregation: Aggregation, message: ArcMessage, extreme: int, column: int) -> Lanes:
     if message.row:
         return candidate(aggregation, message, extreme, column)
     return identity_of(aggregation, extreme)
@@ -124,7 +124,12 @@ def _offered(aggregation: Aggregation, message: Message, extreme: int, column: i
 
 @inline
 def passes_a_gate(
-    aggregation: Aggregation, gates: Floats, row: int, relation: int, old: Message, new: Message
+    aggregation: Aggregation,
+    gates: Floats,
+    row: int,
+    relation: int,
+    old: ArcMessage,
+    new: ArcMessage,
 ) -> bool:
     """Whether `change` must be given this delta."""
     passes = False
@@ -143,8 +148,8 @@ def change(
     rankings: Rankings,
     row: int,
     relation: int,
-    old: Message,
-    new: Message,
+    old: ArcMessage,
+    new: ArcMessage,
     copies: int,
 ) -> bool:
     """Says whether a maximum of the relation is now lost. A later delta may restore it."""

@@ -16,8 +16,8 @@ import numpy as np
 
 from graphtide.dataflow.operators.aggregators.messages import (
     RUN,
+    ArcMessage,
     Inbox,
-    Message,
     lanes_of,
     message_at,
     prefetch_next,
@@ -69,7 +69,7 @@ def _cell(aggregation: Aggregation, relation: int, limb: int, column: int) -> in
 
 
 @inline
-def _term(aggregation: Aggregation, message: Message, limb: int, column: int) -> Lanes:
+def _term(aggregation: Aggregation, message: ArcMessage, limb: int, column: int) -> Lanes:
     """What some lanes add to one limb of a sum, plus `BIAS`. Below the top it is ±`LIMB` / 2."""
     lanes = lanes_of(aggregation, message, column)
     if limb == aggregation.limbs - 1:
@@ -170,8 +170,8 @@ def change(
     state: Sums,
     row: int,
     relation: int,
-    old: Message,
-    new: Message,
+    old: ArcMessage,
+    new: ArcMessage,
     copies: int,
 ) -> None:
     for limb in range(aggregation.limbs):

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Awaitable
 
 from graphtide.log.connection import Log
-from graphtide.log.messages import Enquiry, checksum
+from graphtide.log.messages import AdmissionQuery, checksum
 from graphtide.log.nats.client.streams import PATIENCE_S, ProxyRefusal
 from graphtide.log.record_batches import check_record_batch
 from graphtide.log.sequencer_client import ask_until_answered
@@ -60,7 +60,7 @@ class Appends:
             self._is_described.set()
         while True:
             await self._wants_grant.wait()
-            answer = await ask_until_answered(self._log, Enquiry(), PATIENCE_S)
+            answer = await ask_until_answered(self._log, AdmissionQuery(), PATIENCE_S)
             self._left_bytes, self._reason = 0 if answer.is_full else GRANT_BYTES, answer.reason
             self._wants_grant.clear()
             self._is_answered.set()

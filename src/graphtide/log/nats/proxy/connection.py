@@ -38,7 +38,7 @@ class _CountingReader(asyncio.StreamReader):
         self._buffer = bytearray()
 
 
-class Connection:
+class ProxyConnection:
     """Reading raises `Violation`, `EOFError` or `OSError`."""
 
     def __init__(self, reader: _CountingReader, writer: asyncio.StreamWriter) -> None:
@@ -102,10 +102,10 @@ class Connection:
 async def attend(
     caller: AcceptedConnection,
     tls: ssl.SSLContext | None,
-    converse: Callable[[AcceptedConnection, Connection], Awaitable[None]],
+    converse: Callable[[AcceptedConnection, ProxyConnection], Awaitable[None]],
 ) -> None:
     """Serve one connection to its end. Nothing that a caller sends is logged."""
-    if (connection := await Connection.accept(caller, tls)) is None:
+    if (connection := await ProxyConnection.accept(caller, tls)) is None:
         return
     try:
         await converse(caller, connection)

@@ -19,7 +19,7 @@ from graphtide.log.nats.client.link import Link, Message
 from graphtide.log.nats.client.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.log.nats.proxy import registry_reads, wire
 from graphtide.log.nats.proxy.appends import Appends
-from graphtide.log.nats.proxy.connection import Connection
+from graphtide.log.nats.proxy.connection import ProxyConnection
 from graphtide.log.nats.proxy.parties import Lane, Party
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.tokens import Role
@@ -57,7 +57,9 @@ class _Question:
 class Guest:
     """Made once the caller has shown its token, and the server has accepted the link."""
 
-    def __init__(self, role: Role, connection: Connection, server: Link, appends: Appends) -> None:
+    def __init__(
+        self, role: Role, connection: ProxyConnection, server: Link, appends: Appends
+    ) -> None:
         self._role = role
         self._connection = connection
         self._server = server

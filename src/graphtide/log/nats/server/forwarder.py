@@ -14,7 +14,7 @@ from graphtide.log.config import ServerConfig
 from graphtide.log.inner_hosts import inner_host
 from graphtide.log.nats.client.link import LONGEST_HANDSHAKE_S, Endpoint
 from graphtide.log.nats.proxy import wire
-from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection, attend
+from graphtide.log.nats.proxy.connection import AcceptedConnection, ProxyConnection, attend
 from graphtide.log.nats.server.settings import has_tls_routes, route_password, server_identity
 from graphtide.protocol.tokens import password
 from graphtide.system.certificates import with_authority
@@ -34,7 +34,7 @@ class Forwarder:
         """Serve one connection to its end."""
         await attend(caller, self._tls, self._converse)
 
-    async def _converse(self, caller: AcceptedConnection, connection: Connection) -> None:
+    async def _converse(self, caller: AcceptedConnection, connection: ProxyConnection) -> None:
         line = await connection.read_line()
         if not hmac.compare_digest(wire.parse_login(line).password.encode(), self._secret):
             raise wire.Violation("Authorization Violation")

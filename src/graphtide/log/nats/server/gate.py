@@ -11,8 +11,8 @@ from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
+    HeartbeatMark,
     Presence,
-    Question,
     RaftGroup,
     ShutdownRecord,
     StoredGroup,
@@ -39,7 +39,7 @@ class Gatekeeper:
         disk: LogDisk,
         neighbours: OtherLogNodes,
         peer_count: int,
-        question: Question,
+        question: HeartbeatMark,
         record_life_s: float,
     ) -> None:
         self.gate = RejoinGate(peer_count, question)
@@ -59,7 +59,7 @@ class Gatekeeper:
         self._rivals: list[str] = []  # while it waits because of them
         self._has_got_record = False  # back from its keeper, which happens at most once
 
-    def question(self, groups: Mapping[str, RaftGroup]) -> Question | None:
+    def question(self, groups: Mapping[str, RaftGroup]) -> HeartbeatMark | None:
         """None once the server, which runs these groups, has caught up with the answers."""
         is_through = len(groups) > len(STREAMS) and all(
             self.gate.may_vote_for(name, group.last_entry) for name, group in groups.items()
@@ -72,7 +72,7 @@ class Gatekeeper:
             if group.applied >= self._seen.get(name, group).applied:
                 self._seen[name] = group
 
-    async def close_gate(self, question: Question, is_same_disk: bool) -> None:
+    async def close_gate(self, question: HeartbeatMark, is_same_disk: bool) -> None:
         """The server has stopped. A disk that still holds all that was seen needs nobody's word."""
         before, self.gate = self.gate, RejoinGate(self._peer_count, question)
         seen, self._seen, self.answer = self._seen, {}, _NO_ANSWER

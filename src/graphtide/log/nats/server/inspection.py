@@ -15,7 +15,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from graphtide.log.nats.client.streams import COPIES, REGISTRY, STREAMS
-from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question, may_lead
+from graphtide.log.nats.server.quorum import META_GROUP, HeartbeatMark, Holding, Presence, may_lead
 
 HOLE_CHECK_S = 3.0
 STUCK_S = 15.0  # JetStream repeats a catch-up that has stalled after 5 or 10 s
@@ -27,7 +27,7 @@ _TRIM_HEARTBEATS = 15  # by when a peer has made a trim that this server was see
 class Inspector:
     """Judges one run of one server. Make it as the server starts, and call `look` often."""
 
-    def __init__(self, question: Question) -> None:
+    def __init__(self, question: HeartbeatMark) -> None:
         """The question must have been put after the last run ended."""
         self.short: set[str] = set()  # streams that lack needed records; begin with `inventory`'s
         self.is_whole = False
@@ -212,7 +212,7 @@ class HoleFinder:
         self._earlier: dict[str, dict[str, Holding]] = {}  # by node, then by stream
         self._earlier_s = 0.0
         self._key_counts: dict[str, set[int]] = {}  # by node, all that were seen since
-        self._question: Question | None = None  # as of a while after that
+        self._question: HeartbeatMark | None = None  # as of a while after that
 
     def damaged(self, own: Presence, peers: Sequence[Presence], now_s: float) -> list[str]:
         """The streams with holes. Call it often: it looks only now and then."""
@@ -222,7 +222,7 @@ class HoleFinder:
         )
         if now_s - self._earlier_s < HOLE_CHECK_S or not is_answered:
             return []
-        self._question = Question(own.heartbeat + _TRIM_HEARTBEATS)
+        self._question = HeartbeatMark(own.heartbeat + _TRIM_HEARTBEATS)
         now = {each.node: each.holdings for each in [own, *peers]}
         earlier, self._earlier, self._earlier_s = self._earlier, now, now_s
         counts, self._key_counts = self._key_counts, {}

@@ -87,7 +87,7 @@ class SyncTimes(msgspec.Struct, frozen=True, array_like=True):
     typical_s: float = 0.0  # over the last seconds, and never less than `best_s`
 
 
-class Question(msgspec.Struct, frozen=True, array_like=True):
+class HeartbeatMark(msgspec.Struct, frozen=True, array_like=True):
     """A moment at one node. What a peer found out is newer if it had heard a heartbeat since.
 
     When a datagram arrives says nothing of that: it may have been on its way for any time.
@@ -103,7 +103,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
 class ShutdownRecord(msgspec.Struct, frozen=True, array_like=True):
     """How far a node had got when it was asked to stop: see `shutdown`."""
 
-    question: Question  # the node's last one, or the next one once its keeper returns it
+    question: HeartbeatMark  # the node's last one, or the next one once its keeper returns it
     groups: dict[str, StoredGroup]  # empty if the node cannot vouch for its disk
     keeper: int = 0  # a heartbeat of the peer that is to keep it
     made_s: float = 0.0  # by the wall clock of the node that stops
@@ -126,7 +126,9 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     syncs: SyncTimes = SyncTimes()
     heartbeat: int = 0  # counts those that its process has sent, from a random number
     bad_links: dict[str, LinkTrouble] = {}  # by the node at the other end
-    question: Question | None = None  # about the others' disks, until it has caught up with them
+    question: HeartbeatMark | None = (
+        None  # about the others' disks, until it has caught up with them
+    )
     stored: dict[str, StoredGroup] = {}  # what its disk holds, while a peer has a question
     # The peers' heartbeats that it had heard before it looked at each of these.
     stored_after: frozenset[int] = frozenset()
@@ -293,7 +295,7 @@ def _is_tied(views: list[RaftGroup]) -> bool:
     return len(views) == 2 and len(ballots) == 1 and views[0].state == "CANDIDATE"
 
 
-class Call(NamedTuple):
+class VoteRequest(NamedTuple):
     """A request for one server's vote. If its log is longer, it refuses, and soon stands itself."""
 
     term: int
@@ -301,7 +303,9 @@ class Call(NamedTuple):
     candidate: bytes = NOBODY
 
 
-def calls_for(group: str, term: int, own: Presence, peers: Sequence[Presence]) -> dict[str, Call]:
+def calls_for(
+    group: str, term: int, own: Presence, peers: Sequence[Presence]
+) -> dict[str, VoteRequest]:
     """By node, what begins an election that cannot be tied, however slow the voters are.
 
     A favourite with the best log is moved to `term`, and so stands in the next. The others are
@@ -318,15 +322,15 @@ def calls_for(group: str, term: int, own: Presence, peers: Sequence[Presence]) -
     members.sort(key=lambda each: (each.node in fit, each.groups[group].last_entry), reverse=True)
     favourite, runner_up, *_ = members
     best = favourite.groups[group]
-    vote = Call(term + 1, best.last_entry, best.id.encode())
-    calls = {each.node: vote for each in members} | {favourite.node: Call(term, NO_ENTRY)}
+    vote = VoteRequest(term + 1, best.last_entry, best.id.encode())
+    calls = {each.node: vote for each in members} | {favourite.node: VoteRequest(term, NO_ENTRY)}
     is_repeat = not all(each.groups[group].leader for each in members)
     can_win = runner_up.groups[group].last_entry > losing_log(group, own, peers)
     if can_win and runner_up.node in fit and (is_repeat or not slow_sync_s(members)):
-        calls[runner_up.node] = Call(term + 1, NO_ENTRY)
+        calls[runner_up.node] = VoteRequest(term + 1, NO_ENTRY)
     for each in members:  # a short copy with a longer log would refuse, stand, and end the term
         if each.groups[group].last_entry > best.last_entry:
-            calls[each.node] = Call(term + 1, (term + 1, 0))
+            calls[each.node] = VoteRequest(term + 1, (term + 1, 0))
     return calls
 
 

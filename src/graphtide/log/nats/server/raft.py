@@ -13,7 +13,7 @@ import msgspec
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.nats.client.streams import STREAMS
 from graphtide.log.nats.server.accounts import ACCOUNT
-from graphtide.log.nats.server.quorum import NOBODY, Call, EntryId, Holding, RaftGroup
+from graphtide.log.nats.server.quorum import NOBODY, EntryId, Holding, RaftGroup, VoteRequest
 from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT, VOTE_REQUESTS
 
 NO_REPLY = "_INBOX.nobody"
@@ -88,7 +88,7 @@ async def _groups_if_any(system: Log, node: str) -> dict[str, RaftGroup]:
         return {}
 
 
-def call_election(system: Log, group: str, call: Call, prefix: str = _TO_ALL) -> None:
+def call_election(system: Log, group: str, call: VoteRequest, prefix: str = _TO_ALL) -> None:
     """The subject's `prefix` decides which servers are asked: by default, all."""
     request = _VOTE_REQUEST.pack(call.term, *call.last_entry, call.candidate)
     system.publish(prefix + group, request, NO_REPLY)
@@ -102,13 +102,13 @@ def last_entry_of_candidate(request: bytes) -> EntryId:
 
 def end_term(system: Log, group: str, term: int, prefix: str = _TO_ALL) -> None:
     """Have the leader step down, and nobody stand: all vote for a log that is longer than any."""
-    call_election(system, group, Call(term + 1, (term + 1, 0)), prefix)
+    call_election(system, group, VoteRequest(term + 1, (term + 1, 0)), prefix)
 
 
 def put_off_standing(system: Log, group: str, view: RaftGroup, prefix: str) -> None:
     """A follower waits anew whenever it grants a vote, also one that it has cast before."""
     for candidate in filter(None, (view.leader.encode(), NOBODY)):
-        call_election(system, group, Call(view.term, (view.term + 1, 0), candidate), prefix)
+        call_election(system, group, VoteRequest(view.term, (view.term + 1, 0), candidate), prefix)
 
 
 def hand_over_streams(log: Log, heirs: Sequence[str]) -> None:

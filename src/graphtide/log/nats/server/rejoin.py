@@ -9,7 +9,7 @@ both others: what are the term and the last entry of each of your Raft groups? T
 - its vote, for itself too, counts only for a log that reaches the latest of those entries: the
   *floor*. So whoever it helps to elect holds all that it ever confirmed.
 
-Only what a peer found out after it had heard the question is an answer: see `Question`.
+Only what a peer found out after it had heard the question is an answer: see `HeartbeatMark`.
 After a planned stop, one peer's answer can be enough: see `shutdown`.
 
 Terms and entries can be compared only within one log. A disk from before a restore holds another,
@@ -24,8 +24,8 @@ from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
     EntryId,
+    HeartbeatMark,
     Presence,
-    Question,
     RaftGroup,
     StoredGroup,
 )
@@ -49,7 +49,7 @@ class Lineage(frozenset[str]):
 class RejoinGate:
     """Guards one run of one server. Make it once the last run has ended."""
 
-    def __init__(self, peer_count: int, question: Question) -> None:
+    def __init__(self, peer_count: int, question: HeartbeatMark) -> None:
         self.question = question
         self.terms: dict[str, int] = {}  # by group, the latest that a peer has answered with
         self._peer_count = peer_count
@@ -191,7 +191,7 @@ class RejoinGate:
 class Cover:
     """Finds out whether both peers hold all that a stopped server did, so that its copy can go."""
 
-    def __init__(self, peer_count: int, question: Question) -> None:
+    def __init__(self, peer_count: int, question: HeartbeatMark) -> None:
         """The question must have been put after the server stopped."""
         self._peer_count = peer_count
         self._question = question

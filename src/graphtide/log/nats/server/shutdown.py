@@ -18,7 +18,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from graphtide.log.nats.server.quorum import Presence, Question, ShutdownRecord
+from graphtide.log.nats.server.quorum import HeartbeatMark, Presence, ShutdownRecord
 
 
 def addressed(record: ShutdownRecord, own: Presence, peers: Iterable[Presence]) -> ShutdownRecord:
@@ -40,14 +40,14 @@ class ShutdownRecords:
         self.kept: dict[str, ShutdownRecord] = {}  # by the node that has stopped
         self._returned: set[str] = set()
         # By peer: its last question, and the moment here at which that was first heard.
-        self._questions: dict[str, tuple[Question | None, Question]] = {}
+        self._questions: dict[str, tuple[HeartbeatMark | None, HeartbeatMark]] = {}
 
     def hear(self, own: Presence, peers: Iterable[Presence], now_s: float = 0.0) -> None:
         """No peer's question may be answered before it has passed through here."""
         for peer in peers:
             node, record = peer.node, peer.shutdown
             if node not in self._questions or self._questions[node][0] != peer.question:
-                self._questions[node] = peer.question, Question(own.heartbeat + 1)
+                self._questions[node] = peer.question, HeartbeatMark(own.heartbeat + 1)
                 self._asked_s[node] = now_s
                 self._return_once(node, peer.question)
             if record and self._questions[node][1].is_answered(frozenset([record.keeper]), own):
@@ -56,7 +56,7 @@ class ShutdownRecords:
                 self._returned.discard(node)
         self.kept = {node: each for node, each in self.kept.items() if now_s < self._ends_s[node]}
 
-    def _return_once(self, node: str, question: Question | None) -> None:
+    def _return_once(self, node: str, question: HeartbeatMark | None) -> None:
         record = self.kept.pop(node, None)
         if record and question and node not in self._returned:
             self.kept[node] = replace(record, question=question)

@@ -48,9 +48,9 @@ from graphtide.log.nats.server.presence import SILENCE_S, OtherLogNodes
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
     Backtracking,
+    HeartbeatMark,
     Holding,
     Presence,
-    Question,
     RaftGroup,
     may_lead,
     slow_sync_s,
@@ -173,8 +173,8 @@ class LogServer:
                 self._is_suspect |= unexplained >= _SUSPECT_AFTER_FAILURES
                 await asyncio.sleep(min(failures / 2, 5))
 
-    def _ask(self) -> Question:
-        return Question(self._heartbeat + 1)
+    def _ask(self) -> HeartbeatMark:
+        return HeartbeatMark(self._heartbeat + 1)
 
     def _presence(self) -> Presence:
         node = self._config.node

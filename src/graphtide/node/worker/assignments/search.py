@@ -27,7 +27,7 @@ import msgspec
 
 from graphtide.log.connection import MOST_PATIENCE_S, Log
 from graphtide.log.registry import Entry, Registry
-from graphtide.log.rpc import answering, canvass, new_inbox
+from graphtide.log.rpc import answering, new_inbox, scatter_gather
 from graphtide.metadata.membership import Assignment, Membership, read_membership, watch_membership
 from graphtide.metadata.topology import Topology, current_topology, read_topology
 from graphtide.metadata.worker_faults import Fault
@@ -376,7 +376,7 @@ async def _replicas_of_spares(log: Log) -> Counter[int | None]:
         spares[msgspec.json.decode(answer, type=int | None)] += 1
         return False
 
-    await canvass(log, [_SPARES_SUBJECT], take, HEARTBEAT_S)
+    await scatter_gather(log, [_SPARES_SUBJECT], take, HEARTBEAT_S)
     return spares
 
 

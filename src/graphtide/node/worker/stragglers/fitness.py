@@ -92,7 +92,7 @@ async def _could_not_load(log: Log, holder: Member | None, fault: Fault | None) 
 
 
 async def _is_farther_from_log(log: Log, others: list[Member]) -> bool:
-    if not are_most([links.Counts.of(each).is_slow for each in log.sockets]):
+    if not are_most([links.LinkCounts.of(each).is_slow for each in log.sockets]):
         return False
     heard = await gather_vitals(log, (each.node for each in others))
     return not are_most([each.log_trouble for each in heard.values()])

@@ -26,7 +26,9 @@ LOSS_SPAN_S = 6.0
 PROBE_TIMEOUT_S = 1.5  # a lost SYN is sent again after 1 s
 ECHO_TIMEOUT_S = 0.7  # on a link that connected promptly, and for each of two messages
 
-_TCP_INFO = struct.Struct("=2xBB64xI28xI52xI56xI")  # the fields of `Counts`, in `struct tcp_info`
+_TCP_INFO = struct.Struct(
+    "=2xBB64xI28xI52xI56xI"
+)  # the fields of `LinkCounts`, in `struct tcp_info`
 _GRAVEST_FIRST: tuple[LinkTrouble, ...] = ("cut off", "delayed", "lossy")
 
 logger = logging.getLogger(__name__)
@@ -36,7 +38,7 @@ class Socket(Protocol):
     def getsockopt(self, level: int, option: int, size: int, /) -> bytes: ...
 
 
-class Counts(NamedTuple):
+class LinkCounts(NamedTuple):
     """Of one connection."""
 
     timeouts: int  # in a row
@@ -47,7 +49,7 @@ class Counts(NamedTuple):
     needless_segments: int = 0  # resent, though the first had arrived
 
     @classmethod
-    def of(cls, connection: Socket) -> "Counts":
+    def of(cls, connection: Socket) -> "LinkCounts":
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         return cls._make(_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))
 
@@ -57,7 +59,7 @@ class Counts(NamedTuple):
 
 
 def trouble_between(
-    before: Counts, after: Counts, *, is_to_log: bool = False
+    before: LinkCounts, after: LinkCounts, *, is_to_log: bool = False
 ) -> LinkTrouble | None:
     """A busy machine acknowledges late, so a needless repeat between workers is no loss.
 
@@ -84,14 +86,14 @@ class LinkWatch:
 
     def __init__(self, *, is_to_log: bool = False) -> None:
         self._is_to_log = is_to_log
-        self._history: dict[Socket, deque[tuple[float, Counts]]] = {}
+        self._history: dict[Socket, deque[tuple[float, LinkCounts]]] = {}
 
     def troubles(self, hosts: Mapping[Socket, str], now_s: float) -> dict[str, LinkTrouble | None]:
         """By host, given each open connection's."""
         self._history = {each: self._history.get(each, deque()) for each in hosts}
         found: dict[str, LinkTrouble | None] = {}
         for connection, history in self._history.items():
-            history.append((now_s, Counts.of(connection)))
+            history.append((now_s, LinkCounts.of(connection)))
             while now_s - history[0][0] > LOSS_SPAN_S:
                 history.popleft()
             trouble = trouble_between(history[0][1], history[-1][1], is_to_log=self._is_to_log)
@@ -144,7 +146,7 @@ async def _connect(address: Address, token: str | None = None) -> LinkTrouble | 
         logger.debug("%s is out of reach: %r", address, error)
         return "cut off"
     with connection:
-        counts = Counts.of(connection)
+        counts = LinkCounts.of(connection)
         if token is not None and await loses_large_packets(connection, token, ECHO_TIMEOUT_S):
             return "cut off"
     if counts.resent_segments:

@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager
 import msgspec
 
 from graphtide.log.connection import MOST_PATIENCE_S, Log, Message
-from graphtide.log.rpc import answering, canvass, if_answered, new_inbox
+from graphtide.log.rpc import answering, if_answered, new_inbox, scatter_gather
 from graphtide.metadata.membership import Member
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.stragglers.diagnosis import Vitals
@@ -106,7 +106,7 @@ async def addresses_of_spares(log: Log) -> list[Address]:
         found.append(msgspec.msgpack.decode(answer, type=Address))
         return False
 
-    await canvass(log, [_SPARES_SUBJECT], take, ANSWER_TIMEOUT_S + log.round_trip_s)
+    await scatter_gather(log, [_SPARES_SUBJECT], take, ANSWER_TIMEOUT_S + log.round_trip_s)
     return found
 
 

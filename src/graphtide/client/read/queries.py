@@ -22,14 +22,14 @@ from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.unproven import UnprovenRows
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import Error, InvalidInput, Unauthorized, Unavailable
-from graphtide.protocol.questions import (
+from graphtide.protocol.queries import (
     MAX_QUESTION_IDS,
     MAX_REPLY_BYTES,
     SHARDED,
     EdgeList,
-    Outcome,
-    Question,
-    Reply,
+    QueryOutcome,
+    QueryReply,
+    QueryRequest,
     Topic,
     admin_proof,
     encode_body,
@@ -41,8 +41,8 @@ ORIGIN = ContextVar("ORIGIN", default=0)  # of this task's questions. A gateway 
 
 _ASK_AGAIN_S = 0.2  # while the log is silent. After 2 s of replies, a server's own word counts
 _ERRORS: dict[int, type[Error]] = {
-    Outcome.INVALID: InvalidInput,
-    Outcome.UNAUTHORIZED: Unauthorized,
+    QueryOutcome.INVALID: InvalidInput,
+    QueryOutcome.UNAUTHORIZED: Unauthorized,
 }
 
 
@@ -82,7 +82,7 @@ class Questions:
         found = FeaturesResult(np.empty((len(ids), width), np.float32), np.empty_like(ids))
         for partition, rows in self._pieces(ids, MAX_REPLY_BYTES // (4 * width + 1)):
             body = encode_body(ids[rows], proof)
-            question = Question(Topic.FEATURES, partition, at_least, body)
+            question = QueryRequest(Topic.FEATURES, partition, at_least, body)
             reply = await self._ask_fresh(question, ids[rows], began_s, deadline)
             found.features[rows] = np.frombuffer(reply.body, np.float32).reshape(len(rows), width)
             found.positions[rows] = reply.position
@@ -97,7 +97,7 @@ class Questions:
         workers = self._replica_set.workers
         partitions = self._owners(ids, workers).tolist()
         while True:
-            asked = (Question(Topic.EDGES, each, at_least, body) for each in partitions)
+            asked = (QueryRequest(Topic.EDGES, each, at_least, body) for each in partitions)
             replies = await asyncio.gather(*map(ask, asked))
             parts = [EdgeList.decode(each.body, schema.attribute_width) for each in replies]
             positions = {reply.position for reply in replies}
@@ -109,15 +109,15 @@ class Questions:
     async def _assume(
         self, batch: bytes, ids: Int64s, at_least: int, deadline: float
     ) -> tuple[ReadResult, int]:
-        question = Question(Topic.ASSUMING, 0, at_least, encode_body(ids, batch))
+        question = QueryRequest(Topic.ASSUMING, 0, at_least, encode_body(ids, batch))
         reply = await self._ask(question, ids, deadline)
         rows = np.frombuffer(reply.body, np.float32).reshape(len(ids), -1)
         about = reply.position, reply.clock, self._replica_set.model
         return result_at(rows, *about, is_stale=bool(reply.mark & STALE)), reply.mark
 
     async def _ask_fresh(
-        self, question: Question, ids: Int64s, began_s: float, deadline: float
-    ) -> Reply:
+        self, question: QueryRequest, ids: Int64s, began_s: float, deadline: float
+    ) -> QueryReply:
         """A reply that has no mark, or whose position the log shows to be fresh."""
         while (reply := await self._ask(question, ids, deadline)).mark:
             self._recent.expect_reads()
@@ -135,15 +135,15 @@ class Questions:
                 )
         return reply
 
-    async def _ask(self, question: Question, ids: Int64s, deadline: float) -> Reply:
+    async def _ask(self, question: QueryRequest, ids: Int64s, deadline: float) -> QueryReply:
         ranges = [*dict.fromkeys(self._owners(ids, self._replica_set.slices.ranges).tolist())]
         furthest = max(ranges, key=self._seen.__getitem__)  # whose home can answer without waiting
         at_least = max(question.at_least, self._seen[furthest])
         question = question._replace(at_least=at_least, range=furthest, origin=ORIGIN.get())
         reply = await self.asker.ask(question, deadline)
-        if reply.outcome != Outcome.DONE:
+        if reply.outcome != QueryOutcome.DONE:
             reason = reply.body.decode(errors="replace")
-            if reply.outcome == Outcome.LATER:
+            if reply.outcome == QueryOutcome.LATER:
                 reason = f"the read timed out waiting for partition {question.partition} ({reason})"
             raise _ERRORS.get(reply.outcome, Unavailable)(reason)
         for each in ranges:

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from graphtide.graph.checksums import Spoiled
-from graphtide.graph.snapshot.pieces import Kind, Summary, is_sealed, kind_of, words_of
+from graphtide.graph.snapshot.pieces import PieceKind, Summary, is_sealed, kind_of, words_of
 from graphtide.snapshots.stores.blobs import StorageError
 
 PATIENCE_S = 2.0  # for which a piece may wait in a full queue, since one window may fill that
@@ -65,7 +65,7 @@ class Outflow:
 
     def put(self, piece: memoryview) -> None:
         kind, now_s = kind_of(piece), time.monotonic()
-        changed_bytes = len(piece) * (kind in (Kind.CHANGED_EDGES, Kind.CHANGED_FEATURES))
+        changed_bytes = len(piece) * (kind in (PieceKind.CHANGED_EDGES, PieceKind.CHANGED_FEATURES))
         paced_s = (len(piece) - changed_bytes) / self.bytes_per_s
         self._due_s = max(self._due_s, now_s - _LONGEST_BURST_S) + paced_s
         with self._has_news:
@@ -79,7 +79,7 @@ class Outflow:
                 self.close("storage takes it more slowly than the graph changes")
             if self.is_closed:
                 return
-            if kind is Kind.SUMMARY:
+            if kind is PieceKind.SUMMARY:
                 self.summary = Summary.of(words_of(piece))
             self._queue.append(_Queued(piece, changed_bytes, now_s))
             self.queued_bytes += len(piece)
@@ -100,7 +100,7 @@ class Outflow:
             yield (piece := self._take())
             if not is_sealed(piece):
                 raise Spoiled("a snapshot has changed by itself: this machine's memory has failed")
-            if kind_of(piece) is Kind.SUMMARY:
+            if kind_of(piece) is PieceKind.SUMMARY:
                 return
 
     def _take(self) -> memoryview:

@@ -20,10 +20,10 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, KeepRule, Ve
 from graphtide.pyg import calling, categories, conventions, reference, trials
 from graphtide.pyg.borrowing import forget_graph, one_at_a_time
 from graphtide.pyg.edge_times import COMPUTES_WITH_TIMES, EDGE_TIME
-from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
-from graphtide.pyg.layout import Layout, digest_of
-from graphtide.pyg.own_output import Place
-from graphtide.pyg.tracing.builder import DST, SRC, Arcs, Attributes, Input
+from graphtide.pyg.example import ATTRIBUTES, Owner, TensorSlot
+from graphtide.pyg.layout import FeatureLayout, digest_of
+from graphtide.pyg.own_output import OutputPlace
+from graphtide.pyg.tracing.builder import DST, SRC, Attributes, Input, TracedArcs
 from graphtide.pyg.tracing.counts import Count
 from graphtide.pyg.tracing.gate import Line
 from graphtide.pyg.tracing.graph_functions import OTHER_TYPE
@@ -33,7 +33,16 @@ from graphtide.pyg.tracing.paths import Move, Path
 from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.results import embeddings
 from graphtide.pyg.tracing.state import State
-from graphtide.pyg.tracing.symbols import Ids, Index, Kinds, Refused, Rows, Symbol, Table, leaves
+from graphtide.pyg.tracing.symbols import (
+    Ids,
+    Kinds,
+    Refused,
+    Symbol,
+    TracedIndex,
+    TracedRows,
+    TracedTable,
+    leaves,
+)
 from graphtide.pyg.tracing.tracer import Setting, Tracer
 from graphtide.pyg.trials import Trial
 
@@ -48,10 +57,10 @@ _BY_A_MATRIX = (
 )
 
 
-class Run(NamedTuple):
+class TracedRun(NamedTuple):
     tracer: Tracer
     outputs: dict[int, Pick]  # by type
-    places: dict[int, Place]  # of those, in the result
+    places: dict[int, OutputPlace]  # of those, in the result
 
     @property
     def has_decoder(self) -> bool:
@@ -62,17 +71,17 @@ class Run(NamedTuple):
 class Expectation(NamedTuple):
     """A trial's graph, and the model's results on it."""
 
-    graph: reference.Graph
-    rows: list[reference.Rows]
+    graph: reference.ReferenceGraph
+    rows: list[reference.ReferenceRows]
     keep: tuple[KeepRule, ...] = ()  # the trial's own
     times: Int64s | None = None  # of the graph's edges
 
 
-class Subject:
+class ModelCopy:
     """A copy of a model, and how it is called."""
 
     def __init__(
-        self, model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
+        self, model: torch.nn.Module, layout: FeatureLayout, invocation: calling.Invocation
     ) -> None:
         self.original, self.layout, self.invocation = model, layout, invocation
         self.example, self.directions = layout.example, layout.directions
@@ -121,7 +130,7 @@ class Subject:
         counts = self.example.counts.values()
         return [x for _, x, is_embedding in self._tables if is_embedding or len(x) in counts]
 
-    def finds_plain_tables(self, run: Run, trial: Trial) -> bool:
+    def finds_plain_tables(self, run: TracedRun, trial: Trial) -> bool:
         """Whether more prove to be as long as the graph only by chance. Those will not grow."""
         taken = {part for _, name in run.tracer.tables for part in re.split(" and | again", name)}
         fitting = {name for name, table, _ in self._tables if len(table) in trial.counts.values()}
@@ -159,7 +168,7 @@ class Subject:
         self, size: int, limit: float, style: trials.Style = "mixed", times: int = 1
     ) -> Trial:
         example, times = self.example, times if self.keeps_counts else 0
-        kinds, seen = 1, example.tensors.get(Slot(None, "edge_type"))
+        kinds, seen = 1, example.tensors.get(TensorSlot(None, "edge_type"))
         if seen is not None:
             kinds = self.layout.choices.kinds or min(seen.numpy().max(initial=0) + 1, KINDS)
         named = () if self.layout.choices.kinds else self._named_kinds  # R-GCN takes no others
@@ -167,13 +176,13 @@ class Subject:
         every = np.array(sorted({*range(kinds), *named}))
         return trials.random_trial(example, self.directions, size, times, every, limit, style)
 
-    def fits(self, run: Run, numbers: int) -> bool:
+    def fits(self, run: TracedRun, numbers: int) -> bool:
         """Whether the example can be a trial, within so many numbers.
 
         It cannot if the caller's directions make another graph of it.
         """
         example = self.example
-        indices = (example.tensors[Slot(each, "edge_index")] for each in example.edge_types)
+        indices = (example.tensors[TensorSlot(each, "edge_index")] for each in example.edge_types)
         rows = sum(index.shape[1] for index in indices) + sum(example.counts.values())
         is_small = rows * self._widest(run) <= numbers
         return self._has_a_graph() and is_small and self.directions.are_as_listed()
@@ -181,12 +190,12 @@ class Subject:
     def _has_a_graph(self) -> bool:
         return not self.invocation.is_invented and all(self.example.counts.values())
 
-    def _widest(self, run: Run) -> int:
+    def _widest(self, run: TracedRun) -> int:
         """The most numbers that the model holds for one vertex or edge, in one tensor."""
         fast = (each for each in self._model.modules() if isinstance(each, FastRGCNConv))
         return max([*run.tracer.builder.widths, *(x.in_channels_l * x.out_channels for x in fast)])
 
-    def own_trial(self, run: Run, limit: float) -> Trial:
+    def own_trial(self, run: TracedRun, limit: float) -> Trial:
         """The example, or as much of it as memory allows."""
         if self.fits(run, _MOST_OWN_NUMBERS):
             return trials.the_example(self.layout)
@@ -244,7 +253,7 @@ class Subject:
         call = self.invocation._replace(labels=labels).of(self._model, tensors, trial.counts)
         return self._run(self._tracer(trial, _AS_IT_IS, self._model), call)
 
-    def trace_in_any_order(self, trial: Trial) -> Run:
+    def trace_in_any_order(self, trial: Trial) -> TracedRun:
         """Where types are equally large, only the edges tell which of them a table is for."""
         sizes, failures = list(trial.counts.values()), []
         tied = [type for type, size in enumerate(sizes) if self._tables and sizes.count(size) > 1]
@@ -266,14 +275,14 @@ class Subject:
         for slot, tensor in tensors.items():
             tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))
         for edge_type in self.example.matrices:
-            index = tensors[Slot(edge_type, "edge_index")]
+            index = tensors[TensorSlot(edge_type, "edge_index")]
             ones = torch.ones(index.shape[1], dtype=calling.dtype_of(model, self.example))
             tracer.weights_of_matrices[id(index)] = tensors.get(
-                Slot(edge_type, "edge_weight"), ones
+                TensorSlot(edge_type, "edge_weight"), ones
             )
         for name, table, _ in calling.tables_of(model):
             if self._tables and name not in self._plain_tables:
-                tracer.mark(table, Table(name))
+                tracer.mark(table, TracedTable(name))
         invocation, offered = self.invocation, self._offered(tensors)
         for name, tensor in offered.items():
             tracer.mark(tensor, Refused(calling.not_served(name)))
@@ -284,13 +293,13 @@ class Subject:
         call = invocation.of(model, tensors, counts, offered)
         return tracer, invocation.chosen(self._run(tracer, call))
 
-    def _offered(self, tensors: dict[Slot, Tensor]) -> dict[str, Tensor]:
+    def _offered(self, tensors: dict[TensorSlot, Tensor]) -> dict[str, Tensor]:
         """Weights by each name that the model might take them by, if it came without an example."""
         if not self.invocation.is_invented:
             return {}
         optional = calling.Method(self._model, self.invocation.method).optional_names()
         names = {*ATTRIBUTES, *optional} - {*self.invocation.omit} - {x.name for x in tensors}
-        x, edge_index = tensors[Slot(None, "x")], tensors[Slot(None, "edge_index")]
+        x, edge_index = tensors[TensorSlot(None, "x")], tensors[TensorSlot(None, "edge_index")]
         return {name: x.new_ones(edge_index.shape[1]) for name in names}
 
     def trace(
@@ -299,17 +308,19 @@ class Subject:
         is_random: bool = True,
         setting: Setting = _AS_IT_IS,
         widens: bool = True,
-    ) -> Run:
+    ) -> TracedRun:
         tracer, result = self._call(trial, setting, widens)
         is_resized = trial.counts != self.example.counts
         picks = embeddings(tracer, result, list(trial.counts.items()), is_random, is_resized)
         outputs: Any = {tracer.builder.domains[pick.rows.value]: pick for pick in picks}
         numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}
-        places = {t: Place(numbers.get(id(x.tensor)), x.rows.axis) for t, x in outputs.items()}
+        places = {
+            t: OutputPlace(numbers.get(id(x.tensor)), x.rows.axis) for t, x in outputs.items()
+        }
         if self.example.matrices and widens:
             own = self._run_beside(trial, tracer, setting) if is_random else self.run_plainly(trial)
             outputs = self._with_matrices(result, self.invocation.chosen(own), outputs)
-        return Run(tracer, outputs, places)
+        return TracedRun(tracer, outputs, places)
 
     def receiving_ends(self, trial: Trial) -> dict[Owner, set[int]]:
         """The rows of each edge_index at which the model aggregates.
@@ -346,16 +357,16 @@ class Subject:
             )
         return {type: Pick(pick.rows, own[id(pick.tensor)]) for type, pick in outputs.items()}
 
-    def _symbol(self, tracer: Tracer, trial: Trial, slot: Slot, tensor: Tensor) -> Symbol:
+    def _symbol(self, tracer: Tracer, trial: Trial, slot: TensorSlot, tensor: Tensor) -> Symbol:
         (owner, name), example, shape = slot, self.example, tuple(tensor.shape)
         types = list(example.counts)
         if owner in example.edge_types:
             src, dst = (types.index(type) for type in example.ends_of(owner))
-            arcs = Arcs(self._relation(owner), (src, dst), False, owner in example.matrices)
+            arcs = TracedArcs(self._relation(owner), (src, dst), False, owner in example.matrices)
             widths = example.attribute_widths(owner)
             if name == "edge_index":
                 tracer.sizes.note_edges(tensor)
-                return Index(arcs, (0, 1))
+                return TracedIndex(arcs, (0, 1))
             if name == "edge_type" and owner is None:
                 return Kinds(arcs, partial(self._of_kind, arcs))
             if name == EDGE_TIME:
@@ -365,11 +376,15 @@ class Subject:
                 if not start and example.has_negative_weights(owner, name):
                     tracer.builder.signed.add(arcs.relation.kinds)
                 matrix = np.eye(widths[name], sum(widths.values()), start)
-                return Rows(tracer.builder.add(Attributes(matrix, name), arcs, widths[name]), shape)
+                return TracedRows(
+                    tracer.builder.add(Attributes(matrix, name), arcs, widths[name]), shape
+                )
         if owner in types and shape[:1] == (trial.counts[owner],) and "label" not in name:
             type = types.index(owner)
             if name == "x":
-                rows = Rows(tracer.builder.add(Input(name), type, tensor.shape[1:].numel()), shape)
+                rows = TracedRows(
+                    tracer.builder.add(Input(name), type, tensor.shape[1:].numel()), shape
+                )
                 columns = tuple(range(tensor.shape[1:].numel()))
                 return rows if tensor.is_floating_point() else Ids(type, name, rows, columns)
             if not tensor.is_floating_point():
@@ -379,17 +394,17 @@ class Subject:
             "or edge_attr"
         )
 
-    def _of_kind(self, arcs: Arcs, number: int) -> Arcs:
+    def _of_kind(self, arcs: TracedArcs, number: int) -> TracedArcs:
         relation = self._relation(None, number)
         self._named_kinds.update(kind for kind in relation.kinds or () if 0 <= kind < KINDS)
         return arcs._replace(relation=relation)
 
-    def check_attributes_are_used(self, run: Run) -> None:
+    def check_attributes_are_used(self, run: TracedRun) -> None:
         builder, directions = run.tracer.builder, self.directions
         used = {
             (domain.relation.kinds, builder.operations[value].name)
             for value in builder.used_attributes
-            if isinstance(domain := builder.domains[value], Arcs)
+            if isinstance(domain := builder.domains[value], TracedArcs)
         }
         for edge_type in directions.written:
             for name in self.example.attribute_widths(edge_type):
@@ -402,7 +417,7 @@ class Subject:
                         "tuple of its arguments as the example"
                     )
 
-    def _choose_tables(self, run: Run, served: list[Value]) -> None:
+    def _choose_tables(self, run: TracedRun, served: list[Value]) -> None:
         """Those that the embeddings are computed from become features."""
         builder, types = run.tracer.builder, list(self.example.counts)
         needed = {
@@ -424,10 +439,12 @@ class Subject:
                 )
         for (type, _), ids in made.items():
             width = sum(run.tracer.tables[key].shape[1] for key in made if key[0] == type)
-            passes_for_x = width == self.example.tensors[Slot(types[type], "x")].shape[1:].numel()
+            passes_for_x = (
+                width == self.example.tensors[TensorSlot(types[type], "x")].shape[1:].numel()
+            )
             if not ids.is_widened if types[type] in with_x else passes_for_x:
                 raise run.tracer.refusal(Refused(CHANGED))
-        slots = [Slot(types[type], name) for type, name in sorted(run.tracer.used_ids)]
+        slots = [TensorSlot(types[type], name) for type, name in sorted(run.tracer.used_ids)]
         self.layout.choices = self.layout.choices._replace(
             tables=tables,
             with_x=with_x,
@@ -436,7 +453,7 @@ class Subject:
             sources={x: digest_of(self.example.tensors[x]) for x in slots if x.owner in tables},
         )
 
-    def program(self, run: Run) -> Program:
+    def program(self, run: TracedRun) -> Program:
         builder, example, types = run.tracer.builder, self.example, list(self.example.counts)
         served = narrowed(builder, [pick.rows.value for pick in run.outputs.values()])
         outputs = [*map(dict(zip(run.outputs, served, strict=True)).get, range(len(types)))]
@@ -467,7 +484,7 @@ class Subject:
         shapes_of(program)
         return program
 
-    def check(self, program: Program, trial: Trial, run: Run) -> Expectation:
+    def check(self, program: Program, trial: Trial, run: TracedRun) -> Expectation:
         expected = []
         for own, rows in self.outputs(program, trial, run):
             if not np.isfinite(own).all():
@@ -480,12 +497,12 @@ class Subject:
             require_equal(rows.rows, expected[-1], run.tracer.place)
         return Expectation(self.graph_of(trial), expected)
 
-    def graph_of(self, trial: Trial) -> reference.Graph:
+    def graph_of(self, trial: Trial) -> reference.ReferenceGraph:
         return self.layout.graph_of(trial.tensors, trial.used, trial.written)
 
     def outputs(
-        self, program: Program, trial: Trial, run: Run | None = None
-    ) -> Iterator[tuple[Float64s, reference.Rows]]:
+        self, program: Program, trial: Trial, run: TracedRun | None = None
+    ) -> Iterator[tuple[Float64s, reference.ReferenceRows]]:
         """For each type that has embeddings, the model's and the program's."""
         run = run or self.trace(trial)
         graph = self.graph_of(trial)
@@ -495,7 +512,7 @@ class Subject:
                 own = pick.tensor.movedim(pick.rows.axis, 0)[used].reshape(len(used), -1)
                 yield own.numpy(), rows
 
-    def decisions(self, run: Run) -> Iterator[str]:
+    def decisions(self, run: TracedRun) -> Iterator[str]:
         if run.has_decoder:
             yield "served: the embeddings from which the model picks the vertices to score"
         elif self.invocation.method != "__call__":
@@ -515,7 +532,7 @@ class Subject:
         yield from categories.describe(self.layout, run.tracer.choices)
 
 
-def require_equal(computed: Any, expected: reference.Rows, place: str) -> None:
+def require_equal(computed: Any, expected: reference.ReferenceRows, place: str) -> None:
     """Raises `InvalidInput` unless the rows are within the promised tolerance."""
     errors = np.abs(computed - expected.rows) if computed.shape == expected.rows.shape else np.inf
     if not (errors <= expected.tolerances[:, None]).all():

@@ -13,7 +13,13 @@ from functools import partial
 from typing import Protocol
 
 from graphtide.node.exchange.secure_socket import Receiving
-from graphtide.protocol.questions import HEADER, MAX_QUESTION_BYTES, Outcome, Question, Reply
+from graphtide.protocol.queries import (
+    HEADER,
+    MAX_QUESTION_BYTES,
+    QueryOutcome,
+    QueryReply,
+    QueryRequest,
+)
 from graphtide.protocol.reads import Answer, encode_answer_header, read_checksum
 
 BEAT_S = 0.2
@@ -25,7 +31,9 @@ _BYTES_FOR_A_QUESTION = 1 << 12  # besides its body
 _TURN_S = 0.001
 _BURST_S = 0.05
 
-Handler = Callable[[Question, Callable[[Reply], None]], None]  # it replies once, now or later
+Handler = Callable[
+    [QueryRequest, Callable[[QueryReply], None]], None
+]  # it replies once, now or later
 
 
 class Wire(Protocol):
@@ -150,7 +158,7 @@ class QuestionConnection(asyncio.Protocol):
             return False
         frame = bytes(received[: HEADER.size + size])
         body, seed = frame[HEADER.size :], read_checksum(frame, self._greeting_checksum)
-        question = Question._make([*fields, body, id_range, origin, id(self)])
+        question = QueryRequest._make([*fields, body, id_range, origin, id(self)])
         del received[: HEADER.size + size]
         self._expect(0)
         held_bytes = size + _BYTES_FOR_A_QUESTION
@@ -159,7 +167,7 @@ class QuestionConnection(asyncio.Protocol):
         desk.open_bytes += held_bytes
         reply = partial(self._reply, ticket, seed, held_bytes)
         if is_too_much:
-            reply(Reply.failure(Outcome.LATER, "it has too many questions"))
+            reply(QueryReply.failure(QueryOutcome.LATER, "it has too many questions"))
         else:
             self._handle(question, reply)
         return bool(received)
@@ -179,7 +187,7 @@ class QuestionConnection(asyncio.Protocol):
             self._is_reading = has_room
             (self._wire.resume_reading if has_room else self._wire.pause_reading)()
 
-    def _reply(self, ticket: int, seed: int, held_bytes: int, reply: Reply) -> None:
+    def _reply(self, ticket: int, seed: int, held_bytes: int, reply: QueryReply) -> None:
         self._open_bytes -= held_bytes
         self._desk.open_bytes -= held_bytes
         self._send(Answer.REPLY, seed, ticket, reply.encode())
@@ -207,7 +215,7 @@ class QuestionConnection(asyncio.Protocol):
                 self._desk.queue(self)
 
 
-class Stream(Receiving, Protocol):
+class NonblockingSocket(Receiving, Protocol):
     """A socket that never blocks, or a TLS session on one."""
 
     def sendmsg(self, buffers: list[memoryview], /) -> int: ...
@@ -216,7 +224,7 @@ class Stream(Receiving, Protocol):
 class StreamWire:
     """A worker's TLS sessions are OpenSSL's own, which asyncio's transports cannot take over."""
 
-    def __init__(self, stream: Stream, protocol: asyncio.Protocol) -> None:
+    def __init__(self, stream: NonblockingSocket, protocol: asyncio.Protocol) -> None:
         self._stream, self._protocol, self._descriptor = stream, protocol, stream.fileno()
         self._loop = asyncio.get_running_loop()
         self._unsent, self._buffer = bytearray(), memoryview(bytearray(_BUFFER_BYTES))

@@ -26,17 +26,17 @@ from graphtide.model.program import (
     Select,
     Value,
 )
-from graphtide.pyg.tracing.builder import Arcs, Builder, Input, Pole
+from graphtide.pyg.tracing.builder import Input, Pole, ProgramBuilder, TracedArcs
 from graphtide.pyg.tracing.messages import reverse
 
 _NOT_ZERO_AT_ZERO = ("sigmoid", "softplus", "softmax", "log_softmax")
 
 
-def poles_of(builder: Builder, outputs: Iterable[Value]) -> list[Value]:
+def poles_of(builder: ProgramBuilder, outputs: Iterable[Value]) -> list[Value]:
     return [x for x in builder.needed_by(*outputs) if isinstance(builder.operations[x], Pole)]
 
 
-def reaches(builder: Builder, pole: Value, outputs: list[Value]) -> bool:
+def reaches(builder: ProgramBuilder, pole: Value, outputs: list[Value]) -> bool:
     """Whether an output may differ from torch's where the pole's divisor is 0."""
     divisor = _Divisor(builder, pole)
     here, elsewhere = {pole}, set[Value]()  # values that differ at such a vertex, and at others
@@ -57,7 +57,7 @@ def reaches(builder: Builder, pole: Value, outputs: list[Value]) -> bool:
 class _Divisor:
     """What is known of a vertex at which any column of a pole's divisor is 0."""
 
-    def __init__(self, builder: Builder, pole: Value) -> None:
+    def __init__(self, builder: ProgramBuilder, pole: Value) -> None:
         self._builder, self._pole, value = builder, pole, builder.operations[pole].input
         self._by_column = [{*self._causes(value, each)} for each in range(builder.widths[value])]
         columns = Counter(each for each, _ in set.intersection(*self._by_column))
@@ -138,7 +138,7 @@ class _Divisor:
 
 
 def _reversed(relation: Relation) -> Relation:
-    return reverse(Arcs(relation, (0, 0))).relation
+    return reverse(TracedArcs(relation, (0, 0))).relation
 
 
 def _is_within(part: Relation, whole: Relation) -> bool:

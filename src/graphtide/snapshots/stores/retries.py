@@ -22,7 +22,7 @@ class Lasting(StorageError):
     """A failure that waiting will not mend, such as a refusal or a corrupt copy."""
 
 
-class Patience:
+class RetryPolicy:
     """It grows with each part that a transfer has moved, since giving up would lose them.
 
     A transfer that has got nowhere fails soon, and so its caller can say what is wrong.

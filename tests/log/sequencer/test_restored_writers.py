@@ -3,8 +3,8 @@
 import pytest
 
 from graphtide.log.messages import Forget, Identity, Inherit, MoveBookmark, Verdict, Withdraw
-from graphtide.log.sequencer import inheritance
-from graphtide.log.sequencer.inheritance import pieces_of
+from graphtide.log.sequencer import restored_writers
+from graphtide.log.sequencer.restored_writers import pieces_of
 from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
 from tests.log.sequencer.test_leader import SHARDS, commit_as, new_leader, step
 
@@ -44,7 +44,7 @@ def recalled(cuts, writer: str, sequence: int):
 
 
 def test_what_the_backup_holds_is_at_position_0_and_the_rest_is_new(monkeypatch):
-    monkeypatch.setattr(inheritance, "PIECE_BYTES", 16)
+    monkeypatch.setattr(restored_writers, "PIECE_BYTES", 16)
     pieces = old_pieces()
     assert len(pieces) == 4
     cuts = after_loads((0, pieces + pieces))

@@ -37,10 +37,10 @@ SHARDED = (
     "`graphtide resize --workers 1` changes that"
 )
 
-# The body's bytes, the ticket, as `Question`, and the body's bytes again. A server that believed a
+# The body's bytes, the ticket, as `QueryRequest`, and the body's bytes again. A server that believed a
 # damaged length would wait for the rest, and send statuses that keep its client waiting too.
 HEADER = struct.Struct("<IqBIqIqI")
-_REPLY = struct.Struct("<BB6xqq")  # as `Reply`
+_REPLY = struct.Struct("<BB6xqq")  # as `QueryReply`
 _COUNT = struct.Struct("<q")
 _EDGE_LIST = struct.Struct("<qq")
 _ASSUMABLE = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
@@ -54,7 +54,7 @@ class Topic(IntEnum):
     FEATURES = 2  # the proof. The reply has float32 [ids, their type's width]
 
 
-class Outcome(IntEnum):
+class QueryOutcome(IntEnum):
     """With any but the first, a reply's body is the reason."""
 
     DONE = 0
@@ -64,7 +64,7 @@ class Outcome(IntEnum):
     TOO_COSTLY = 4
 
 
-class Question(NamedTuple):
+class QueryRequest(NamedTuple):
     """For a worker of one partition."""
 
     topic: int
@@ -85,7 +85,7 @@ class Question(NamedTuple):
         return HEADER.pack(size, ticket, *self[:3], self.range, self.origin, size) + self.body
 
 
-class Reply(NamedTuple):
+class QueryReply(NamedTuple):
     """`mark` is `STALE`, `UNPROVEN` or 0, and `clock` is the log's at the position."""
 
     outcome: int
@@ -98,12 +98,12 @@ class Reply(NamedTuple):
         return _REPLY.pack(*self[:-1]) + self.body
 
     @staticmethod
-    def decode(frame: bytes | bytearray) -> "Reply":
-        return Reply._make([*_REPLY.unpack_from(frame), frame[_REPLY.size :]])
+    def decode(frame: bytes | bytearray) -> "QueryReply":
+        return QueryReply._make([*_REPLY.unpack_from(frame), frame[_REPLY.size :]])
 
     @staticmethod
-    def failure(outcome: Outcome, reason: object) -> "Reply":
-        return Reply(outcome, body=str(reason).encode())
+    def failure(outcome: QueryOutcome, reason: object) -> "QueryReply":
+        return QueryReply(outcome, body=str(reason).encode())
 
 
 class EdgeList(NamedTuple):
