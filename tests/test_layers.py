@@ -1,7 +1,9 @@
 """An update travels one way through the package, so imports only point down the list of layers."""
 
 import ast
+import graphlib
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,6 +21,7 @@ LAYERS = [
     "gateway",
     "node",
     "client",
+    "tables",
     "snapshots",
     "metadata",
     "log",
@@ -26,6 +29,7 @@ LAYERS = [
     "graph",
     "model",
     "kernels",
+    "system",
     "protocol",
 ]
 WITHOUT_IO = ["dataflow", "graph", "model", "kernels"]
@@ -85,6 +89,32 @@ def test_only_two_modules_reach_into_what_rests_on_the_servers_internals() -> No
     assert outside == {"log/server.py", "log/stream_replicas.py"}
 
 
+def test_no_modules_import_each_other_in_a_circle() -> None:
+    files = {str(path.relative_to(PACKAGE)) for path in PACKAGE.rglob("*.py")}
+    imported = defaultdict(set)
+    for where, parts in imports(""):
+        if parts[0] == "graphtide":
+            candidates = {"/".join(parts[1:end]) + ".py" for end in (len(parts), -1)}
+            imported[where.partition(":")[0]] |= candidates & files
+    assert "dataflow/worker.py" in imported["node/worker/driver.py"]
+    graphlib.TopologicalSorter(imported).prepare()  # which raises with the circle
+
+
+@pytest.mark.parametrize("layer", ["pyg", "connectors"])
+def test_data_goes_in_and_out_without_the_clusters_manager(layer: str) -> None:
+    assert [where for where, parts in imports(layer) if parts[:2] == ["graphtide", "cluster"]] == []
+
+
+def test_each_public_class_has_a_name_of_its_own() -> None:
+    files = defaultdict(list)
+    for path in PACKAGE.rglob("*.py"):
+        for node in ast.parse(path.read_text()).body:
+            if isinstance(node, ast.ClassDef) and not node.name.startswith("_"):
+                files[node.name].append(str(path.relative_to(PACKAGE)))
+    assert files["Worker"] == ["dataflow/worker.py"]
+    assert {name: found for name, found in files.items() if len(found) > 1} == {}
+
+
 def test_the_product_never_imports_the_lab() -> None:
     assert [where for where, parts in imports("") if parts[0] == "graphtide_lab"] == []
 
@@ -96,11 +126,11 @@ def test_the_core_has_no_sockets_or_clocks(layer: str) -> None:
 
 @pytest.mark.parametrize("layer", LAYERS[: LAYERS.index("graph")])
 def test_only_the_graph_knows_how_it_is_stored(layer: str) -> None:
-    """Others go through `graphtide.graph.views`, and the functions of `graphtide.graph.adjacency.cells`."""
+    """Others go through `graph.views`, and the functions of `graph.adjacency.cells`."""
     imported = [
         where
         for where, parts in imports(layer)
-        if parts[:2] == ["graphtide", "graph"] and parts[2] in STORAGE_MODULES
+        if parts[:2] == ["graphtide", "graph"] and not STORAGE_MODULES.isdisjoint(parts[2:4])
     ]
     reached = [
         f"{path.relative_to(PACKAGE)}: {found}"
@@ -110,7 +140,7 @@ def test_only_the_graph_knows_how_it_is_stored(layer: str) -> None:
     assert imported + reached == []
 
 
-@pytest.mark.parametrize("layer", ["client", "metadata", "log", "protocol"])
+@pytest.mark.parametrize("layer", ["client", "tables", "metadata", "log", "system", "protocol"])
 def test_a_client_has_no_property_whose_lock_a_forked_child_could_inherit(layer: str) -> None:
     locking = r"functools(\.| import .*)cached_property"
     files = (PACKAGE / layer).rglob("*.py")

@@ -5,7 +5,6 @@ from graphtide.cluster import cores
 from graphtide.cluster.config import ClusterConfig, ClusterShape, Node, Placement
 from graphtide.cluster.cores import cores_of, cpus_of
 from graphtide.cluster.local.options import ClusterOptions
-from graphtide.system import cores
 from graphtide.system.cores import allowed_cores
 
 SHAPE = ClusterShape(workers=8)

@@ -12,7 +12,6 @@ from typer.testing import CliRunner
 
 from graphtide import InvalidInput, Keep, Op, Updates
 from graphtide.cli.main import app
-from graphtide.cluster import backup
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.updates import check
@@ -167,7 +166,7 @@ def test_the_graph_may_be_the_backup_of_a_cluster_with_a_manual_clock(again, tmp
     manifest = backups.BackupManifest(
         position=1, model=model_name(model), feature_limit=1e4, clock="manual", clock_ms=ms(2)
     )
-    monkeypatch.setattr(backup, "_manifest_in", lambda _: manifest)
+    monkeypatch.setattr(backups, "manifest_in", lambda _: manifest)
     monkeypatch.setattr(backups, "files_listed_in", lambda _: None)
     found = again("--graph graph --events events-0.parquet --queries queries.parquet out.parquet")
     assert [list(row) for row in found.embedding] == [served(KEEPS[1], *each) for each in QUERIES]

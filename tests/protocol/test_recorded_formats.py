@@ -26,7 +26,7 @@ each_format = pytest.mark.parametrize("current", FORMATS, ids=[each.name for eac
 OTHER_FOLDERS = {"lab", "gateway", "model"}
 OTHER_STRUCTS = {
     *("_PandasMetadata", "_Range"),
-    *("Request", "Signature", "Signatures"),  # of the compiler
+    *("CompileRequest", "Signature", "Signatures"),  # of the compiler
     *("_RaftReport", "_StreamDetail", "_AccountDetail", "_Storage", "_StorageReport"),
     *("Purge", "_PurgeEntry", "_GroupSettings"),  # in NATS's own files
     *(
@@ -37,7 +37,7 @@ OTHER_STRUCTS = {
         "_Identified",
         "Update",
         "BackupManifest",
-        "Stamp",
+        "FolderIdentity",
         "_Launched",
     ),
     *("ServerConfig", "RelayConfig", "SequencerConfig", "StoreConfig", "WorkerConfig"),

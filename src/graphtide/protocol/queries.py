@@ -37,8 +37,8 @@ SHARDED = (
     "`graphtide resize --workers 1` changes that"
 )
 
-# The body's bytes, the ticket, as `QueryRequest`, and the body's bytes again. A server that believed a
-# damaged length would wait for the rest, and send statuses that keep its client waiting too.
+# The body's bytes, the ticket, as `QueryRequest`, and the body's bytes again. A server that
+# believed a damaged length would wait for the rest, and send statuses that keep its client waiting.
 HEADER = struct.Struct("<IqBIqIqI")
 _REPLY = struct.Struct("<BB6xqq")  # as `QueryReply`
 _COUNT = struct.Struct("<q")

@@ -168,7 +168,8 @@ def changed(
 ) -> tuple[int, int]:
     """The list's head after adding copies of an arc, or if negative removing up to so many, and
     how many came or went. `is_shared` is as in `graphtide.graph.adjacency.blocks`, and needs a
-    short list. Unless it `balances`, a hashed list keeps its leaves, and its head changes only in length."""
+    short list. Unless it `balances`, a hashed list keeps its leaves, and its head changes only in
+    length."""
     lists = heap.lists
     if copies > 0 and not is_hashed(head) and _outgrows(lists, head, copies):
         short, head = head, _hashed(heap, head)
