@@ -271,7 +271,8 @@ async def keep_measuring(
         if capacity.has_outgrown_its_view and has_view and driver.worker.is_compared:
             raise StartOver("there is no memory to keep old rows for readers during this replay")
         driver.worker.budget = capacity.budget(numbers)
-        driver.dump_memory_bytes, view.spare_bytes = capacity.dump_bytes, capacity.question_bytes
+        driver.chores.dump_memory_bytes = capacity.dump_bytes
+        view.spare_bytes = capacity.question_bytes
         if isinstance(driver.feed, LogFeed):
             driver.feed.hold_at_most(capacity.window.held_bytes)
             driver.feed.most_recent_bytes = capacity.recent_bytes(driver.feed.recent_bytes)

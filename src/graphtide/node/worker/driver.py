@@ -1,7 +1,7 @@
 """The dataflow thread: the only one that changes a worker's state.
 
-It runs window after window over the mesh it is given, rests between them, and makes copies for
-snapshots and dumps. Other threads only read from the worker: its published view, and numbers.
+It runs window after window over the mesh it is given, rests between them, and gives time to the
+chores. Other threads only read from the worker: its published view, and numbers.
 """
 
 import asyncio
@@ -15,10 +15,8 @@ from typing import NoReturn
 
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.edge_count import EdgeCounter
-from graphtide.graph.snapshot.writing import Save
 from graphtide.log.feed import LogFeed
 from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
 from graphtide.metadata.worker_status import Timings
@@ -26,16 +24,14 @@ from graphtide.metadata.worker_totals import JOIN, REST, Traffic
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.worker import pacing
-from graphtide.node.worker.dump_file import DumpFile
-from graphtide.node.worker.dumps import Copy, Dumps
+from graphtide.node.worker.chores import Chores
+from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.phases import PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
-from graphtide.node.worker.snapshot_stream import Outflow
 
 RECENT_WINDOWS = 32
 HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
-DUMPING_S = 0.1  # at least, since a dump keeps more rows with each window that it outlasts
 
 logger = logging.getLogger(__name__)
 
@@ -57,11 +53,11 @@ class Driver:
         self.traffic = Traffic()
         self.timer = PhaseTimer(thread.native_ids, self.traffic, worker.counters)
         worker.on_phase = self.timer.begin
+        self.chores = Chores(worker, dumps, self.timer.begin)
         self.largest_hubs: dict[int, int] = {}
         self.outline: PartitionOutline | None = None
         self.edge_ends = 0
         self.has_mesh = False
-        self.dump_memory_bytes = 0  # any thread may set it
         self.is_hurried: Callable[[], bool] = lambda: False
         self.fullness: dict[str, float] = {}
         self._hubs_due_s, self._edges = 0.0, EdgeCounter(worker.graph)
@@ -70,15 +66,11 @@ class Driver:
         self._has_memory = False
         self._setbacks, self._taken_bytes = pacing.Setbacks(), 0
         self._on_published = on_published
-        self._dumps = dumps
-        self.outflow: Outflow | None = None  # any thread may set it, to ask for a snapshot
-        self._saving: tuple[Outflow, Save] | None = None
-        self._dumping: tuple[Copy, Dump] | None = None
 
     @property
     def copied_bytes(self) -> int:
         """Of the copies for a snapshot and for a dump, and of the log, that are in memory now."""
-        of_image = outflow.queued_bytes if (outflow := self.outflow) else 0
+        of_image = outflow.queued_bytes if (outflow := self.chores.outflow) else 0
         of_log = self.feed.arrived_bytes if isinstance(self.feed, LogFeed) else 0
         return of_image + of_log
 
@@ -115,10 +107,8 @@ class Driver:
             self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
-        self._audit()
         copying_s = 0.0 if self._catches_up(cost_s) else pacing.copying_s(cost_s)
-        self._save_if_asked(deadline_s := time.monotonic() + copying_s)
-        self._dump_if_agreed(deadline_s)
+        self.chores.work_until(time.monotonic() + copying_s)
         self._gather_statistics()
         self.timer.end_window(self.worker.position)
         # Log readers set the pace. The others wait for them in the next window's first round.
@@ -152,7 +142,7 @@ class Driver:
             time.monotonic() - began_s - cost_s,
             cost_s,
         )
-        self._thread.step(self._audit)
+        self._thread.step(self.chores.audit)
         self.timer.end_window(self.worker.position)
 
     def _run_window(self, mesh: Mesh) -> float | None:
@@ -168,26 +158,6 @@ class Driver:
         self._on_published()
         self.timings.recent_windows_s = [*self.timings.recent_windows_s, cost_s][-RECENT_WINDOWS:]
         return cost_s
-
-    def _audit(self) -> None:
-        """Not part of a window's cost, which would earn it a rest of twice its length."""
-        self.timer.begin("audit")
-        self.worker.audit()
-
-    def _save_if_asked(self, deadline_s: float) -> None:
-        if self._saving and self._saving[0].is_closed:
-            self._saving[1].close()
-            self._saving = None
-        asked = self.outflow
-        if self._saving is None and asked and not (asked.is_closed or asked.summary):
-            self._saving = asked, Save(self.worker.graph, asked.put)
-        if self._saving is None:
-            return
-        self.timer.begin("snapshot")
-        outflow, save = self._saving
-        while self._saving and outflow.wants_a_step and time.monotonic() < deadline_s:
-            if save.advance(self.worker.position):
-                self._saving = None
 
     def _gather_statistics(self) -> None:
         graph = self.worker.graph
@@ -206,50 +176,6 @@ class Driver:
         self._least_listed = min(hubs.values()) // 2 if len(hubs) == count else 0
         self.largest_hubs = dict(islice(hubs.items(), HUBS_LISTED))
         self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
-
-    def _dump_if_agreed(self, deadline_s: float) -> None:
-        worker = self.worker
-        dump_id, worker.dump_id = worker.dump_id, self._dumps.take_dump_id(worker.position)
-        if dump_id and not worker.recovering:
-            self.timer.begin("dump")
-            self._begin_dump(dump_id)
-        if self._dumping and not worker.recovering:
-            self._advance_dump(*self._dumping, max(deadline_s, time.monotonic() + DUMPING_S))
-
-    def _begin_dump(self, dump_id: int) -> None:
-        worker = self.worker
-        self._dumps.note(dump_id, 0.0)
-        try:
-            file = DumpFile(self._dumps.folder, worker.reader.width, worker.graph.owned_count)
-        except OSError as error:
-            self._give_up_dump(dump_id, str(error))
-            return
-        if self._dumping:
-            self._dumping[0].file.close()
-        dump = worker.begin_dump(file, self.dump_memory_bytes)
-        self._dumping = Copy(dump_id, dump.position, file), dump
-
-    def _advance_dump(self, copy: Copy, dump: Dump, deadline_s: float) -> None:
-        self.timer.begin("dump")
-        while not dump.has_ended and (time.monotonic() < deadline_s or dump.is_pressed):
-            self.worker.advance_dump()
-        self._dumps.note(copy.dump_id, dump.folded / max(1, dump.total))
-        if not dump.has_ended:
-            return
-        self._dumping, failure = None, ""
-        try:
-            copy.file.finish()
-        except OSError as error:
-            failure = str(error)
-        if dump.is_whole and not failure:
-            self._dumps.hold(copy)
-        else:
-            copy.file.close()
-            self._give_up_dump(copy.dump_id, failure or "a window changed too many rows to keep")
-
-    def _give_up_dump(self, dump_id: int, reason: str) -> None:
-        logger.warning("gave up a dump: %s", reason)
-        self._dumps.note(dump_id, reason)
 
 
 def _run_rounds(rounds: Iterator[Round], mesh: Mesh) -> float:

@@ -265,8 +265,8 @@ class Snapshotter:
         worker = self._driver.worker
         sizes = snapshot_bytes(worker.graph), queue_bytes(worker.graph)
         most_bytes = most_queued_bytes(worker.graph)
-        self._driver.outflow = Outflow(worker.position, *sizes, bytes_per_s, most_bytes)
-        return closing(self._driver.outflow)
+        self._driver.chores.outflow = Outflow(worker.position, *sizes, bytes_per_s, most_bytes)
+        return closing(self._driver.chores.outflow)
 
     async def _may_commit(self, outflow: Outflow) -> bool:
         assert outflow.summary is not None
