@@ -93,7 +93,8 @@ def measure(capacity, monkeypatch, *readings, is_compared=True, published=7):
     """Run `keep_measuring` on readings of (resident MiB, scratch MiB, whether it is recovering)."""
     worker = SimpleNamespace(graph=Partition(16), is_compared=is_compared, recovering=False)
     worker.published = published
-    driver, left = SimpleNamespace(worker=worker, feed=EmptyFeed(), fullness={}), list(readings)
+    driver = SimpleNamespace(worker=worker, feed=EmptyFeed(), fullness={}, chores=SimpleNamespace())
+    left = list(readings)
 
     def read(*_):
         resident_mib, scratch_mib, _ = left.pop(0)  # the `IndexError` ends it
