@@ -12,12 +12,15 @@ Each guess lost edges in one of the two cases: [following a start ahead](bugs/kn
 | Is a long stop a leap? | Yes. No sequencer has counted it. | Keeping the count on disk within one boot. A stop would then hold or not, depending on a reboot. |
 | Is a sleep of the machine one? | Only if it is over a day. The kernel learns its length from a wall clock, so the count is trusted no further. | |
 | A leap back? | It holds too. If the earlier time is right, every new edge with its true time would be dropped as too old. Accepting it cannot move the clock, so cuts carry the lead that was accepted, which shrinks as the machine catches up. | Standing still in silence, as before. |
-| A restore? | A backup that is a leap old is loaded at its own clock, and held there. Accepting it expires the same edges that the load would have dropped. | Refusing the load. Accepting the time would then need a second word, in `up`. |
+| A restore? | A backup that is a leap old, or a leap ahead of the machine, is loaded at its own clock, and held there. Accepting it expires the same edges that the load would have dropped. | Refusing the load. Accepting the time would then need a second word, in `up`. |
 
 The answers to one question are up to 0.5 s apart, so a jump within 0.5 s of `within` counts as one of `within`. No jump of under a second is a leap.
 
 **What a smaller jump does.** Ahead, edges expire early by its size, which is less than any `within`. If it is then undone, the clock stands still until the machine's has caught up.
-Jumps ahead are judged one at a time, so several can add up. Summing them would stop a cluster whose clock is stepped by a second each night, after as many nights as `within` has seconds.
+
+**Small jumps add up.** At first each was judged by itself, and 100 jumps of 0.4 s moved the clock by 40 s under a `within` of 10 s. A plain sum would stop a cluster whose clock is stepped by a second each night.
+So each sequencer keeps a sum that falls by 1% of the time that passes, and not at all while it holds the clock. Cuts count acceptances, so that standbys know when to begin again.
+The sum is not stored: a restart of all three sequencers forgets it.
 
 **Deleted.** The minute after which writes waited, taking the earlier of a count and a wall clock on one machine, and `down` and `up` as the way to accept a time.
 

@@ -41,7 +41,7 @@ def test_a_leap_expires_nothing_until_it_is_accepted(tmp_path):
     prefixes = clocks.prefixes(tmp_path, list(LOG_NAMES))
     small = {"model": model, "cores": 1, "watchdog": False, "compact": True}
     small["placements"] = {node: Placement(prefix=tuple(words)) for node, words in prefixes.items()}
-    first, second, backup = (tmp_path / name for name in ("first", "second", "backup"))
+    first, second, third, backup = (tmp_path / name for name in ("1", "2", "3", "backup"))
     with local.running(first, local.ClusterOptions(**small)):
         with graphtide.connect(first) as client:
             client.add_edges([1], [2])
@@ -64,3 +64,8 @@ def test_a_leap_expires_nothing_until_it_is_accepted(tmp_path):
         assert edges.dst.tolist() == [3]
         assert edges.time[0] > np.datetime64("now") + np.timedelta64(39, "D")
         assert "accept-clock" not in run("up", "--dir", second, "--cores", 1)
+    move(-LEAP_S)
+    with local.running(third, local.ClusterOptions(graph=backup, **small)):
+        assert_held(third)
+        move(0)
+        eventually(lambda: local.status(third).sequencer.accepts_writes)

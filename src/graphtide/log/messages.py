@@ -324,6 +324,7 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     backlog_additions: int = ANY_ROOM  # there are at most so many in `backlog_bytes`
     caught_up_epochs: dict[int, int] = {}  # by replica. Only restarts since make a crash loop
     accepted_lead_ms: int = 0  # what is left of a leap back that the operator has accepted
+    acceptances: int = 0  # of leaps, so far
 
     @property
     def first_batch(self) -> int:

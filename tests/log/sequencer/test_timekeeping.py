@@ -90,12 +90,12 @@ class Nodes:
         """By how much the log's clock was ahead of real time, as each cut was made."""
         leads = []
         for _, keeper in turns * list(self.running.values()):
-            keeper.note_log(self.state.time_ms, self.state.accepted_lead_ms)
+            keeper.note_log(self.state.time_ms, self.state.accepted_lead_ms, self.state.acceptances)
             keeper.note(list(map(self._answer, self.running)), self.elapsed_ms / 1000)
             leads.append(self.ask(AdmissionQuery(), keeper).time_ms - NOW_MS - self.elapsed_ms)
         return leads
 
-    def keep_real_time(self, turns=30, error_ms=0):
+    def keep_real_time(self, turns=200, error_ms=0):
         is_near = [abs(lead - error_ms) <= 100 for lead in self.leads_ms(turns)]
         return all(is_near) and self.ask(AdmissionQuery()).outcomes[0].verdict is Verdict.DONE
 
@@ -137,11 +137,11 @@ def test_one_machines_jump_moves_nothing_even_as_its_sequencers_restart(machines
     nodes = running(machines)
     nodes.errors_ms["x"] = error_ms
     for node in "abc":
-        assert nodes.keep_real_time(200)
+        assert nodes.keep_real_time()
         del nodes.running[node]
-        assert nodes.keep_real_time(200)
+        assert nodes.keep_real_time()
         nodes.start(node)
-    assert nodes.keep_real_time(200)
+    assert nodes.keep_real_time()
     assert len(nodes.running["a"][1].errors_ms) == machines.count("x")
     nodes.errors_ms["x"] = 0
     assert nodes.keep_real_time() and not nodes.running["a"][1].errors_ms
@@ -242,6 +242,32 @@ def test_a_smaller_jump_is_followed_and_once_it_is_undone_the_clock_waits(jump_m
     assert (nodes.state.time_ms, nodes.ask(AdmissionQuery()).clock_leap_ms) == (before_ms, 0)
     nodes.elapsed_ms += jump_ms
     assert nodes.keep_real_time()
+
+
+def test_small_jumps_of_the_only_machine_that_add_up_to_a_leap_hold_the_clock():
+    nodes = running("xxx", 10_000)
+    for accepted_ms in 0, 40_000:
+        leads_ms = []
+        for _ in range(100):
+            nodes.errors_ms["x"] += 400
+            leads_ms += nodes.leads_ms(1)
+        assert max(leads_ms) - accepted_ms < 10_000
+        nodes.elapsed_ms += HOUR_MS
+        for node in "abc":
+            assert nodes.stay_held()
+            nodes.start(*node * (node != "c"))
+        nodes.accept()
+        assert nodes.keep_real_time(error_ms=accepted_ms + 40_000)
+
+
+def test_jumps_add_up_neither_if_they_are_undone_nor_if_they_are_rare():
+    nodes = running("xxx", 10_000)
+    for _ in range(10):
+        for jump_ms in -6000, 6000, 6000:
+            nodes.errors_ms["x"] += jump_ms
+            nodes.leads_ms(1)
+        nodes.elapsed_ms += HOUR_MS
+        assert nodes.keep_real_time(3, nodes.errors_ms["x"])
 
 
 def test_time_that_any_sequencer_has_counted_is_no_leap_unless_it_is_over_a_day():

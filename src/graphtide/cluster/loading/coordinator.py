@@ -128,15 +128,17 @@ class LoaderStates:
     def _clock(self) -> int:
         """At position 0. A backup has its own, since its edges may be ahead of that.
 
-        A real clock starts at the backup's if the present is a leap away, and is then held there.
+        On one machine a real clock goes on from the backup's, if the present is earlier or a leap
+        later. A leap, either way, then holds it there.
         """
         wanted, bulletins = self._orders.description, self._bulletins.values()
         of_backups = [each.backup_clock for each in bulletins if each.backup_clock is not None]
         if wanted.clock == "manual":
             return max(of_backups or [each.latest_time for each in bulletins])
         goes_on = self._orders.is_on_one_machine and any(x.is_backup_clock_real for x in bulletins)
-        is_leap = goes_on and wanted.start_clock - max(of_backups) >= least_leap_ms(wanted.schema)
-        return max(of_backups) if is_leap else wanted.start_clock
+        if goes_on and not 0 <= wanted.start_clock - max(of_backups) < least_leap_ms(wanted.schema):
+            return max(of_backups)
+        return wanted.start_clock
 
     def _balances(self) -> undirected.Balances:
         """An older backup's files do not say that they are ours."""

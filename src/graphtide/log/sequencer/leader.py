@@ -319,13 +319,13 @@ class Leader:
         mark_reply, mark = self._next_mark(now_s)
         self._giants.note_workers(self._admission.applied_position(now_s), state.position)
         is_open = self._admission.is_open(self._stored_bytes, now_s, self._giants.is_at_work)
-        self._timekeeper.note_log(state.time_ms, state.accepted_lead_ms)
+        self._timekeeper.note_log(state.time_ms, state.accepted_lead_ms, state.acceptances)
         why_timeless = self._timekeeper.objection(now_s)
         is_open &= not why_timeless
         is_trickling = self._admission.is_trickling and not why_timeless
         self._uncounted_s = now_s if is_trickling else self._uncounted_s
         room = self._admission.room(now_s) if is_open or is_trickling else 0
-        tick_replies, time_ms, lead_ms = self._next_time(now_s)
+        tick_replies, time_ms, is_accepted = self._next_time(now_s)
         has_tick = bool(tick_replies)
         latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
         end = state.position + (mark is not None or has_tick)
@@ -365,7 +365,8 @@ class Leader:
             pace_bytes_per_s=self._admission.pacer.lasting_bytes_per_s,
             backlog_additions=self._admission.backlog_additions + draft.additions,
             caught_up_epochs=self._admission.caught_up_epochs,
-            accepted_lead_ms=lead_ms,
+            accepted_lead_ms=self._timekeeper.accepted_lead_ms(now_s, is_accepted=is_accepted),
+            acceptances=state.acceptances + is_accepted,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
@@ -443,8 +444,8 @@ class Leader:
     def _queued(self) -> int:
         return len(self._requests) + len(self._marks) + len(self._advances)
 
-    def _next_time(self, now_s: float) -> tuple[list[ReplyTo], int, int]:
-        """All who have asked to move the edges' clock, and the next cut's time and accepted lead.
+    def _next_time(self, now_s: float) -> tuple[list[ReplyTo], int, bool]:
+        """All who have asked to move the edges' clock, the next cut's time, and if it is accepted.
 
         They share a position, since a busy log may make fewer cuts than it gets such requests.
         """
@@ -454,8 +455,7 @@ class Leader:
         is_accepted = AcceptClock(time_ms) in requests
         wanted_ms = [each.time_ms for each in requests if isinstance(each, Advance)]
         time_ms = max(time_ms, keeper.least_ms(now_s, is_accepted=is_accepted), *wanted_ms)
-        lead_ms = keeper.accepted_lead_ms(now_s, is_accepted=is_accepted)
-        return [reply for reply, _ in asked], time_ms, lead_ms
+        return [reply for reply, _ in asked], time_ms, is_accepted
 
     def _is_tick_due(self, time_ms: int) -> bool:
         return self._timekeeper.mode == "real" and time_ms - self._state.time_ms >= TICK_MS

@@ -148,6 +148,7 @@ class SequencerState(msgspec.Struct):
     fence: int = 0  # as in the last cut
     caught_up_epochs: dict[int, int] = {}  # likewise
     accepted_lead_ms: int = 0  # likewise
+    acceptances: int = 0  # likewise
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -255,6 +256,7 @@ class SequencerState(msgspec.Struct):
         self.backlog_bytes, self.room, self.fence = cut.backlog_bytes, cut.room, cut.fence
         self.pace_bytes_per_s, self.backlog_additions = cut.pace_bytes_per_s, cut.backlog_additions
         self.caught_up_epochs, self.accepted_lead_ms = cut.caught_up_epochs, cut.accepted_lead_ms
+        self.acceptances = cut.acceptances
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
         self.cut_bytes += len(cut.inherited.writers) if cut.inherited else 0

@@ -16,6 +16,7 @@ With no other machine, only the operator knows whether a jump is the error or it
 small one is followed. A *leap* holds the clock, and writes wait, until the operator accepts it or
 it is undone. A leap is measured from the log's own clock, so no restart forgets one. Time that a
 running sequencer has counted is no part of it, or a short `within` would make one of a failover.
+Small jumps ahead that add up to a leap hold the clock too, for as long as a sequencer runs.
 """
 
 import math
@@ -35,6 +36,7 @@ _AGREEMENT_LIFE_S = 1.25  # then writes wait, since edges would be given a time 
 _MOST_COUNTED_S = 0.5  # since an agreement, by the sequencer's own monotonic clock
 _MOST_CORRECTED_MS = 1  # of a count, in one agreement, so that small jumps cannot add up quickly
 _MOST_APART_MS = 500  # the answers to one question, and so the error of a leap's measure
+_MOST_DRIFT = 0.01  # of the time that passes, by which small jumps are forgiven
 _LONGEST_STEP_MS = 86_400_000 + _MOST_APART_MS
 
 
@@ -70,6 +72,28 @@ def why_held(leap_ms: int) -> str:
     )
 
 
+class _JumpSum:
+    """How far the only machine's wall clock has jumped ahead in all, less what drift explains."""
+
+    def __init__(self) -> None:
+        self.total_ms = 0.0
+        self._unjumped: dict[str, tuple[Reading, float]] = {}  # and the time then, without jumps
+
+    def note(self, readings: Sequence[Reading], agreed_ms: int, drift: float) -> None:
+        totals_ms = []
+        for each in readings:
+            last, time_ms = self._unjumped.get(each.node, (None, 0.0))
+            if last and last.incarnation == each.incarnation:
+                passed_ms = each.monotonic_ms - last.monotonic_ms
+                time_ms += passed_ms
+                time_ms += min(drift * passed_ms, max(0.0, each.wall_ms - time_ms))
+            else:
+                time_ms = agreed_ms - self.total_ms
+            self._unjumped[each.node] = each, time_ms
+            totals_ms.append(each.wall_ms - time_ms)
+        self.total_ms = sorted(totals_ms)[-2]
+
+
 class Timekeeper:
     """Each sequencer keeps one up to date, so one that takes over can go on at once."""
 
@@ -79,6 +103,7 @@ class Timekeeper:
         self._start_ms = self._agreed_ms = NO_TIME
         self._latest_wall_ms = self._latest_count_ms = NO_TIME  # of those who agreed
         self._logged_ms, self._accepted_ms = NO_TIME, 0  # see `note_log`
+        self._acceptances, self._jumps = 0, _JumpSum()  # since the last of those
         self._least_leap_ms = _LONGEST_STEP_MS
         self._asked_s = self._answered_s = -math.inf  # that time was reached between these
         self._first: Reading | None = None  # of this node's own
@@ -96,9 +121,11 @@ class Timekeeper:
         self.mode, self._start_ms, self._least_leap_ms = mode, start_ms, least_leap_ms
         self._logged_ms = max(self._logged_ms, start_ms)
 
-    def note_log(self, time_ms: int, accepted_lead_ms: int) -> None:
+    def note_log(self, time_ms: int, accepted_lead_ms: int, acceptances: int) -> None:
         """What the last cut says."""
         self._logged_ms, self._accepted_ms = max(self._start_ms, time_ms), accepted_lead_ms
+        if acceptances != self._acceptances:
+            self._acceptances, self._jumps = acceptances, _JumpSum()
 
     def note(self, readings: Sequence[Reading], asked_s: float, took_s: float = 0.0) -> None:
         """The answers to one question, each from another node."""
@@ -115,6 +142,8 @@ class Timekeeper:
         self._agreed_ms, self._asked_s, self._answered_s = agreed_ms, asked_s, asked_s + took_s
         self._latest_wall_ms = walls_ms[-1]
         self._latest_count_ms = max(map(self._counted_alone_ms, readings))
+        if self.is_on_one_machine and not self._one_leap_ms(asked_s):
+            self._jumps.note(readings, agreed_ms, 0 if self.leap_ms(asked_s) else _MOST_DRIFT)
         is_held = bool(self.leap_ms(asked_s))
         for each in readings:
             self._origins[each.node] = each.incarnation, agreed_ms - each.monotonic_ms
@@ -135,6 +164,11 @@ class Timekeeper:
         """How far the only machine's clock is ahead of the log's, if that holds it. Otherwise 0."""
         if self.mode != "real" or not self.is_on_one_machine:
             return 0
+        if (leap_ms := self._one_leap_ms(now_s)) or self._jumps.total_ms < self._least_leap_ms:
+            return leap_ms
+        return max(1, self._agreed_ms - self._logged_ms)
+
+    def _one_leap_ms(self, now_s: float) -> int:
         ahead_ms = self._agreed_ms - self._logged_ms
         uncounted_ms = min(ahead_ms, self._agreed_ms - self._latest_count_ms)
         # A monotonic clock learns how long its machine slept from a wall clock, so it has a limit.

@@ -130,7 +130,8 @@ class Sequencer:
             while self._timekeeper.mode == "real":
                 asked_s = self._now()  # so that answers from before a pause count as old
                 readings = await read_clocks(self._log)
-                self._timekeeper.note_log(self._state.time_ms, self._state.accepted_lead_ms)
+                state = self._state
+                self._timekeeper.note_log(state.time_ms, state.accepted_lead_ms, state.acceptances)
                 self._timekeeper.note(readings, asked_s, self._now() - asked_s)
                 await asyncio.sleep(ASKING_INTERVAL_S)
             await asyncio.Future()  # gateways ask for the time too
