@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch.nn.functional import one_hot
+from torch.nn.functional import embedding_bag, one_hot
 from torch_geometric import nn
 from torch_geometric.data import Data
 
@@ -214,6 +214,9 @@ CHOSEN = {
     "after a clamp of all": lambda m, x: m.table(x.clamp(max=3)[:, 1]),
     "by fields with offsets": lambda m, x: m.table(x[:, 1:] + torch.tensor([0, 2])).flatten(1),
     "by a remainder": lambda m, x: m.table(x[:, 1] % 3),
+    "by a product": lambda m, x: m.table(x[:, 1] * 4 // 2),
+    "through a list of all categories": lambda m, x: m.table(torch.arange(5).flip(0)[x[:, 1]]),
+    "by stacked columns": lambda m, x: m.table(torch.stack([x[:, 1], x[:, 1]], 1)).flatten(1),
 }
 
 
@@ -254,6 +257,59 @@ def test_a_row_that_a_backup_has_as_zeros_is_not_its_categorys():
         np.float32([[2, 9]]), given
     )
     assert given[0, 1] == 0.5
+
+
+def test_nor_is_either_of_two_rows_that_a_backup_has_for_a_category():
+    files = np.float32([[[1, 0.1], [2, 0.5]], [[1, 0.1], [2, 0.6]]])
+    assert ChosenRows(TableLookup(1, 2, (0,)), lambda: files).choose(
+        np.float32([[2, 9]]), files[0, :1]
+    )
+
+
+NOT_BY_X_ALONE = {
+    "plus a constant": lambda m, x: m.table((x[:, 0] + torch.arange(COUNT) % 2) % COUNT),
+    "plus a column of them": lambda m, x: m.table(x[:, :1] * (torch.arange(COUNT)[:, None] % 2)),
+    "by another vertex's": lambda m, x: m.table(x[:, 0].roll(1)),
+    "in another order": lambda m, x: m.table(x[torch.arange(COUNT).flip(0), 0]),
+}
+
+
+@pytest.mark.parametrize("rows", NOT_BY_X_ALONE.values(), ids=NOT_BY_X_ALONE)
+def test_no_other_vertex_gives_its_row_if_more_than_x_chooses_it(rows):
+    first, second = (Model(lambda m, x: [x.float(), rows(m, x).flatten(1)]) for _ in range(2))
+    data = example()
+    data.x[:, 0] = torch.arange(COUNT)
+    old, new = exported(first, data), exported(second, data)
+    written = data.x.clone()
+    written[3, 0] = 6
+    stored = rows(first, written).flatten(1).detach()
+    with pytest.raises(InvalidInput, match=OTHER_CATEGORY):
+        rolled_out(new, old, written, stored)
+    found = rolled_out(exported(second, Data(written, data.edge_index)), old, written, stored)
+    assert np.array_equal(found, np.hstack([written, rows(second, written).flatten(1).detach()]))
+
+
+def test_a_file_of_0_9_0_does_not_say_that_x_alone_chooses_a_row():
+    first, second = (Model(lambda m, x: [x.float(), m.table(x[:, 0])]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    record = dict(new.conventions) | {"lookups": "columns 3:7 by x 0"}
+    new = new._replace(conventions=tuple(record.items()))
+    found = rolled_out(new, old, data.x, first.rows[data.x[:, 0]])
+    assert np.array_equal(found[:, 3:], second.rows[data.x[:, 0]])
+    with pytest.raises(InvalidInput, match="Export it again"):
+        rolled_out(new, old, written := data.x.roll(1, 0), first.rows[written[:, 0]])
+
+
+@pytest.mark.parametrize("padding", [None, 0])
+def test_an_x_of_zeros_has_the_category_0(padding):
+    first, second = (Model(lambda m, x: [x.float(), m.table(x[:, 0])]) for _ in range(2))
+    first.table, second.table = (torch.nn.Embedding(COUNT, 4, each) for each in (0, padding))
+    data = example()
+    data.x[:, 0] = torch.arange(COUNT) % 3
+    old, new = exported(first, data), exported(second, data)
+    data.x[4] = 0
+    found = rolled_out(new, old, data.x, first.rows[data.x[:, 0]])
+    assert np.array_equal(found, np.hstack([data.x, second.rows[data.x[:, 0]]]))
 
 
 @pytest.mark.parametrize("is_chosen", [False, True])
@@ -322,6 +378,36 @@ def test_a_category_that_no_vertex_had_in_the_last_training_is_kept(padding):
     assert np.array_equal(
         rolled_out(exported(second, data), old, stored), second.rows[data.x[:, 0]]
     )
+
+
+@pytest.mark.parametrize("size", [COUNT, 1 << 17])
+@pytest.mark.parametrize(
+    "rows",
+    [CHOSEN["by one column"], lambda m, x: embedding_bag(x[:, 1:], m.table.weight)],
+    ids=["a row", "a bag"],
+)
+def test_zeros_are_a_category_if_the_table_has_padding(size, rows):
+    data = example()
+    first, second = (Model(lambda m, x: [rows(m, x)]) for _ in range(2))
+    first.table, second.table = (torch.nn.Embedding(size, 4, 0) for _ in range(2))
+    data.x += 1
+    old, new = exported(first, data), exported(second, data)
+    data.x[4] = 0
+    with pytest.raises(InvalidInput, match=f"vertex 4 {OTHER_CATEGORY}"):
+        rolled_out(new, old, stored := rows(first, data.x).detach())
+    found = rolled_out(exported(second, data), old, stored)
+    assert np.array_equal(found, rows(second, data.x).detach())
+
+
+def test_a_row_that_two_categories_had_does_not_say_which_was_written():
+    first, second = (Model(lambda m, x: [m.table(x[:, 0])]) for _ in range(2))
+    first.table.weight.data[7] = first.table.weight.data[1]
+    data = example()
+    data.x[:, 0] = torch.arange(COUNT) % 3
+    old, new = exported(first, data), exported(second, data)
+    data.x[1, 0] = 7
+    with pytest.raises(InvalidInput, match=f"vertex 1 {OTHER_CATEGORY}"):
+        rolled_out(new, old, first.rows[data.x[:, 0]])
 
 
 class ByCountry(Model):
@@ -439,7 +525,7 @@ def test_a_row_that_x_does_not_choose_alone_is_not_taken_from_another_vertex():
 
     first, second = (Model(lambda m, x: [x.float(), rows(m, x)]) for _ in range(2))
     old, new = exported(first, data := example()), exported(second, data)
-    with pytest.raises(InvalidInput, match="has no one row for it"):
+    with pytest.raises(InvalidInput, match=OTHER_CATEGORY):
         rolled_out(new, old, written := data.x.roll(1, 0), rows(first, written).detach())
 
 

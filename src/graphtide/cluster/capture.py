@@ -16,6 +16,8 @@ from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
 
+import numpy as np
+
 from graphtide.cluster.loading.spill import Spill
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import kind_in
@@ -27,7 +29,7 @@ from graphtide.graph.snapshot.contents import (
     pieces_of,
 )
 from graphtide.graph.snapshot.snapshot import Snapshot
-from graphtide.graph.vertex_cut import Outdated, SplitList
+from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
@@ -40,6 +42,7 @@ from graphtide.log.sequencer.state import SequencerState
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout, watch_topology
+from graphtide.protocol.arrays import Int64s
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.content import InFile
@@ -170,8 +173,23 @@ class Capture(NamedTuple):
 
     def open(self, partition: int, clock: int, listed: SplitList) -> "Captured":
         """A partition at what `copy` returned. Raises `Outdated`."""
-        image = codec.decode(InFile(self._copy_of(partition)), listed)
+        captured = self._read(partition, clock, listed)
         self._copy_of(partition).unlink()
+        return captured
+
+    def split_with_edges(self, clock: int, listed: SplitList) -> Int64s:
+        """The listed vertices that have an edge, in any partition. Call it before `open`."""
+        unseen = listed.ids
+        for partition in range(self.layout.workers if len(unseen) else 0):
+            for part in self._read(partition, clock, listed).contents(lambda _: None):
+                if isinstance(part, SnapshotEdges):
+                    unseen = unseen[~are_among(unseen, np.append(part.vertices, part.neighbours))]
+                if not len(unseen):
+                    return listed.ids
+        return listed.ids[~are_among(listed.ids, unseen)]
+
+    def _read(self, partition: int, clock: int, listed: SplitList) -> "Captured":
+        image = codec.decode(InFile(self._copy_of(partition)), listed)
         shape = (self.layout.workers, partition, self.description.partitioner)
         schema = self.layout.schema_of(self.description.schema)
         empty = partial(Partition, schema, *shape, pool=Pool(_threads()))

@@ -5,8 +5,10 @@ written since, the right row is that of any vertex which has that category in th
 """
 
 from collections.abc import Callable, Iterable
+from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.conventions import TableLookup
@@ -17,35 +19,40 @@ class ChosenRows:
 
     def __init__(self, lookup: TableLookup, read_folder: Callable[[], Iterable[Float32s]]) -> None:
         self.by, self.table = list(lookup.by), slice(lookup.start, lookup.stop)
-        self._read_folder = read_folder
-        self._rows: dict[bytes, Float32s | None] = {}  # by category; None if the folder lacks it
+        self.is_by_x_alone, self._read_folder = lookup.is_by_x_alone, read_folder
 
     def choose(self, stored: Float32s, given: Float32s) -> Bools:
         """Put the rows of the stored categories in `given`. Flags the vertices that have none.
 
-        A vertex without features has no category, and zeros fit any training.
+        If the folder has no row for a category, zeros stay, since they fit any training.
         """
-        lack_rows = np.zeros(len(stored), np.bool_)
-        have_changed = (stored[:, self.by] != given[:, self.by]).any(axis=1) & stored.any(axis=1)
-        categories = self._categories(stored[have_changed])
-        self._find(set(categories) - self._rows.keys())
-        for place, category in zip(np.flatnonzero(have_changed), categories, strict=True):
-            row = self._rows[category]
-            given[place, self.table] = 0 if row is None else row
-            lack_rows[place] = row is None and stored[place, self.table].any()
-        return lack_rows
+        lack_rows: Bools = (stored[:, self.by] != given[:, self.by]).any(axis=1)
+        given[lack_rows, self.table] = 0
+        if self.is_by_x_alone and len(changed := np.flatnonzero(lack_rows)):
+            categories, rows = self._rows
+            wanted = _keys(stored[changed][:, self.by])
+            starts, stops = (categories.searchsorted(wanted, side) for side in ("left", "right"))
+            has_one = stops - starts == 1
+            given[changed[has_one], self.table] = rows[starts[has_one]]
+            lack_rows[changed[has_one]] = False
+        return lack_rows & stored[:, self.table].any(axis=1)
 
-    def _find(self, wanted: set[bytes]) -> None:
-        batches = iter(self._read_folder())
-        while wanted and (features := next(batches, None)) is not None:
-            features = features[features[:, self.table].any(axis=1)]  # a backup's may be unset
-            places = {each: place for place, each in enumerate(self._categories(features))}
-            if len(np.unique(features[:, self.table], axis=0)) > len(places):
-                break  # more than x chooses the row, so another vertex's would be wrong
-            for category in wanted & places.keys():
-                self._rows[category] = features[places[category], self.table].copy()
-                wanted.remove(category)
-        self._rows |= dict.fromkeys(wanted)
+    @cached_property
+    def _rows(self) -> tuple[NDArray[np.void], Float32s]:
+        """Each category in order, with its row. A backup may have several for one, or none."""
+        found = []
+        for features in self._read_folder():
+            features = features[features[:, self.table].any(axis=1)]
+            found.append(_distinct(np.hstack([features[:, self.by], features[:, self.table]])))
+        pairs = _distinct(np.vstack(found))
+        return _keys(pairs[:, : len(self.by)]), pairs[:, len(self.by) :]
 
-    def _categories(self, features: Float32s) -> list[bytes]:
-        return [each.tobytes() for each in features[:, self.by] + np.float32(0)]  # no -0
+
+def _distinct(rows: Float32s) -> Float32s:
+    """In the order of their keys."""
+    return rows[np.unique(_keys(rows), return_index=True)[1]]
+
+
+def _keys(rows: Float32s) -> NDArray[np.void]:
+    numbers = np.ascontiguousarray(rows + np.float32(0))  # no -0
+    return numbers.view(f"V{numbers.itemsize * numbers.shape[1]}").ravel()

@@ -76,6 +76,7 @@ _PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
 _COPYING_FRACTION = 0.2
 _NUMBERS_AT_ONCE = 1 << 18
+_NO_IDS = np.empty(0, np.int64)
 _IDENTITY = (
     "If the integer that chooses the row is a vertex's identity, export the new model with "
     'identity=, such as identity="node_id"'
@@ -166,10 +167,12 @@ class TableRows:
         contents: Iterable[SnapshotFeatures | SnapshotEdges],
         given: Routed,
         removed: Collection[int] = (),
+        split: Int64s = _NO_IDS,
     ) -> Iterator[SnapshotFeatures | SnapshotEdges]:
         """The same graph, in which vertices have these rows of tables, and their other features.
 
-        Those that were `removed`, and have not come back, are not added.
+        Those that were `removed`, and have not come back, are not added. The `split` ones have
+        edges, though perhaps only in other partitions.
         Raises `InvalidInput` if any vertex would be left with a row of another training.
         """
         widths, ids = self._widths, featured_ids(given.records)
@@ -177,7 +180,7 @@ class TableRows:
         new = SnapshotFeatures(ids[in_order], widths.take(ids, given.features, in_order))
         starts, is_held = widths.starts(new.ids), np.zeros(len(new.ids), np.bool_)
 
-        def with_new_rows(part: SnapshotFeatures) -> SnapshotFeatures:
+        def with_new_rows(part: SnapshotFeatures, are_added: bool = False) -> SnapshotFeatures:
             places, are_given = places_in(new.ids, part.ids)
             self._require_whole_x(part)
             others = part.select(~are_given, widths)
@@ -192,31 +195,35 @@ class TableRows:
                 if len(due := some[are_given[some]]):
                     table, stored = self._columns[type], widths.by_start(features, type)
                     rows = widths.by_start(new.features, type)[starts[places[due]]]
-                    self._choose(type, part.ids[due], stored[own_starts[due]], rows)
+                    if not are_added:  # which have no category yet
+                        self._choose(type, part.ids[due], stored[own_starts[due]], rows)
                     stored[np.ix_(own_starts[due], table)] = rows[:, table] + np.float32(0)
             is_held[places[are_given]] = True
             return SnapshotFeatures(part.ids, features)
 
         index, has_edges = Index(), np.zeros(len(new.ids) + 1, np.bool_)
         numbers = index.add(new.ids)
+        has_edges[index.find(split)] = True
         for part in contents:
             if isinstance(part, SnapshotEdges):
                 for ends in (part.vertices, part.neighbours):
                     has_edges[index.find(ends)] = True
             yield with_new_rows(part) if isinstance(part, SnapshotFeatures) else part
-        is_due = has_edges[numbers]
-        if self._adds_vertices:
-            is_due |= ~np.isin(new.ids, np.fromiter(removed, np.int64))
-        elif len(lacking := new.ids[~is_held & ~is_due]):
+        bare, lacking = (new.ids[~is_held & (has_edges[numbers] == x)] for x in (True, False))
+        added = np.setdiff1d(lacking, np.fromiter(removed, np.int64))
+        if not self._adds_vertices and len(lacking):
+            added = _NO_IDS
             logger.warning(
                 "the folder's vertices that have no features or edges in the cluster get no row: "
                 f"{len(lacking):,}, such as {self._name(lacking[0])}. --add-vertices adds them"
             )
-        missing = new.ids[~is_held & is_due]
         size = 1 + _NUMBERS_AT_ONCE // widths.widest
-        for first in range(0, len(missing), size):
-            some = missing[first : first + size]
-            yield with_new_rows(SnapshotFeatures(some, widths.zeros(widths.rows_for(some))))
+        for missing, are_added in (bare, False), (added, True):
+            for first in range(0, len(missing), size):
+                some = missing[first : first + size]
+                yield with_new_rows(
+                    SnapshotFeatures(some, widths.zeros(widths.rows_for(some))), are_added
+                )
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -235,6 +242,12 @@ class TableRows:
         for rows in self._chosen.get(type, ()):
             if len(lacking := np.flatnonzero(rows.choose(stored, given))):
                 category = ", ".join(f"{each:g}" for each in stored[lacking[0], rows.by])
+                if not rows.is_by_x_alone:
+                    raise InvalidInput(
+                        f"{self._name(ids[lacking[0]])} has been given the category {category}, "
+                        "and the model's file, from 0.9.0 or earlier, does not say that x alone "
+                        "chooses its row. Export it again"
+                    )
                 raise InvalidInput(
                     f"the category {category} in the x of {self._name(ids[lacking[0]])} chooses a "
                     f"row of a table, and {self._folder} has no one row for it. Export with an "
@@ -307,6 +320,7 @@ class _Rewritten:
         captured: Captured,
         given: Routed,
         removed: Collection[int],
+        split: Int64s,
         summary: Summary,
         progress: Callable[[float], None],
     ) -> None:
@@ -314,7 +328,7 @@ class _Rewritten:
         self.expected_bytes = captured.image.content.size_bytes
         contents = captured.contents(progress)
         self._pieces = pieces_of(
-            rows.replacing(contents, given, removed) if rows else contents, summary
+            rows.replacing(contents, given, removed, split) if rows else contents, summary
         )
 
     def __iter__(self) -> Iterator[memoryview]:
@@ -409,6 +423,9 @@ class NewTables:
                 step, _COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + done) / new.workers
             )
 
+        split = _NO_IDS
+        if self._rows:
+            split = await asyncio.to_thread(capture.split_with_edges, clock, listed)
         for partition in range(new.workers):
             note(partition, 0)
             captured = await asyncio.to_thread(capture.open, partition, clock, listed)
@@ -422,7 +439,8 @@ class NewTables:
             if not has_all_for(summary, await read_split_list(registry)):
                 raise Outdated("a large vertex is being moved between workers")
             given = await asyncio.to_thread(spill.read_in_order, partition, after=-1)
-            rewriting = (self._rows, captured, given, removed, summary, partial(note, partition))
+            progress = partial(note, partition)
+            rewriting = (self._rows, captured, given, removed, split, summary, progress)
             await snapshots.save_first(partition, partial(_Rewritten, *rewriting))
             if (await snapshots.newest_position(partition) or position) < position:
                 raise ClusterError("another operator is rolling out the same model")

@@ -2,6 +2,7 @@
 
 A vertex's row is replaced only by a row of the same category, as the two models' files list them.
 So is a vertex's own row, if either file says that its identity chooses these columns.
+Zeros are no category's, unless the serving table may have such a row, as `padding_idx` gives it.
 In any other case nothing says whether the cluster or the folder is the newer.
 See journal/declared-identities.md.
 """
@@ -24,17 +25,23 @@ class UnstoredCategories:
         self.are_listed = bool(same)
         self._is_identity = any(each.is_identity for each in (*same, new))
         self._old = _ByRow(same[0].digests if same else np.empty((0, 2)))
-        self._new = _ByRow(new.digests)
+        self._new, self._listed = _ByRow(new.digests), set(new.digests[:, 0].tolist())
+        [of_zeros] = self._old.of(np.zeros((1, new.stop - new.start), np.float32))
+        self._may_have_zeros = bool(of_zeros) or not same
 
     def may_differ(self, stored: Float32s, given: Float32s) -> Bools:
-        """Flags the vertices whose category the given row might change. Zeros are no category's."""
+        """Flags the vertices whose category the given row might change."""
         if self._is_identity:
             return np.zeros(len(stored), np.bool_)
         stored, given = stored[:, self._columns], given[:, self._columns]
-        flags: Bools = stored.any(axis=1) & (stored != given).any(axis=1)
+        flags: Bools = (stored.any(axis=1) | self._may_have_zeros) & (stored != given).any(axis=1)
         pairs = zip(self._old.of(stored[flags]), self._new.of(given[flags]), strict=True)
-        flags[flags] = [set(old.tolist()).isdisjoint(new.tolist()) for old, new in pairs]
+        flags[flags] = [not self._all_have(old, new) for old, new in pairs]
         return flags
+
+    def _all_have(self, old: set[float], new: set[float]) -> bool:
+        """The vertex may have any of the `old` categories, so none may have another row now."""
+        return bool(old & new) and old & self._listed <= new
 
 
 class _ByRow:
@@ -43,8 +50,8 @@ class _ByRow:
     def __init__(self, digests: Float64s) -> None:
         self._categories, self._rows = np.ascontiguousarray(digests[digests[:, 1].argsort()].T)
 
-    def of(self, rows: Float32s) -> list[Float64s]:
+    def of(self, rows: Float32s) -> list[set[float]]:
         """The categories that have each of these rows."""
         wanted = row_digests(rows)
         starts, stops = (self._rows.searchsorted(wanted, side) for side in ("left", "right"))
-        return [self._categories[start:stop] for start, stop in zip(starts, stops, strict=True)]
+        return [set(self._categories[a:b].tolist()) for a, b in zip(starts, stops, strict=True)]

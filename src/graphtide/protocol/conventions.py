@@ -7,7 +7,7 @@ The words are stored: they cannot change.
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +30,7 @@ LOOKUPS = "lookups"  # which columns of x choose such rows; only a model's file 
 X_ITSELF = "x itself"  # was in place of the digest, if all of x was the only one
 INTEGERS = "integer features"  # are now said to be none, if a type has only tables
 
+_ALONE = "and by nothing else"  # ends the decision about lookups
 _DECISIONS = {
     EDGES: rf"{DIRECTED}|{UNDIRECTED}|the reverse of .+|reversed as kind k \+ \d+",
     SELF_LOOPS: f"{ONCE}|{TWICE}",
@@ -49,11 +50,12 @@ class FeaturePart(NamedTuple):
 
 
 class TableLookup(NamedTuple):
-    """Consecutive columns of a table, which depend on nothing but the columns `by` of x."""
+    """Consecutive columns of a table, which depend on the columns `by` of a vertex's own x."""
 
     start: int
     stop: int
     by: tuple[int, ...]
+    is_by_x_alone: bool = True  # up to 0.9.0, a constant of each vertex might have a part too
 
 
 def topic(name: str, type: object) -> str:
@@ -113,15 +115,17 @@ def parts_of(record: Conventions, type: object) -> list[FeaturePart]:
     return [FeaturePart(int(width), source) for width, source in found]
 
 
-def name_lookups(lookups: Iterable[TableLookup]) -> str:
+def name_lookups(lookups: Collection[TableLookup]) -> str:
     """The decision about a type's lookups."""
-    return ", ".join(f"columns {a}:{b} by x {' '.join(map(str, by))}" for a, b, by in lookups)
+    named = (f"columns {x.start}:{x.stop} by x {' '.join(map(str, x.by))}" for x in lookups)
+    return "".join(f"{each}, " for each in named) + _ALONE if lookups else NONE
 
 
 def lookups_of(record: Conventions, type: object) -> list[TableLookup]:
-    found = re.findall(r"(\d+):(\d+) by x ([^,]+)", dict(record).get(topic(LOOKUPS, type), ""))
+    decision = dict(record).get(topic(LOOKUPS, type), "")
     return [
-        TableLookup(int(start), int(stop), tuple(map(int, by.split()))) for start, stop, by in found
+        TableLookup(int(start), int(stop), tuple(map(int, by.split())), decision.endswith(_ALONE))
+        for start, stop, by in re.findall(r"(\d+):(\d+) by x ([^,]+)", decision)
     ]
 
 

@@ -34,6 +34,7 @@ class _Field(NamedTuple):
     integers: Int64s  # [vertices, integers]
     rows: Float64s  # [vertices, width]
     table: Float64s | None = None  # in which the one integer is the number of the row
+    padding: Int64s = np.empty(0, np.int64)  # the numbers of the table's rows of zeros
 
 
 def of_model(layout: FeatureLayout, choices: Choices) -> Iterator[Categories]:
@@ -84,13 +85,16 @@ def _chosen(whole: _Field, choice: Choice, lookups: Collection[TableLookup]) -> 
         }
         return tuple(sorted(columns)) or choice.names
 
+    zeros = [np.flatnonzero(~each.any(axis=1))[:_MOST_UNUSED_ROWS] for each in choice.tables]
+    whole = whole._replace(padding=np.concatenate([whole.padding, *zeros]))
     if (table := _indexed_table(choice, whole.rows)) is None:
         yield whole._replace(sources=sources(0, whole.rows.shape[1]), integers=choice.ids)
         return
     for number in range(choice.ids.shape[1]):
         start, stop = number * table.shape[1], (number + 1) * table.shape[1]
         integers, rows = choice.ids[:, [number]], whole.rows[:, start:stop]
-        yield _Field(whole.type, whole.start + start, sources(start, stop), integers, rows, table)
+        first, by = whole.start + start, sources(start, stop)
+        yield whole._replace(start=first, sources=by, integers=integers, rows=rows, table=table)
 
 
 def _indexed_table(choice: Choice, rows: Float64s) -> Float64s | None:
@@ -105,10 +109,16 @@ def _indexed_table(choice: Choice, rows: Float64s) -> Float64s | None:
 
 
 def _digests(field: _Field) -> Float64s:
+    """Padding is always listed, since zeros are otherwise taken for a row that was never set."""
     if (table := field.table) is None:
-        _, some = np.unique(np.hstack([field.integers, field.rows]), axis=0, return_index=True)
-        return pair_digests(field.integers[some], field.rows[some])
-    listed = np.unique(field.integers) if len(table) > _MOST_UNUSED_ROWS else np.arange(len(table))
+        padded = np.repeat(field.padding[:, np.newaxis], field.integers.shape[1], axis=1)
+        integers = np.vstack([field.integers, padded])
+        rows = np.vstack([field.rows, np.zeros((len(padded), field.rows.shape[1]))])
+        _, some = np.unique(np.hstack([integers, rows]), axis=0, return_index=True)
+        return pair_digests(integers[some], rows[some])
+    listed = np.arange(len(table))
+    if len(table) > _MOST_UNUSED_ROWS:
+        listed = np.union1d(field.integers, np.intersect1d(listed, field.padding))
     return pair_digests(listed[:, np.newaxis], table[listed])
 
 

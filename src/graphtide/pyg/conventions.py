@@ -76,8 +76,8 @@ def _lookups(layout: FeatureLayout) -> Iterator[tuple[str, str]]:
     for type in layout.example.counts:
         found, first, tables = [], 0, layout.choices.tables.get(type, {})
         for name, width in layout.widths(type).items() if type in layout.choices.with_x else ():
-            for start, stop, by in layout.choices.lookups.get((type, name), ()):
-                found.append(words.TableLookup(first + start, first + stop, by))
+            for each in layout.choices.lookups.get((type, name), ()):
+                found.append(each._replace(start=first + each.start, stop=first + each.stop))
             first += width
         if any((type, name) not in layout.choices.made_of_x for name in tables):
-            yield topic(words.LOOKUPS, type), words.name_lookups(found) or words.NONE
+            yield topic(words.LOOKUPS, type), words.name_lookups(found)

@@ -5,7 +5,7 @@ gives the same numbers for both. Any other function, such as `one_hot`, makes so
 program cannot compute. That is stored beside x or in its place, and the writer computes it.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
@@ -45,6 +45,9 @@ _COPYING = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data"}
 _RESHAPING = {"view", "reshape", "flatten", "squeeze", "unsqueeze"}
 _MOVING = {*_RESHAPING, "getitem", "index_select", "narrow", "select", "flip"}
 _ARITHMETIC = {"clamp", "clip", "clamp_min", "clamp_max", "abs", "neg", "add", "sub", "sum"}
+_OF_EACH_NUMBER = {*_ARITHMETIC - {"sum"}, *_COPYING, "mul", "div", "floor_divide", "floordiv"}
+_OF_EACH_NUMBER |= {"remainder", "mod", "fmod", "minimum", "maximum", "where", "masked_fill"}
+_OF_EACH_NUMBER |= {"eq", "ne", "lt", "le", "gt", "ge", "and", "or", "invert", "rsub"}
 _WIDE = (torch.int32, torch.int64)  # in which features do not overflow
 
 
@@ -85,15 +88,17 @@ def after(name: str, call: TracedCall, given: Any, symbols: Mapping[int, Symbol]
     first, result = symbols[id(inputs[0])], call.result
     assert isinstance(first, Ids)
     holds_all = result.dtype in (*_WIDE, inputs[0].dtype) or inputs[0].dtype == torch.bool
-    if name in _COPYING and inputs[0] is leaves(given)[0] and holds_all:
+    is_operand = inputs[0] is leaves(given)[0]  # and not an index into a constant
+    if name in _COPYING and is_operand and holds_all:
         return first
-    moves = name in _MOVING and result.dtype == inputs[0].dtype
+    moves = name in _MOVING and is_operand and result.dtype == inputs[0].dtype
     is_as_for_floats = moves or (name in _ARITHMETIC and result.dtype in _WIDE)
     rows = _as_rows(name, call, given, symbols) if is_as_for_floats else None
+    is_own = bool(rows) or _keeps_vertices_apart(name, given, symbols, result)
     return replace(
         first,
         rows=rows,
-        columns=_columns(call.builder, rows, symbols.values()),
+        columns=_columns(call.builder, rows, symbols.values()) if is_own else (),
         steps=first.steps if moves and name in _RESHAPING else _digest(name, given, symbols),
         is_changed=first.is_changed or not moves,
         is_widened=first.is_widened or result.numel() > inputs[0].numel(),
@@ -101,8 +106,43 @@ def after(name: str, call: TracedCall, given: Any, symbols: Mapping[int, Symbol]
     )
 
 
-def lookups(name: str, ids: Sequence[Ids], call: TracedCall) -> list[TableLookup]:
-    """Which columns of x choose which of the numbers that a call has looked up for each vertex."""
+def _keeps_vertices_apart(
+    name: str, given: Any, symbols: Mapping[int, Symbol], result: Tensor
+) -> bool:
+    """Whether it is sure to do the same to each vertex's integers, and to those alone."""
+
+    def is_own(each: object) -> bool:
+        return isinstance(symbols.get(id(each)), Ids)
+
+    args, kwargs = given
+    tensors = [each for each in leaves(given) if isinstance(each, Tensor)]
+    others = [each for each in tensors if not is_own(each)]
+    if name in _OF_EACH_NUMBER:
+        are_shared = (each.dim() < result.dim() or each.shape[:1] <= (1,) for each in others)
+        return all(are_shared) and all(x.dim() == result.dim() for x in filter(is_own, tensors))
+    if name == "getitem":
+        first, *rest = leaves(args[1])
+        if is_own(args[0]):
+            is_whole = isinstance(first, slice) and first == slice(None)
+            return is_whole and not any(isinstance(each, Tensor) for each in rest)
+        return is_own(first) and all(map(is_own, tensors[1:]))
+    dim = kwargs.get("dim", args[1] if len(args) > 1 else 0)
+    if name in ("cat", "stack"):
+        return not others and dim % result.dim() != 0
+    if name == "index_select":
+        return dim == 0 and not is_own(args[0])
+    if name in ("embedding", "embedding_bag"):
+        return len(others) == 1 and is_own(args[0])
+    return name in (*_RESHAPING, "bucketize") and not any(map(is_own, tensors[1:]))
+
+
+def lookups(
+    name: str, call: TracedCall, given: Any, symbols: Mapping[int, Symbol]
+) -> list[TableLookup]:
+    """Which columns of x alone choose which of the numbers that a call has looked up."""
+    if not _keeps_vertices_apart(name, given, symbols, call.result):
+        return []
+    ids = [each for each in symbols.values() if isinstance(each, Ids)]
     columns, width = _all_columns(ids), call.result.shape[1:].numel()
     if name == "embedding" and (sources := _sources(call.builder, ids[0].rows)):
         each = width // len(sources)

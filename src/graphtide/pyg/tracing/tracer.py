@@ -510,7 +510,7 @@ class Tracer(TorchFunctionMode):
             if not result.is_floating_point():
                 return integers.after(name, call, (args, kwargs), known)
             if tables and (first.name != "x" or name in integers.LOOKING_UP):
-                chosen = integers.lookups(name, [x for x in ids if isinstance(x, Ids)], call)
+                chosen = integers.lookups(name, call, (args, kwargs), known)
                 choice = integers.choice_in((args, kwargs), known, len(result))
                 return self._features(first.type, names, result, lookups=chosen, choice=choice)
             if first.name == "x" and name in CASTS:
