@@ -17,7 +17,14 @@ from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Topology
 from graphtide.metadata.worker_faults import Fault
-from graphtide.metadata.worker_totals import Connections, PhaseRecord, Port, ReadCounters, Traffic
+from graphtide.metadata.worker_totals import (
+    Connections,
+    CpuUse,
+    PhaseRecord,
+    Port,
+    ReadCounters,
+    Traffic,
+)
 from graphtide.protocol.access import is_loopback
 from graphtide.protocol.histogram import Histogram
 
@@ -64,6 +71,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     connections: dict[Port, Connections] = {}
     cpu_s: float = 0.0  # of the whole process
     thread_cpu_s: list[float] = []  # of each dataflow thread
+    cpu: CpuUse = msgspec.field(default_factory=CpuUse)
     resident_bytes: int = 0
     log_buffer_bytes: int = 0
     unanswered_requests: int = 0  # to the log

@@ -43,6 +43,18 @@ class ReadCounters:
     refusals: int = 0  # of connections
 
 
+class CpuUse(msgspec.Struct):
+    """How many cores went to each kind of work in the last few seconds, and which lacks some."""
+
+    windows: float = 0.0
+    reads: float = 0.0
+    chores: float = 0.0  # snapshots, dumps and audits
+    other: float = 0.0  # mostly fetching the log, and reads with `assuming`
+    read_share: float = 1.0  # of each core, that reads may take now
+    # Windows want all that they may have, as they also do near the rated load. Or reads queue.
+    short: list[Literal["windows", "reads"]] = []
+
+
 REST, JOIN = "rest", "join"  # the phases between windows, and before the first
 
 

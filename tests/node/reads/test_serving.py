@@ -154,26 +154,17 @@ async def test_one_stall_is_no_overload():
         assert other.flags == 0
 
 
+@pytest.mark.parametrize("ids", [OWNED, OWNED[:1]], ids=["many ids", "few ids"])
 @on_loop
-async def test_the_threads_keep_to_their_share_of_a_core():
+async def test_the_threads_keep_to_their_share_of_a_core_whatever_an_id_costs(ids):
     async with serving(TOKEN) as (worker, connect):
         client, thread = await connect(), worker.server.threads._threads[0].native_id
         worker.server.threads.set_core_share(0.05)
         began_s, before_s = time.monotonic(), cpu_s(thread)
         while cpu_s(thread) - before_s < 0.03:
-            client.writer.write(reads.encode_read(OWNED))
-            await client.expect_rows(OWNED)
+            client.writer.write(reads.encode_read(ids))
+            await client.expect_rows(ids)
         assert time.monotonic() - began_s > 0.03 / 0.05 / 2
-
-
-@on_loop
-async def test_a_modest_rate_of_reads_is_never_held_back_however_small_their_share():
-    async with serving(TOKEN) as (worker, connect):
-        client = await connect()
-        worker.server.threads.set_core_share(1e-6)  # alone, that would be minutes for each read
-        for _ in range(100):
-            client.writer.write(reads.encode_read(OWNED[:25]))
-            await client.expect_rows(OWNED[:25])
 
 
 @on_loop

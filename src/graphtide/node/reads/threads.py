@@ -48,8 +48,6 @@ from graphtide.protocol.reads import (
 from graphtide.protocol.times import NO_TIME
 
 MAX_DESCRIPTOR = 1 << 16
-ASSURED_IDS_PER_S = 80_000  # for each thread, whatever they cost: twice a share's reads
-ASSURED_TO_A_COPY = 300_000  # in its place, since a whole copy's core carries 4 to 6 shares' reads
 
 _HEADER_WORDS = REQUEST.size // ID_BYTES
 _HEADER_FLOATS = ANSWER.size // 4
@@ -152,7 +150,6 @@ class _Space(NamedTuple):
 
     call: SourceCall
     context: Int64s  # [1], for the source
-    folded: Int64s  # [1]: the ids of this turn
     event: Int32s
     clock: Int64s
     counts: Int64s  # the ids of each read of a turn, or 0 if it has expired
@@ -209,7 +206,7 @@ class ReadThreads:
         self._control["turn_interval_s"] = turn_interval_s * (len(self._threads) == 1)
 
     def set_core_share(self, share: float) -> None:
-        """How much of its core each thread may take, beyond `ASSURED_IDS_PER_S`."""
+        """How much of its core each thread may take."""
         self._control["core_share"] = share
 
     def take_hurry(self) -> bool:
@@ -305,11 +302,11 @@ def _most_answer_floats(width: int) -> int:
 
 
 def _empty_space(width: int) -> _Space:
-    context, folded, clock, counts = (np.zeros(size, np.int64) for size in (1, 1, 2, _MOST_READS))
+    context, clock, counts = (np.zeros(size, np.int64) for size in (1, 2, _MOST_READS))
     answers = np.zeros(_most_answer_floats(width), np.float32)
     event, checksums = np.zeros(4, np.int32), np.zeros(_MOST_READS, np.uint64)
     call = SourceCall.empty(width)
-    return _Space(call, context, folded, event, clock, counts, checksums, answers)
+    return _Space(call, context, event, clock, counts, checksums, answers)
 
 
 @inline
@@ -444,7 +441,7 @@ def _answer(
     has_status |= connection.is_watching and connection.watched <= call.position[0]
     connection.is_watching &= not has_status
     is_stale = _time_s(space, _CLOCK) > call.fresh_until_s[0]
-    connection.reads, space.folded[0] = connection.reads + reads, ids
+    connection.reads += reads
     for total, amount in enumerate((min(1, ids), reads, ids, ids * is_stale, 0, ids * is_busy)):
         fetch_add(shared.totals, total, amount)
     return _frame(shared, space, descriptor, reads, has_status, STALE * is_stale | BUSY * is_busy)
@@ -503,14 +500,9 @@ def _attend(shared: _Shared, space: _Space, descriptor: int) -> int:
 
 @inline
 def _keep_to_share(shared: _Shared, space: _Space, spent_s: float, paid_s: float) -> float:
-    """Sleep off a turn's CPU time. `paid_s`, which it returns anew, is when all is slept off.
-
-    So a turn of few ids is nearly free. It is the clients' pause that bounds the cost of messages.
-    """
+    """Sleep off a turn's CPU time. `paid_s`, which it returns anew, is when all is slept off."""
     now_s = _time_s(space, _CLOCK)
-    assured = ASSURED_TO_A_COPY if shared.ownership.workers == 1 else ASSURED_IDS_PER_S
-    owed_s = min(spent_s / shared.control[0].core_share, space.folded[0] / assured)
-    paid_s = max(paid_s, now_s - spent_s) + owed_s
+    paid_s = max(paid_s, now_s - spent_s) + spent_s / shared.control[0].core_share
     if paid_s - now_s > _BURST_S:
         libc.usleep(int((paid_s - now_s - _BURST_S) * 1e6))
     return paid_s  # type: ignore[no-any-return]
@@ -535,7 +527,7 @@ def _serve(shared: _Shared, space: _Space) -> tuple[int, int]:
         if descriptor == shared.stop:
             return descriptor, Ending.NONE.value
         has_company |= last >= 0 and last != descriptor and control.turn_interval_s > 0
-        last, cpu_s, space.folded[0] = descriptor, _time_s(space, _CPU_CLOCK), 0
+        last, cpu_s = descriptor, _time_s(space, _CPU_CLOCK)
         ending = _attend(shared, space, descriptor)
         if ending:
             return descriptor, ending

@@ -56,6 +56,7 @@ from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.capacity import Capacity, keep_measuring
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch, empty_cache_of_spare, own_disk
+from graphtide.node.worker.cpu_meter import CpuMeter
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.epochs import Epochs
@@ -64,7 +65,6 @@ from graphtide.node.worker.growth import keep_reporting_growth
 from graphtide.node.worker.outline import keep_reporting_outline
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import Duties, ReadIndexNode, parent_of
-from graphtide.node.worker.read_share import keep_sharing_cores
 from graphtide.node.worker.rebuild_turns import RebuildTurns
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
@@ -187,7 +187,6 @@ class WorkerProcess:
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
         answerer = Answerer(worker, model, self._view, config.token, server.desk)
         server.on_question, server.on_publication = answerer.handle, answerer.review
-        tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
         tasks.create_task(self._view.keep_sampling_lag())
         feed = self._open_feed(assignment.partition, replica.layout, tasks)
         if isinstance(feed, LogFeed):
@@ -221,10 +220,11 @@ class WorkerProcess:
             config.token,
             self._has_retired,
         )
+        cpu = CpuMeter(driver, self._thread.native_ids, server.threads, self._view)
         self._running = _Running(
-            server, driver, epochs, snapshotter, copies, audits, capacity, watch
+            server, driver, epochs, snapshotter, copies, audits, capacity, watch, cpu
         )
-        for part in (epochs, snapshotter, audits, dumps, watch):
+        for part in (epochs, snapshotter, audits, dumps, watch, cpu):
             tasks.create_task(part.run())
         for duty in (
             keep_listing,
@@ -348,6 +348,7 @@ class _Running(NamedTuple):
     audits: AuditWatch
     capacity: Capacity
     watch: StragglerWatch
+    cpu: CpuMeter
 
     def describe(self, status: WorkerStatus, view: ServedView) -> None:
         worker, lag_s = self.driver.worker, view.lag_s()
@@ -365,6 +366,7 @@ class _Running(NamedTuple):
         status.timings = self.driver.timings
         status.phases = self.driver.timer.record()
         status.reads = self.server.counters
+        status.cpu = self.cpu.budget.use
         status.cpu_s, status.resident_bytes = time.process_time(), resident_bytes()
         if isinstance(self.driver.feed, LogFeed):
             status.log_buffer_bytes = self.driver.feed.held_bytes

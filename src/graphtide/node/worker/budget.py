@@ -1,0 +1,87 @@
+"""One budget for a worker's cores: what windows, reads and chores each get, by measured CPU time.
+
+Reads run at a higher priority than the dataflow, which keeps them prompt. So it is reads that are
+limited: to whatever windows do not need in order to keep the rows fresh, and never to less than a
+third of each core. Clients refuse the reads that do not fit, and the sequencer refuses the writes.
+Chores are given time between windows, and no claim on the cores. See journal/one-cpu-budget.md.
+
+Nothing here reads a clock.
+"""
+
+from collections import deque
+from typing import NamedTuple
+
+from graphtide.metadata.worker_totals import CpuUse
+
+LAG_GOAL_S = 1.2  # windows that reads hold up then last about 0.45 s, below the sequencer's aim
+LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
+LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
+RECENT_S = 1.0  # a window that has wanted no core for so long is waiting for a peer or the log
+REPORTED_S = 3.0
+
+
+class CpuTotals(NamedTuple):
+    """Since the worker started. Times are in seconds, summed over threads."""
+
+    clock_s: float
+    process_s: float
+    reads_s: float
+    dataflow_s: float
+    chores_s: float  # a part of the dataflow's
+    denied_s: float  # that the dataflow has waited for a core
+    windows: int
+    queued_ids: int  # that were answered with word that reads queue
+
+    @property
+    def windows_s(self) -> float:
+        return self.dataflow_s - self.chores_s
+
+
+class _Look(NamedTuple):
+    totals: CpuTotals
+    wanted_share: float  # of the cores, by the dataflow, since the last look
+    is_pressed: bool  # windows needed more than they may have
+
+
+class CpuBudget:
+    """Call `update` several times in each window."""
+
+    def __init__(self, cores: int, totals: CpuTotals, *, has_peers: bool) -> None:
+        self.read_share = 1.0  # of each core
+        self._cores = cores
+        self._least = LEAST_READ_SHARE_AMONG_PEERS if has_peers else LEAST_READ_SHARE
+        self._looks = deque([_Look(totals, 0.0, False)])
+        self._published = totals  # at the first look after the last window
+        self._window_s = 0.0  # what that window cost each core
+
+    def update(self, totals: CpuTotals, lag_s: float) -> None:
+        """Keep for the next window the share with which it would end before `LAG_GOAL_S`."""
+        if windows := totals.windows - self._published.windows:
+            spent_s = max(0.0, totals.windows_s - self._published.windows_s)
+            self._window_s, self._published = spent_s / windows / self._cores, totals
+        needed = self._window_s / (LAG_GOAL_S - lag_s) if lag_s < LAG_GOAL_S else 1.0
+        last = self._looks[-1].totals
+        wanted_s = totals.dataflow_s + totals.denied_s - last.dataflow_s - last.denied_s
+        wanted = wanted_s / (totals.clock_s - last.clock_s) / self._cores
+        self._looks.append(_Look(totals, wanted, needed > 1 - self._least and wanted > self._least))
+        while totals.clock_s - self._looks[1].totals.clock_s >= REPORTED_S:
+            self._looks.popleft()
+        recent = (each for each in self._looks if totals.clock_s - each.totals.clock_s < RECENT_S)
+        usable = max(each.wanted_share for each in recent)
+        self.read_share = max(self._least, 1 - min(needed, usable))
+
+    @property
+    def use(self) -> CpuUse:
+        first, last = self._looks[0].totals, self._looks[-1].totals
+        spent = CpuTotals._make(now - then for then, now in zip(first, last, strict=True))
+        use = CpuUse(read_share=self.read_share)
+        if spent.clock_s:
+            other_s = spent.process_s - spent.reads_s - spent.dataflow_s
+            parts_s = spent.windows_s, spent.reads_s, spent.chores_s, other_s
+            cores = (max(0.0, each) / spent.clock_s for each in parts_s)
+            use.windows, use.reads, use.chores, use.other = cores
+        if 2 * sum(each.is_pressed for each in self._looks) > len(self._looks):
+            use.short.append("windows")
+        if spent.queued_ids:
+            use.short.append("reads")
+        return use

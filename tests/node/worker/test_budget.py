@@ -1,0 +1,112 @@
+import math
+from dataclasses import dataclass, field
+
+import pytest
+
+from graphtide.node.worker.budget import LEAST_READ_SHARE, CpuBudget, CpuTotals
+from graphtide.node.worker.freshness import FRESH_FOR_S
+from graphtide.node.worker.pacing import rest_s
+
+START = CpuTotals(0, 0, 0, 0, 0, 0, 0, 0)
+STEP_S, STEPS_IN_A_LOOK = 0.005, 20
+NICED_SHARE = 0.1  # of a core that a read thread wants too
+
+
+@dataclass
+class ModelWorker:
+    """One core. `writes` and `reads` are the shares of it that they ask for."""
+
+    writes: float
+    reads: float
+    totals: CpuTotals = START
+    budget: CpuBudget = field(default_factory=lambda: CpuBudget(1, START, has_peers=False))
+    published_s: float = 0.0  # the log's time that reads see
+    began_s: float = 0.0  # the last window
+    next_s: float = 0.0
+    left_s: float = 0.0  # of that window's work
+
+    def run(self, seconds: float) -> float:
+        """Returns the worst lag."""
+        worst_s = 0.0
+        for step in range(1, round(seconds / STEP_S) + 1):
+            self._step(self.totals.clock_s)
+            worst_s = max(worst_s, lag_s := self.totals.clock_s - self.published_s)
+            if step % STEPS_IN_A_LOOK == 0:
+                self.budget.update(self.totals, lag_s)
+        return worst_s
+
+    def _step(self, now_s: float) -> None:
+        if self.left_s <= 0 and now_s >= self.next_s:
+            self.left_s, self.began_s = 0.002 + self.writes * (now_s - self.began_s), now_s
+        working_s = STEP_S * (self.left_s > 0)
+        reads_s = min(self.reads, self.budget.read_share) * STEP_S
+        reads_s = min(reads_s, STEP_S - NICED_SHARE * working_s)
+        ran_s = min(working_s, STEP_S - reads_s)
+        self.left_s -= ran_s
+        if has_ended := bool(working_s) and self.left_s <= 0:
+            self.published_s, self.next_s = self.began_s, now_s + rest_s(now_s - self.began_s)
+        is_queued = self.reads > self.budget.read_share
+        spent = STEP_S, reads_s + ran_s, reads_s, ran_s, 0, working_s - ran_s, has_ended, is_queued
+        self.totals = CpuTotals._make(map(sum, zip(self.totals, spent, strict=True)))
+
+
+@pytest.mark.parametrize("writes", [0.01, 0.1, 0.25, 0.5, 0.65])
+def test_a_flood_of_reads_gets_what_windows_leave_and_makes_no_row_stale(writes):
+    worker = ModelWorker(writes, reads=0.1)
+    worker.run(5)
+    worker.reads = 4
+    assert worker.run(20) < FRESH_FOR_S - 0.5
+    use = worker.budget.use
+    assert use.windows == pytest.approx(writes, abs=0.04)
+    assert use.reads > 0.9 * (1 - writes)
+    assert "reads" in use.short
+
+    worker.reads = 0.1
+    worker.run(4)
+    assert worker.budget.use.short == []
+
+
+def test_rows_stay_fresh_when_writes_jump_during_a_flood_of_reads():
+    worker = ModelWorker(writes=0.02, reads=4)
+    worker.run(5)
+    worker.writes = 0.5
+    assert worker.run(10) < FRESH_FOR_S
+
+
+@pytest.mark.parametrize(("writes", "reads"), [(0.05, 0.8), (0.3, 0.5), (0.65, 0.33), (3, 0.33)])
+def test_reads_that_fit_or_that_are_within_their_third_are_never_held_back(writes, reads):
+    worker = ModelWorker(writes, reads)
+    worker.run(30)
+    assert worker.totals.queued_ids == 0
+    assert worker.budget.use.short == ["windows"] * (writes > 1)
+
+
+def spending(seconds: int, **each_second: float) -> CpuTotals:
+    spent = {name: seconds * amount for name, amount in each_second.items()}
+    return START._replace(clock_s=seconds, **spent)
+
+
+@pytest.mark.parametrize("lag_s", [5, math.inf])
+def test_reads_do_not_give_way_to_a_window_that_waits_for_a_dead_peer(lag_s):
+    budget = CpuBudget(2, START, has_peers=True)
+    budget.update(working := spending(1, dataflow_s=2), lag_s)
+    budget.update(working._replace(clock_s=1.5), lag_s)
+    assert budget.read_share == 1 / 2
+    budget.update(working._replace(clock_s=2.5), lag_s)
+    assert (budget.read_share, budget.use.short) == (1, [])
+
+
+def test_a_dataflow_that_gets_no_cpu_at_all_does_not_pass_for_idle():
+    budget = CpuBudget(2, START, has_peers=False)
+    budget.update(spending(1, denied_s=2), lag_s=5)
+    assert budget.read_share == LEAST_READ_SHARE
+
+
+def test_chores_are_reported_apart_and_take_nothing_from_reads():
+    budget = CpuBudget(4, START, has_peers=False)
+    for second in range(1, 10):
+        costs = {"dataflow_s": 2.1, "chores_s": 2, "reads_s": 1.5, "process_s": 3.9}
+        budget.update(spending(second, windows=4, **costs), lag_s=0.5)
+    use = budget.use
+    assert (use.windows, use.reads, use.chores, use.other) == pytest.approx((0.1, 1.5, 2, 0.3))
+    assert use.read_share > 0.95
