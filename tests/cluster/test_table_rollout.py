@@ -142,7 +142,8 @@ def test_a_backups_model_vouches_for_the_rows_that_other_loaders_have(cluster, t
     def restore(schema, *folders):
         description = replace(load.description, schema=schema)
         with loaders(load, list(folders)):
-            load._replace(description=description).from_loaders(len(folders), timeout_s=300)
+            restoring = load._replace(description=description, removals="as-written")
+            restoring.from_loaders(len(folders), timeout_s=300)
 
     (log, _, load), model = cluster, train(tmp_path, 1).model.read_bytes()
     expected = write_backup(first := tmp_path / "first", model)
@@ -165,7 +166,7 @@ def test_a_restored_cluster_knows_which_tables_its_writers_began_with(cluster, t
     (log, _, load), model = cluster, train(tmp_path, 1).model.read_bytes()
     write_backup(folder := tmp_path / "backup", model, first_tables="replaced")
     wanted = replace(load.description, schema=load_model(model).schema, founding=Founding(1, 1))
-    load._replace(description=wanted).from_folder(folder, tmp_path)
+    load._replace(description=wanted, removals="as-written").from_folder(folder, tmp_path)
     assert asyncio.run(described()).first_tables == "replaced"
 
 

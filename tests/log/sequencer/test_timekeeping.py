@@ -270,6 +270,14 @@ def test_jumps_add_up_neither_if_they_are_undone_nor_if_they_are_rare():
         assert nodes.keep_real_time(3, nodes.errors_ms["x"])
 
 
+def test_a_node_that_began_behind_with_one_other_makes_no_leap_when_it_is_set_right():
+    keeper = Timekeeper()
+    keeper.start("real", NOW_MS, 20_000)
+    keeper.note([reading("a", 0, -HOUR_MS), reading("b", 0)], 0)
+    keeper.note([reading(node, 1) for node in "abc"], 1)
+    assert not keeper.objection(1)
+
+
 def test_time_that_any_sequencer_has_counted_is_no_leap_unless_it_is_over_a_day():
     nodes = Nodes("xxx", 1000, load_ms=HOUR_MS)
     assert nodes.keep_real_time()

@@ -79,7 +79,7 @@ class _JumpSum:
         self.total_ms = 0.0
         self._unjumped: dict[str, tuple[Reading, float]] = {}  # and the time then, without jumps
 
-    def note(self, readings: Sequence[Reading], agreed_ms: int, drift: float) -> None:
+    def note(self, readings: Sequence[Reading], drift: float) -> None:
         totals_ms = []
         for each in readings:
             last, time_ms = self._unjumped.get(each.node, (None, 0.0))
@@ -88,7 +88,7 @@ class _JumpSum:
                 time_ms += passed_ms
                 time_ms += min(drift * passed_ms, max(0.0, each.wall_ms - time_ms))
             else:
-                time_ms = agreed_ms - self.total_ms
+                time_ms = max(other.wall_ms for other in readings) - self.total_ms
             self._unjumped[each.node] = each, time_ms
             totals_ms.append(each.wall_ms - time_ms)
         self.total_ms = sorted(totals_ms)[-2]
@@ -143,7 +143,7 @@ class Timekeeper:
         self._latest_wall_ms = walls_ms[-1]
         self._latest_count_ms = max(map(self._counted_alone_ms, readings))
         if self.is_on_one_machine and not self._one_leap_ms(asked_s):
-            self._jumps.note(readings, agreed_ms, 0 if self.leap_ms(asked_s) else _MOST_DRIFT)
+            self._jumps.note(readings, 0 if self.leap_ms(asked_s) else _MOST_DRIFT)
         is_held = bool(self.leap_ms(asked_s))
         for each in readings:
             self._origins[each.node] = each.incarnation, agreed_ms - each.monotonic_ms
