@@ -97,7 +97,7 @@ def test_a_worker_loads_its_kernels_at_normal_priority(monkeypatch):
     monkeypatch.setattr(process.tuning, "exempt_from_collection", Mock())
     worker = Mock(_thread=DataflowThread())
     worker._kernels.load_all = lambda *_: seen.append(niceness())
-    asyncio.run(process.WorkerProcess._load(worker, Mock(), b"", Mock(), 0))
+    asyncio.run(process.WorkerProcess._load(worker, Mock(), b"", Mock()))
     asyncio.run(process.WorkerProcess._load_common_kernels(worker))
     assert seen == [normal, normal]
 
