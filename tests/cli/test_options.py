@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
+from graphtide.cli import loaded
 from graphtide.cli.main import app
 from graphtide.cluster import fleet
 from graphtide.cluster.loading import loader
@@ -123,6 +124,7 @@ def test_a_fleet_off_loopback_needs_tls_or_to_be_told_plainly(words, monkeypatch
     for module, name in (fleet, "become_node"), (fleet, "initialise"), (loader, "load_part"):
         monkeypatch.setattr(module, name, lambda *arguments: started.append(arguments))
     monkeypatch.setattr(tuning, "keep_freed_memory", lambda: None)
+    monkeypatch.setattr(loaded, "why_clock_is_held", lambda _: None)
 
     def run(token, *more):
         CliRunner().invoke(app, [*words.split(), "--token", token, *more], catch_exceptions=False)

@@ -33,7 +33,7 @@ def test_a_model_is_given_only_the_kernels_that_it_needs():
         "node.": [False, True, False],
         "graph.loading:_add_tags": [False, True, False],
         "graph.loading:_keep_frequent": [False, True, False],
-        "graph.recency": [False, False, True],
+        "graph.retention.recency": [False, False, True],
     }.items():
         assert [
             any(name.startswith(prefix) for name in each) for each in (plain, gat, timed)

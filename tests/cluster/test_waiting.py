@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from graphtide.cluster import bootstrap, waiting
+from graphtide.cluster import waiting
 from graphtide.protocol.errors import ClusterError
 
 
@@ -18,7 +18,7 @@ def wait_through(fractions, monkeypatch):
             await asyncio.sleep(0)
 
     monkeypatch.setattr(waiting, "CHECK_INTERVAL_S", 0.001)
-    monkeypatch.setattr(bootstrap, "time", SimpleNamespace(monotonic=lambda: 200 * len(reported)))
+    monkeypatch.setattr(waiting, "time", SimpleNamespace(monotonic=lambda: 200 * len(reported)))
     patience = waiting.StepWaiter(300, lambda _, fraction: reported.append(fraction))
     patience.wait(step(), lambda: "loading", lambda: fractions[len(reported)])
     return reported
