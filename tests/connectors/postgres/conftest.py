@@ -9,12 +9,18 @@ from tests.connectors.postgres.shop import Shop, open_shop
 from tests.e2e.rig import Rig, open_rig
 
 
+@pytest.fixture(scope="module", params=[15, 18])
+def version(request: pytest.FixtureRequest) -> int:
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def cluster_and_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Rig, Server]]:
-    """PostgreSQL 18. The tests of held rows and of identity, and `test_postgres.py`, have 15."""
+def cluster_and_server(
+    tmp_path_factory: pytest.TempPathFactory, version: int
+) -> Iterator[tuple[Rig, Server]]:
     with (
         open_rig(tmp_path_factory.mktemp("shops"), workers=1) as rig,
-        open_server(is_newest=True) as server,
+        open_server(is_newest=version == 18) as server,
     ):
         yield rig, server
 

@@ -1,5 +1,7 @@
 """`remove_vertex` needs foreign keys, so that no row of an edge outlives its vertex."""
 
+import signal
+
 import pytest
 from psycopg import sql
 
@@ -19,6 +21,7 @@ KEY = (
 KEYS = KEYED_USERS + KEY.format("a", "") + KEY.format("b", "")
 
 
+@pytest.mark.parametrize("version", [18], indirect=True)  # for NOT VALID on a partitioned table
 def test_it_needs_a_validated_key_on_each_end_and_says_how_to_make_one(shop: Shop) -> None:
     def refusal() -> str:
         return shop.refusal(shop.connectors.start(shop.mapping(EDGES + REMOVING)))
@@ -66,6 +69,32 @@ def test_a_key_that_lapses_stops_it_and_rows_that_outlived_a_vertex_keep_their_e
     shop.rig.client.add_edges([shop.ids[20]], [shop.ids[3]])
     shop.run("DELETE FROM users WHERE id = v(3)")
     shop.assert_in_step(connector)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_key_that_is_made_again_spares_only_a_vertex_that_a_row_outlived(
+    shop: Shop, is_running: bool
+) -> None:
+    shop.run(KEYS)
+    connector = shop.follow(entries=EDGES + REMOVING)
+    if is_running:
+        connector.process.send_signal(signal.SIGSTOP)
+    else:
+        shop.kill(connector)
+    shop.rig.client.add_edges([shop.ids[20]] * 4, list(shop.ids[3:7]))
+    shop.run("DELETE FROM users WHERE id = v(3)")
+    shop.run("ALTER TABLE views DROP CONSTRAINT b; DELETE FROM users WHERE id IN (v(4), v(6))")
+    shop.run("INSERT INTO users VALUES (v(3), x(7)), (v(4), x(7));" + views(1, count=4))
+    shop.run("DELETE FROM views WHERE n <= 10 AND b = v(4);" + KEY.format("b", ""))
+    shop.run("DELETE FROM users WHERE id = v(5)")
+    if is_running:
+        connector.process.send_signal(signal.SIGCONT)
+    else:
+        connector = shop.connectors.start(shop.mapping(EDGES + REMOVING))
+    assert shop.catches_up(connector), connector.output()
+    expected = shop.tables()
+    expected.edges[shop.ids[20], shop.ids[4], 0] = 1
+    assert shop.graph() == expected
 
 
 def test_a_key_of_two_columns_counts_only_if_the_other_is_never_null(shop: Shop) -> None:

@@ -2,12 +2,14 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from tests.cluster.waiting import eventually
 from tests.connectors.following import Connector, dead_letters
+from tests.connectors.postgres import without_foreign_keys
 from tests.connectors.postgres.shop import EDGES, REMOVING, VERTICES, Shop, partition, views
 from tests.e2e.rig import PATIENCE_S, WIDTH
 
@@ -522,17 +524,19 @@ def test_a_key_is_not_trusted_for_what_was_committed_during_its_migration(shop: 
     shop.assert_in_step(shop.start())
 
 
+@pytest.mark.parametrize("vertices", [VERTICES, REMOVING], ids=["zeros", "remove_vertex"])
 @pytest.mark.parametrize("is_dropped", [True, False], ids=["dropped", "made"])
 def test_a_key_may_change_in_the_middle_of_a_split_transaction(
-    shop: Shop, tmp_path: Path, is_dropped: bool
+    shop: Shop, tmp_path: Path, is_dropped: bool, vertices: str
 ) -> None:
     """A bad record stops it there. Later it goes back to the bookmark again, for a survey."""
+    shop.connectors.start = partial(shop.connectors.start, script=without_foreign_keys.__file__)
     make, drop = "CREATE UNIQUE INDEX by_id ON users (id);", "DROP INDEX by_id"
     shop.run(f"""DROP TABLE users; CREATE TABLE users AS SELECT 1 AS region, v(1) AS id, x(1);
         CREATE TABLE padding (a int, b int); {make if is_dropped else ""}
         ALTER TABLE users REPLICA IDENTITY FULL; ALTER TABLE padding REPLICA IDENTITY FULL""")
     kinds = "".join(f', {{table = "padding", src = "a", dst = "b", kind = {n}}}' for n in range(50))
-    entries = EDGES.replace("}", "}" + kinds) + VERTICES
+    entries = EDGES.replace("}", "}" + kinds) + vertices
     insert = "INSERT INTO padding SELECT v(1), v(g) FROM generate_series(1, 50) g"
     over_a_batch = 100 * f"{insert}; DELETE FROM padding;"  # 500,000 updates
     connector = shop.follow(entries=entries)

@@ -7,6 +7,8 @@ from graphtide.connectors.postgres.publication import guard_script
 from tests.cluster.waiting import eventually
 from tests.connectors.postgres.shop import ROLE, Shop
 
+pytestmark = pytest.mark.parametrize("version", [18], indirect=True)
+
 GENERATED = "ALTER TABLE views ADD twice bigint GENERATED ALWAYS AS (2 * b) {};"
 NO_IDENTITY = "CREATE TABLE north PARTITION OF users FOR VALUES IN (3);"
 OLD_PUBLICATION = (
@@ -91,3 +93,47 @@ def test_it_does_not_advise_an_identity_that_another_publication_forbids(
     shop.run(f"""ALTER TABLE month_1 REPLICA IDENTITY DEFAULT; {GENERATED.format("STORED")}
         CREATE PUBLICATION theirs FOR TABLE {other} WITH (publish_via_partition_root)""")
     assert remedy in (words := shop.refusal()) and "ALTER TABLE" not in words
+
+
+MANY_PARTITIONS = """CREATE TABLE big (LIKE users) PARTITION BY HASH (id);
+    DO $$ BEGIN FOR n IN 0..99 LOOP EXECUTE format(
+        'CREATE TABLE big_%s PARTITION OF big FOR VALUES WITH (MODULUS 100, REMAINDER %1$s)', n);
+    END LOOP; END $$;
+    SET max_stack_depth = '200kB';  -- in place of a thousand partitions
+    ALTER TABLE users ATTACH PARTITION big FOR VALUES IN (3)"""
+
+
+@pytest.mark.parametrize(
+    "migration",
+    [
+        f"SET session_replication_role = replica; {GENERATED.format('VIRTUAL')}",
+        f"CREATE SCHEMA archive {NO_IDENTITY}",
+        f"DROP PUBLICATION SLOT; {NO_IDENTITY} {OLD_PUBLICATION}",
+        MANY_PARTITIONS,
+    ],
+    ids=["as a replica", "within a schema", "published again", "many partitions"],
+)
+def test_the_guard_cures_a_migration_however_it_is_made(shop: Shop, migration: str) -> None:
+    shop.run(OLD_PUBLICATION + guard_script(shop.slot))
+    shop.run(migration)
+    shop.run(WRITES)
+
+
+def test_the_guard_locks_no_table_for_an_unrelated_command(shop: Shop) -> None:
+    shop.run(ROLE + NO_IDENTITY + guard_script(shop.slot))
+    with shop.server.connect() as other, other.transaction():
+        other.execute(f"SET ROLE {shop.slot}; CREATE TEMP TABLE scratch ()")
+        assert shop.run("SELECT mode FROM pg_locks WHERE relation = 'north'::regclass") == []
+
+
+@pytest.mark.parametrize("column", ["STORED", "VIRTUAL"])
+def test_the_full_identity_gives_way_if_another_publication_lacks_a_new_column(
+    shop: Shop, column: str
+) -> None:
+    shop.run("CREATE PUBLICATION theirs FOR ALL TABLES")
+    connector = shop.follow()
+    shop.run(GENERATED.format(column))
+    shop.run("UPDATE views SET n = -n WHERE n < 0")  # it is refused even if it changes no row
+    remedy = "give that publication" if column == "STORED" else "virtual generated column"
+    assert remedy in connector.last_words() and "IDENTITY FULL;" not in connector.output()
+    shop.run(WRITES)

@@ -2,10 +2,14 @@
 
 import time
 
+import pytest
+
 from graphtide.connectors.postgres.connection import connect, read_url
 from tests.cluster.waiting import eventually
 from tests.connectors.databases import open_server
 from tests.connectors.postgres.shop import ROLE, Shop, views
+
+pytestmark = pytest.mark.parametrize("version", [18], indirect=True)
 
 HAS_FAILOVER = "SELECT failover FROM pg_replication_slots WHERE slot_name = 'SLOT'"
 

@@ -137,7 +137,7 @@ class TableCatalogue:
         self, database: Database, publication: str, tables: list[MappedTable], schema: Schema
     ) -> None:
         self.publication = SlotPublication(database, publication)
-        self._removable_ends = removable_ends(tables, schema)
+        self.removable_ends = removable_ends(tables, schema)
         self.database = database
         self.tables = tables
         named = {entry.table or "": table.oid for table in tables for entry in table.mapper.entries}
@@ -172,14 +172,19 @@ class TableCatalogue:
                 f"copy, map it too. Or give table = 'ONLY {parent}', and if you need those rows, "
                 "follow them by another slot"
             )
-        foreign_keys = require_foreign_keys(self.database, self._removable_ends)
+        foreign_keys = require_foreign_keys(self.database, self.removable_ends)
         return shape._replace(foreign_keys=tuple(foreign_keys))
 
     def require_old_rows(self, shape: TableShape) -> None:
         """Raises `SourceError`, whose advice leaves the application's statements working."""
+        if advice := self.advice_on_old_rows(shape):
+            raise SourceError(advice)
+
+    def advice_on_old_rows(self, shape: TableShape) -> str:
+        """Raises `SourceError` if the usual advice would make the application's statements fail."""
         if lacking := [oid for oid, part in shape.parts.items() if not part.has_old_rows]:
             self.publication.require_room_for_old_rows(lacking)
-            raise SourceError(shape.lack_of_old_rows())
+        return shape.lack_of_old_rows()
 
     def require_unchanged(self, old: TableShape) -> TableShape:
         """The shape now. Raises `ShapeChanged`, unless it has only gained empty partitions."""

@@ -38,7 +38,7 @@ from graphtide.connectors.postgres.snapshots import (
 )
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
-from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
+from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyNeeded
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
@@ -92,9 +92,9 @@ class SlotFollower:
         now = current_snapshot(catalogue.database)
         self._keyed_lsn = now.lsn  # by which they all were made
         self._oldest_xid = slot.oldest_xid()
-        self._has_new_foreign_key = any(
-            now.began_since(xid, self._oldest_xid) for xid in shape.foreign_keys
-        )
+        has_new_key = any(now.began_since(xid, self._oldest_xid) for xid in shape.foreign_keys)
+        # Those whose foreign keys may have been missing at some time before the comparison.
+        self.doubted_ends = catalogue.removable_ends if compared and has_new_key else []
         self._lookahead = Lookahead(catalogue.database, slot, self._decoder)
         self._by_type = defaultdict[int, list[VertexTable]](list)
         for source in self.vertex_tables.values():
@@ -140,7 +140,7 @@ class SlotFollower:
             self._known_since = dict.fromkeys(shape.parts, now_lsn) | self._known_since
             self._shape, self._renewal_lsn = shape, now_lsn
         if (warning := shape.lack_of_old_rows()) and warning != self._warning:
-            logger.warning("%s", warning)
+            logger.warning("%s", self._catalogue.advice_on_old_rows(shape))
         self._warning = warning
 
     def _prepare_bookmark(self) -> None:
@@ -207,22 +207,25 @@ class SlotFollower:
         first = commit.changes + (_REDONE if transaction.commit_lsn in self._redone else 0)
         for number, (source, old, new) in enumerate(changes, first):
             if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
-                if old and self._has_other_rule(offset, source, old):
+                if old and self._has_other_rule(transaction, offset, source, old):
                     self._take_loss_by_other_rule(offset, source, old)
                 else:
                     self._hold(offset, self._map(offset, source.table, source.mapper, old, new))
 
-    def _has_other_rule(self, offset: Offset, source: VertexTable, row: Row) -> bool:
+    def _has_other_rule(
+        self, transaction: Transaction, offset: Offset, source: VertexTable, row: Row
+    ) -> bool:
         """Whether a vertex that is deleted must do the opposite of its entry's `on_delete`."""
         removes = source.entry.on_delete == "remove_vertex"
         if self._held.is_bookmarked(offset):  # an earlier release has listed its rows as edgeless
             return not removes
-        if not (removes and self._compared_lsn and self._has_new_foreign_key):
+        vertex = SurveyedVertex(source.type, row[source.entry.id])
+        if not (removes and (transaction.xid, vertex) in self.survey.outlived):
             return False
         logger.warning(
-            "the vertex %s of %s may have been deleted before its foreign keys were made, so it "
+            "rows of edges outlived the vertex %s of %s while a foreign key was missing, so it "
             "loses only its features, and its edges go with their rows",
-            row[source.entry.id].decode(errors="replace"),
+            vertex.id.decode(errors="replace"),
             source.table.name,
         )
         return True
@@ -244,6 +247,9 @@ class SlotFollower:
         takers = [each for each in nets if each is not net and each.source.type == loser.type]
         moved = {vertex for each in takers for vertex in lost if each.has_gained(vertex)}
         ids, others = [vertex for vertex in lost if vertex not in moved], {}
+        may_be_outlived = ids and self._compared_lsn and self.doubted_ends
+        if may_be_outlived and transaction.commit_lsn >= self.survey.end_lsn:
+            raise SurveyNeeded(transaction.commit_lsn)
         if ids and not self._has_no_other_row(loser, transaction):
             database, sources = self._catalogue.database, self._by_type[loser.type]
             others = other_rows(

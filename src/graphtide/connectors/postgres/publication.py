@@ -20,7 +20,9 @@ from graphtide.connectors.streams import SourceError
 
 _PUBLISHES_GENERATED = 180_000  # the first version that does
 
-# Each cure, and why it is needed. It takes no lock. Newer columns are looked up by name.
+# Each cure, why it is needed, and the tables that it locks. The query itself takes no lock. Newer
+# columns are looked up by name. Others' publications are not ours to alter, so where one cannot
+# send a generated column, the table gives up the full identity that the connector asked for.
 _CURES = """
     WITH RECURSIVE tree(root, oid, is_stored_published) AS (
         SELECT prrelid, prrelid, to_jsonb(p) ->> 'pubgencols' IS DISTINCT FROM 'n'
@@ -32,38 +34,62 @@ _CURES = """
     ), leaves AS (
         SELECT tree.*, relreplident FROM tree JOIN pg_class USING (oid)
         WHERE relkind = 'r' AND relpersistence = 'p'
+    ), generated AS (
+        SELECT leaves.*, attgenerated,
+            format('%s has the generated column %I', oid::regclass, attname) AS cause
+        FROM leaves JOIN pg_attribute ON attrelid = oid AND NOT attisdropped
+        WHERE relreplident = 'f' AND attgenerated <> ''
     )
-    SELECT CASE attgenerated
-        WHEN 'v' THEN format('ALTER PUBLICATION %I DROP TABLE ONLY %s', {name}, root::regclass)
-        ELSE format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', {name})
-        END AS cure, format('%s has the generated column %I', oid::regclass, attname) AS cause
-    FROM leaves JOIN pg_attribute ON attrelid = oid AND NOT attisdropped
-    WHERE relreplident = 'f'
-        AND (attgenerated = 'v' OR attgenerated = 's' AND NOT is_stored_published)
+    SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', g.oid::regclass) AS cure,
+        format('%s, which the publication %I lacks', cause, pubname) AS cause,
+        ARRAY[root, g.oid] AS locked
+    FROM generated g JOIN pg_index ON indrelid = g.oid AND indisprimary AND indimmediate
+        JOIN pg_publication p ON pubname <> {name} AND (pubupdate OR pubdelete)
+            AND (attgenerated = 'v' OR to_jsonb(p) ->> 'pubgencols' = 'n')
+    WHERE EXISTS (SELECT FROM pg_get_publication_tables(pubname::text)
+        WHERE relid = g.oid OR relid IN (SELECT * FROM pg_partition_ancestors(g.oid)))
+    UNION ALL
+    SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', {name}, root::regclass), cause,
+        ARRAY[root, oid]
+    FROM generated WHERE attgenerated = 'v'
+    UNION ALL
+    SELECT format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', {name}), cause,
+        NULL
+    FROM generated WHERE attgenerated = 's' AND NOT is_stored_published
     UNION ALL
     SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass),
-        format('%s has no replica identity', oid::regclass)
+        format('%s has no replica identity', oid::regclass), ARRAY[root, oid]
     FROM leaves WHERE relreplident <> 'f' AND NOT EXISTS (
         SELECT FROM pg_index WHERE indrelid = leaves.oid AND indimmediate AND indisvalid
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
-    LIMIT 1
 """
-# A cure fires the trigger again, which finds the next.
+# It runs as a superuser, for any role. So it touches only tables that the migration has locked: an
+# unrelated command neither waits for them nor gains their locks. A cure fires it again, and that
+# call does nothing, or many partitions would exhaust the stack. A full identity may need a second.
 _GUARD = """CREATE SCHEMA {guard};
 CREATE FUNCTION {guard}.keep_writable() RETURNS event_trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE need record;
 BEGIN
-    FOR need IN {cures} LOOP
-        EXECUTE need.cure;
-        RAISE WARNING 'Graphtide ran %, since %', need.cure, need.cause;
+    IF current_setting('graphtide.is_curing', true) = 'on' THEN RETURN; END IF;
+    SET LOCAL graphtide.is_curing = 'on';
+    FOR pass IN 1..2 LOOP
+        FOR need IN SELECT DISTINCT ON (cure) * FROM ({cures}) needs
+            WHERE locked IS NULL OR locked && ARRAY(
+                SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
+                    AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'))
+        LOOP
+            EXECUTE need.cure;
+            RAISE WARNING 'Graphtide ran %, since %', need.cure, need.cause;
+        END LOOP;
+        EXIT WHEN NOT FOUND;
     END LOOP;
+    SET LOCAL graphtide.is_curing = 'off';
 EXCEPTION WHEN OTHERS THEN
     RAISE WARNING 'Graphtide cannot keep its published tables writable: %', SQLERRM;
 END $$;
-CREATE EVENT TRIGGER {guard} ON ddl_command_end
-WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'DROP INDEX', 'ALTER PUBLICATION')
-EXECUTE FUNCTION {guard}.keep_writable();
+CREATE EVENT TRIGGER {guard} ON ddl_command_end EXECUTE FUNCTION {guard}.keep_writable();
+ALTER EVENT TRIGGER {guard} ENABLE ALWAYS;
 """
 _VIRTUAL = """
     SELECT attrelid::regclass::text, attname::text FROM pg_attribute
@@ -118,7 +144,7 @@ class SlotPublication:
     def cure(self) -> None:
         """Raises `SourceError` if the application's statements fail, and the role cannot help."""
         while need := self._database.execute(self._cures, prepare=True).fetchone():
-            cure, cause = need
+            cure, cause, _ = need
             if not self._attempt(cure):
                 raise SourceError(
                     f"PostgreSQL refuses to update or delete rows in the publication {self._name}, "

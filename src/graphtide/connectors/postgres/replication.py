@@ -133,7 +133,9 @@ class PostgresSource:
             self._answer(follower, catalogue, slot, stream)
             if self._survey_lsn >= stream.applied[0]:
                 sources, first_lsn = follower.vertex_tables.values(), stream.applied[0]
-                follower.survey = take_survey(catalogue, sources, slot, first_lsn, self._survey_lsn)
+                follower.survey = take_survey(
+                    catalogue, sources, follower.doubted_ends, slot, first_lsn, self._survey_lsn
+                )
             slot.start(stream.applied[0])
             self._has_streamed = True
             self._receive(slot, publication, follower, stream)

@@ -3,13 +3,17 @@
 They show the present. A row in one may have been there all along, or have been inserted since,
 and a commit that waits for a standby does not show at all. So the rows are read at one moment, and
 wound to that transaction by the changes in the slot. The slot must be idle for that.
+
+The same is done for rows of edges, if their foreign keys may have been missing at the time.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
+from itertools import groupby
 from typing import NamedTuple
 
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
+from graphtide.connectors.postgres.foreign_keys import EdgeEnd
 from graphtide.connectors.postgres.pgoutput import Change
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import (
@@ -40,36 +44,62 @@ class Survey(NamedTuple):
     rows_left: dict[
         tuple[int, SurveyedVertex], FoundRow
     ]  # by transaction, for vertices that it changed
+    outlived: Collection[tuple[int, SurveyedVertex]] = ()  # those that rows of edges still named
 
 
 class SurveyNeeded(Error):
     def __init__(self, commit_lsn: int) -> None:
-        super().__init__("only the slot can tell whether a vertex has lost its last row")
+        super().__init__("only the slot can tell which rows a deleted vertex left")
         self.commit_lsn = commit_lsn
 
 
 def take_survey(
     catalogue: TableCatalogue,
     sources: Collection[VertexTable],
+    ends: list[EdgeEnd],
     slot: Slot,
     first_lsn: int,
     needed_lsn: int,
 ) -> Survey:
     """Of the commits from `first_lsn` to at least `needed_lsn`. Raises `ShapeChanged`."""
     end_lsn, vertices = _losers(catalogue, sources, slot, first_lsn, needed_lsn)
-    snapshot, rows = _present_rows(catalogue, sources, vertices)
+    snapshot, rows, edges = _present_rows(catalogue, sources, ends, vertices)
     await_flush(catalogue.database, snapshot.lsn)
     histories: dict[SurveyedVertex, list[_Step]] = defaultdict(list)
-    for change in slot.peek(catalogue.tables, snapshot.lsn):
-        for vertex, found, step in _steps(change, sources):
-            if vertex in vertices:
-                histories[vertex].append((change.transaction.xid, _cells(*found), step))
+    gained = Counter[SurveyedVertex]()  # rows of edges, since the first of the slot's changes
+    gained_until: dict[tuple[int, SurveyedVertex], int] = {}  # the end of a transaction
+    for xid, changes in groupby(slot.peek(catalogue.tables, snapshot.lsn), _xid_of):
+        losers = set[SurveyedVertex]()
+        for change in changes:
+            for vertex, found, step in _steps(change, sources):
+                if vertex in vertices:
+                    histories[vertex].append((xid, _cells(*found), step))
+                    losers.add(vertex)
+            for vertex, step in _edge_steps(change, ends):
+                if vertex in vertices:
+                    gained[vertex] += step
+                    edges[vertex] -= step * snapshot.sees(xid)
+        gained_until |= {(xid, vertex): gained[vertex] for vertex in losers}
+    outlived = {key for key, count in gained_until.items() if edges[key[1]] + count > 0}
     rows_left = {
         (xid, vertex): row
         for vertex, history in histories.items()
         for xid, row in _rows_left(rows[vertex], history, snapshot).items()
     }
-    return Survey(end_lsn, rows_left)
+    return Survey(end_lsn, rows_left, outlived)
+
+
+def _xid_of(change: Change) -> int:
+    return change.transaction.xid
+
+
+def _edge_steps(change: Change, ends: list[EdgeEnd]) -> Iterator[tuple[SurveyedVertex, int]]:
+    """An update without its old row is taken to have kept its ends."""
+    for end in ends:
+        if end.table is change.table and not change.lacks_old_row:
+            for row, step in (change.old, -1), (change.new, 1):
+                if row and row.get(end.column):
+                    yield SurveyedVertex(end.targets[0].type, row[end.column]), step
 
 
 def _losers_in(change: Change, sources: Collection[VertexTable]) -> set[SurveyedVertex]:
@@ -96,8 +126,13 @@ def _losers(
 
 
 def _present_rows(
-    catalogue: TableCatalogue, sources: Collection[VertexTable], vertices: set[SurveyedVertex]
-) -> tuple[TransactionSnapshot, dict[SurveyedVertex, Counter[_Cells]]]:
+    catalogue: TableCatalogue,
+    sources: Collection[VertexTable],
+    ends: list[EdgeEnd],
+    vertices: set[SurveyedVertex],
+) -> tuple[TransactionSnapshot, dict[SurveyedVertex, Counter[_Cells]], Counter[SurveyedVertex]]:
+    """A moment, each vertex's own rows then, and how often the `ends` named it."""
+    edges = Counter[SurveyedVertex]()
     database, rows = catalogue.database, defaultdict[SurveyedVertex, Counter[_Cells]](Counter)
     with reading(database, catalogue.tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
@@ -105,9 +140,13 @@ def _present_rows(
             ids = [each.id for each in vertices if each.type == source.type]
             for row in find_rows(database, source.table, source.entry.id, ids):
                 rows[SurveyedVertex(source.type, row[source.entry.id])][_cells(source, row)] += 1
+        for table, column, (target, *_) in ends:
+            ids = [each.id for each in vertices if each.type == target.type]
+            found = find_rows(database, table, column, ids)
+            edges.update(SurveyedVertex(target.type, row[column]) for row in found)
     if difference := shape.difference(catalogue.shape()):  # they may not have been of one moment
         raise ShapeChanged(difference)
-    return snapshot, rows
+    return snapshot, rows, edges
 
 
 def _rows_left(
