@@ -14,8 +14,9 @@ Each list failed on a migration or a move between partitions, since the slot sen
 | **Require a validated foreign key on each mapped end** | The server makes such rows impossible, and the search for them is deleted. |
 
 The keys are part of the tables' shape, by the ids of the transactions that made, validated or enabled them. So a key that was dropped and made again while the connector was stopped is noticed.
-Until the stream has passed that comparison, a deleted vertex loses only its features, if a key is newer than the slot's oldest transaction. Its mapped edges then go with their rows, which is right whether or not the key was there.
-Edges from other writers stay, so each such vertex is logged. Stopping there was the other option, but nothing that the user could do would supply the missing fact.
+The first rule was that, until the stream had passed that comparison, every deleted vertex lost only its features. That left the edges that clients had written, even for a delete that came after the new key, and even while the connector ran.
+The order of transactions' ids cannot mend that, since a migration may get its id long before its lock. So if a key is newer than the slot's oldest transaction, the survey also counts the rows that named each vertex at the end of its delete.
+A vertex with none is removed. One with some loses only its features, and its mapped edges go with their rows. Edges from other writers stay, so each such vertex is logged. Stopping there was the other option, but nothing that the user could do would supply the missing fact.
 
 Counting every trigger of a key would make each new partition look like a new key. So only a trigger that was altered after its own constraint counts.
 
@@ -38,3 +39,12 @@ The server checks a table's replica identity at each `UPDATE`, and not when a co
 | Decode with `test_decoding`, which needs no publication | Would close the class for every role. It needs a new decoder, and an existing slot cannot change its plugin. Not built. |
 
 One query gives the cures, for both the trigger and the connector. It alters a table only if that table's statements would otherwise fail.
+
+The first trigger failed these trials, on versions 15 and 18:
+
+| trial | what happened | now |
+|---|---|---|
+| A migration under `session_replication_role = replica`, within `CREATE SCHEMA`, or before `CREATE PUBLICATION` | It did not fire, and `UPDATE`s failed. | It fires always, for every command. |
+| Then a role with no rights made a temporary table | That ran the cure. It hung behind a reader, or held an exclusive lock on the application's table. | It cures only tables that the transaction has locked. |
+| Attaching 1,000 partitions at once | Each cure fired the next, and the stack ran out after 419 to 475, in 5.6 to 6.4 s. | A loop cures all in 1.8 s. |
+| A generated column, on a table that another publication has too (version 18) | `UPDATE`s failed because of the full identity that the connector had asked for. | The table goes back to its primary key. |

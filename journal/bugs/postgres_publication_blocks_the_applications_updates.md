@@ -12,3 +12,4 @@ On any version, a new partition without a primary key did the same.
 **Test.** `tests/connectors/postgres/test_publications.py`.
 
 **Limit.** Only a superuser may make the trigger. Without it, such a migration makes the statements fail until a connector that owns the table runs the cure, or the owner does.
+There is no cure if the slot's publication is for all tables or for a schema, or if a table without a primary key gets a generated column that another publication cannot send.
