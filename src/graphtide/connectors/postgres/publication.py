@@ -95,11 +95,12 @@ _VIRTUAL = """
     SELECT attrelid::regclass::text, attname::text FROM pg_attribute
     WHERE attrelid = ANY(%s::oid[]) AND attgenerated = 'v' AND NOT attisdropped
 """
-# Those that a table has, and that REPLICA IDENTITY FULL would not fit.
+# Those that a table has, and that REPLICA IDENTITY FULL would not fit. It looks up no name, since
+# the role may not be allowed into every schema.
 _NARROW_PUBLICATIONS = """
     SELECT c.oid::regclass::text, pubname::text, is_listed
-    FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
-        CROSS JOIN to_regclass(format('%%I.%%I', schemaname, tablename)) root
+    FROM pg_publication p
+        CROSS JOIN LATERAL (SELECT relid FROM pg_get_publication_tables(pubname::text)) t(root)
         JOIN pg_class c ON c.oid = root OR root IN (SELECT pg_partition_ancestors(c.oid))
         CROSS JOIN LATERAL (SELECT EXISTS (SELECT FROM pg_publication_rel r
             WHERE prpubid = p.oid AND prrelid = root AND to_jsonb(r) ->> 'prattrs' IS NOT NULL)
