@@ -64,9 +64,9 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items.sort(key=rank)
 
 
-def _without_a_skip_in_ci(report: Report) -> Report:
-    """There, a test that lacks what it needs fails. An expected failure is reported as a skip."""
-    is_meant = hasattr(report, "wasxfail") or selection.is_left(report)
+def _without_a_skip_in_ci(report: Report, config: pytest.Config) -> Report:
+    """There, a test that lacks what it needs fails, unless the full run is still to come."""
+    is_meant = hasattr(report, "wasxfail") or config.getoption("quick")
     if report.skipped and os.environ.get("CI") and not is_meant:
         report.outcome = "failed"
         report.longrepr = "No test may be skipped in CI. {}:{}: {}".format(*report.longrepr)
@@ -74,13 +74,13 @@ def _without_a_skip_in_ci(report: Report) -> Report:
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_makereport() -> Generator[None, Report, Report]:
-    return _without_a_skip_in_ci((yield))
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Report, Report]:
+    return _without_a_skip_in_ci((yield), item.config)
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_make_collect_report() -> Generator[None, Report, Report]:
-    return _without_a_skip_in_ci((yield))
+def pytest_make_collect_report(collector: pytest.Collector) -> Generator[None, Report, Report]:
+    return _without_a_skip_in_ci((yield), collector.config)
 
 
 @pytest.fixture(autouse=True, scope="module")

@@ -58,8 +58,6 @@ class QuickRun:
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_report_teststatus(self, report: pytest.TestReport) -> tuple[str, str, str] | None:
-        return (LEFT, "-", LEFT.upper()) if is_left(report) else None
-
-
-def is_left(report: pytest.TestReport | pytest.CollectReport) -> bool:
-    return report.skipped and isinstance(report.longrepr, tuple) and LEFT in report.longrepr[2]
+        """So is a test that lacks what only `make test-all` installs."""
+        is_left = report.skipped and not hasattr(report, "wasxfail")
+        return (LEFT, "-", LEFT.upper()) if is_left else None

@@ -100,3 +100,9 @@ def test_a_quick_run_starts_no_process_without_permission(
     ended = run_pytest(tmp_path, "true", *options)
     assert summary in ended.stdout, ended.stdout
     assert len(list(tmp_path.glob("by_*"))) == processes
+
+
+def test_a_quick_run_leaves_a_test_that_lacks_something_even_in_ci(tmp_path: Path) -> None:
+    (tmp_path / "test_some.py").write_text(TESTS)
+    ended = run_pytest(tmp_path, "true", "--quick")
+    assert ended.returncode == 0 and "1 xfailed, 2 left for test-all" in ended.stdout, ended.stdout

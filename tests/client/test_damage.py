@@ -46,6 +46,7 @@ async def assume(cluster):
     return await cluster.readers[0].read_assuming(b"", IDS, 0, time.monotonic() + 20)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hop", ["direct", "to the relay", "from the relay"])
 @pytest.mark.parametrize("part", ["request", "answer"])
 @pytest.mark.parametrize("ask", [read, assume])

@@ -52,6 +52,7 @@ async def test_it_marks_none_of_a_worker_that_lags_by_less_than_2_s(relays):
         assert not (await cluster.read(ONE, reader=await cluster.add_reader())).stale.any()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", [0, 1], ids=["direct", "relayed"])
 @on_loop
 async def test_its_reads_are_answered_and_marked_while_the_log_is_away(relays):

@@ -76,6 +76,7 @@ async def test_a_fresh_copy_is_preferred_and_no_read_goes_behind_it(relays, fres
         assert (await assume(cluster)).stale[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", [0, 1])
 @pytest.mark.parametrize("mark", [STALE, 0], ids=["cut off", "frozen"])
 @pytest.mark.parametrize("topic", ["edges", "features"])
@@ -91,6 +92,7 @@ async def test_edges_and_features_are_fresh_or_fail(topic, mark, relays):
         assert await look(cluster, topic) == 9
 
 
+@pytest.mark.slow
 @on_loop
 async def test_features_need_no_log_once_the_workers_clock_has_been_seen_to_run():
     async with fake_cluster(1) as cluster:
@@ -102,6 +104,7 @@ async def test_features_need_no_log_once_the_workers_clock_has_been_seen_to_run(
         assert await look(cluster, "features") == 5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", [0, 1])
 @pytest.mark.parametrize("fresh", [0, 1])
 @pytest.mark.parametrize("puts_off", [False, True])
@@ -124,6 +127,7 @@ async def test_a_fresh_copy_that_takes_its_time_is_waited_for(puts_off, fresh, r
         assert (result.positions[0], result.stale[0]) == (9, False)
 
 
+@pytest.mark.slow
 @on_loop
 async def test_a_stale_reply_is_given_if_the_other_copy_never_replies():
     async with fake_cluster(1, replicas=2) as cluster:

@@ -181,6 +181,7 @@ async def test_a_slow_fresh_replica_is_awaited_rather_than_a_stale_one_used():
         assert (await read).stale == [False]
 
 
+@pytest.mark.slow
 @on_both_routes
 @on_loop
 async def test_a_stale_replica_is_used_once_the_fresh_one_has_fallen_silent(relays):
@@ -190,6 +191,7 @@ async def test_a_stale_replica_is_used_once_the_fresh_one_has_fallen_silent(rela
         assert (await cluster.read(np.array([1]))).stale == [True]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 @on_both_routes
 @on_loop

@@ -180,6 +180,7 @@ async def test_a_new_relay_that_has_seen_less_does_not_take_a_client_backwards()
         assert set((await waiting).positions) == {10}
 
 
+@pytest.mark.slow
 @on_loop
 async def test_reads_that_pile_up_behind_a_dead_partition_are_not_all_asked_again_and_again(
     monkeypatch,
@@ -299,6 +300,7 @@ async def test_a_relay_that_is_silent_holds_up_no_read_of_another_stretch(monkey
         await held
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["kill", "cut off from the workers"])
 @on_loop
 async def test_a_crowd_goes_round_its_relays_no_faster_than_its_budget(fault, monkeypatch):

@@ -25,6 +25,7 @@ def shares(count, load=1.0, width=16):
     return Demand(count * 300e3, count * 6e6, count * 1500 * load, count * 40e3 * load, width)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [4, 32, 250])
 def test_mirrors_are_as_many_as_in_a_marketplace(workers):
     market = Marketplace(shares=1, seed=0, scale=0.2)

@@ -39,6 +39,7 @@ def as_counts(contents, widths):
     return counts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize("schema", [Schema(3), TYPED, TIMED], ids=["plain", "typed", "timed"])
 def test_rounds_hold_little_of_the_log_and_give_the_same_graph(

@@ -85,6 +85,7 @@ def amend_origin(folder: Path, **fields) -> None:
     origin.write_text(json.dumps(json.loads(origin.read_text()) | fields))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("has_birth_times", [True, False])
 def test_no_two_folders_ever_lead_to_one_cluster(shop, monkeypatch, has_birth_times, seed):

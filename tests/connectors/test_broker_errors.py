@@ -63,6 +63,7 @@ def meet_first_event(config: dict) -> None:
         assert consumer.poll(30).offset() == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("code", PASSING)
 def test_a_passing_error_changes_no_readers_answer(failing: Failing, code: int) -> None:
     meet_first_event(failing(code))

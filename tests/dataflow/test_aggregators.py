@@ -270,6 +270,7 @@ def test_billions_of_faint_messages_add_up_beside_a_strong_one():
     assert staged[0, 0] == pytest.approx((faint * 9876.5 - 1) / (faint + 1), abs=1e-9)
 
 
+@pytest.mark.slow
 def test_a_small_variance_of_large_messages_loses_nothing_to_cancellation():
     """Float64's own mean of squares would be off by 1e-8, a thousandth of PyG's cutoff."""
     messages = CASES["var"]()

@@ -236,6 +236,7 @@ def give_a_new_hub_no_links(follow_switch, cached, switched):
     cached.links = links
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("owner", "method", "bug"),
     [

@@ -43,6 +43,7 @@ def edges(src, dst, copies, op=Op.ADD_EDGE):
     return Updates(np.full(copies, op), np.full(copies, src), np.full(copies, dst))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("depth", [17, 70])
 def test_a_model_as_deep_as_earlier_releases_served_is_exact(depth):
     content, ids = stand_in(5, depth=depth), np.arange(30)

@@ -199,6 +199,7 @@ def test_forgetting_a_window_that_a_peer_did_not_end_is_caught(monkeypatch, plan
     assert len(outcomes_of_a_cut_at_every_step(depth)) > 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(5))
 def test_trusting_the_aggregators_is_caught_by_every_trial(monkeypatch, seed):
     trust_the_aggregators(monkeypatch)

@@ -72,6 +72,7 @@ def test_the_same_holds_while_vertices_leave_the_split_list():
         resize(seed, unsplits=True)
 
 
+@pytest.mark.slow
 def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeypatch):
     apply = Partition.apply
     monkeypatch.setattr(Partition, "apply", lambda *given, **_: apply(*given))

@@ -63,6 +63,7 @@ def test_a_restart_needs_no_more_numbers_than_the_worker_had(workers):
     assert np.array_equal(read(replica, IDS), rows)
 
 
+@pytest.mark.slow
 def test_nor_does_a_survivor_that_replays_while_it_is_read():
     ahead, _ = churned(2)
     replica = Replica(MODEL, 2, 0, ONE_BATCH)
@@ -100,6 +101,7 @@ def test_trials_are_exact_when_every_idle_vertex_is_swept_at_once(monkeypatch):
         resize(seed)
 
 
+@pytest.mark.slow
 def test_a_window_gives_back_all_the_numbers_that_it_frees():
     replica, ids = Replica(MODEL, 1, 0), np.arange(200_000)
     write(replica, Op.ADD_EDGE, ids[::2], ids[1::2])

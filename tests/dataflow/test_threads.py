@@ -115,6 +115,7 @@ def test_attention_gives_the_same_bits_while_it_is_read(monkeypatch):
     assert wrong_positions(replica, batches, IDS, expected) == set()
 
 
+@pytest.mark.slow
 def test_a_worker_of_one_core_is_exact_while_it_is_read():
     model = load_model(stand_in())
     batches, expected = on_one_core(model, churn(np.random.default_rng(4), IDS, 16, 60), IDS)

@@ -16,6 +16,7 @@ from graphtide_lab.runners.simulator.replica import Replica
 from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, marketplace, read, total, write
 
 
+@pytest.mark.slow
 def test_a_window_with_one_edge_makes_no_array_of_all_hubs():
     replica, ids = Replica(MODEL, 1, 0, Tuning(hub_order=2)), np.arange(100_000)
     for hop in (1, 2, 3):

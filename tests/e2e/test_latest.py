@@ -3,6 +3,7 @@
 from contextlib import ExitStack
 
 import numpy as np
+import pytest
 import torch
 from torch_geometric import nn
 
@@ -18,6 +19,7 @@ from tests.pyg.test_keep import SECOND, Timed
 IDS, KEEP = np.arange(VERTICES), graphtide.Keep(within=18 * SECOND, latest=3)
 
 
+@pytest.mark.slow
 def test_a_saved_graph_is_served_alike_when_split_after_a_crash_and_after_a_resize(tmp_path):
     torch.manual_seed(0)
     model, forms = nn.GraphSAGE(WIDTH, 8, 2, aggr=["mean", "max"]), [Timed(KEEP), Timed(KEEP)]

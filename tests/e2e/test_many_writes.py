@@ -47,6 +47,7 @@ def two_cores() -> Iterator[None]:
     os.sched_setaffinity(0, cpus)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(
     raises=pytest.fail.Exception, reason="journal/bugs/many_writes_in_flight_slow_the_log.md"
 )

@@ -13,6 +13,8 @@ from graphtide.cluster.local import commands as local
 from tests.e2e.rig import PATIENCE_S
 from tests.pyg.zoo import WIDTH, Trained, stream
 
+pytestmark = pytest.mark.slow
+
 IDS = np.unique(np.random.default_rng(0).integers(2**63, size=150))
 
 
@@ -30,7 +32,6 @@ def write_graph(folder: Path, updates: Updates) -> None:
         pq.write_table(table, folder / name / "0.parquet")
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "name", ["sage", "sage sum", "sage min", "gin", "gcn", "rgcn", "rgcn inverse", "mixed"]
 )

@@ -78,6 +78,7 @@ async def caller(has_tls: bool) -> AsyncIterator[tuple[asyncio.StreamReader, asy
         await serving
 
 
+@pytest.mark.slow
 @TLS
 def test_a_write_behind_waiting_reads_is_dated_by_its_arrival(has_tls, dates_s) -> None:
     async def main() -> None:
@@ -110,6 +111,7 @@ def test_a_write_on_an_unaccepted_connection_is_not_dated_by_what_followed_it(da
     uvloop.run(main())
 
 
+@pytest.mark.slow
 @TLS
 def test_a_write_after_an_answer_is_not_dated_by_the_wait_before_that(has_tls, dates_s) -> None:
     async def main() -> None:

@@ -100,6 +100,7 @@ def through_a_snapshot(graph, schema):
     return restored
 
 
+@pytest.mark.slow
 @each_schema
 @pytest.mark.parametrize("seed", range(4))
 def test_both_ends_keep_exactly_the_copies_and_features_that_are_left(monkeypatch, schema, seed):

@@ -80,6 +80,7 @@ FAULTS = {  # an array, and the bit of its first element
 }
 
 
+@pytest.mark.slow
 @each_schema
 @pytest.mark.parametrize("is_restored", [False, True])
 @pytest.mark.parametrize("fault", FAULTS)
@@ -152,6 +153,7 @@ def saved_during_changes(schema):
     return graph, save_during(graph, change, 200)
 
 
+@pytest.mark.slow
 @each_schema
 @pytest.mark.parametrize(
     "kind", [PieceKind.CHANGED_FEATURES, PieceKind.CHANGED_EDGES, PieceKind.SUMMARY]

@@ -23,6 +23,7 @@ def test_the_index_numbers_badly_split_ids_densely_and_reuses_numbers():
     assert sorted(index.add(np.arange(2, 102))) == sorted(numbers[:100])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("multiplier", [3, 1 << 59], ids=["sound key", "32 hashes"])
 def test_the_index_grows_in_slices_while_ids_come_and_go(monkeypatch, multiplier):
     monkeypatch.setattr("graphtide.graph.index._LEAST_CELLS_COPIED", 1)

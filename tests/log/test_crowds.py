@@ -6,10 +6,12 @@ import pytest
 from tests.log.crowd import Crowd
 
 
+@pytest.mark.slow
 def test_a_stall_of_a_second_is_not_followed_by_long_rests():
     assert Crowd(seconds=9, stalls={4: 1.0}).run().latency_s(100, from_s=2) < 3
 
 
+@pytest.mark.slow
 def test_no_writer_starves_in_a_log_that_needs_fewer_and_larger_records():
     assert Crowd(record_s=130e-6).run().latency_s(100, from_s=2) < 1.2
 
@@ -20,6 +22,7 @@ def test_nor_in_one_that_takes_only_three_records_a_second_from_each(seed):
     assert np.isfinite(Crowd(record_s=300e-6, seed=seed).run().latencies_s).all()
 
 
+@pytest.mark.slow
 def test_a_log_that_is_offered_twice_too_much_stays_busy_and_its_cuts_get_through():
     crowd = Crowd(record_s=20e-6, bytes_per_s=30e6)
     outcomes = crowd.run()

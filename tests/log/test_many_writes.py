@@ -154,6 +154,7 @@ def run(clients: int, tasks_each: int) -> Offered:
         return runner.run(offer(clients, tasks_each))
 
 
+@pytest.mark.slow
 def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused() -> None:
     usual, flooded = run(4, 4), run(40, 30)
     assert flooded.applied_per_s > 0.7 * usual.applied_per_s
@@ -212,6 +213,7 @@ def test_nor_for_4_s_by_a_failover_on_slow_disks() -> None:
     assert longest_gap_s(overload(TENFOLD_S, failover_s=30, sync_s=0.4).small_s) < 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("failover_s", [6, 30, 36])
 def test_a_new_sequencer_does_not_admit_another_burst(failover_s) -> None:
     saved_s = overload(TENFOLD_S, failover_s=failover_s).large_s

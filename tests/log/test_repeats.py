@@ -97,6 +97,7 @@ async def unknown_write(log, writer, timeout_s=1):
     return caught.value.args
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("timeout_s", [0, 1])
 def test_an_unknown_write_can_be_repeated_however_many_follow_it(timeout_s):
     async def scenario(log, writer):
@@ -121,6 +122,7 @@ def test_a_client_whose_writes_are_all_answered_keeps_its_session():
     simulate(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", [None, "orders"])
 def test_a_burst_does_not_outrun_its_first_writes(name):
     async def scenario(log, writer):

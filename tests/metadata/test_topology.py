@@ -1,5 +1,6 @@
 from contextlib import suppress
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -17,6 +18,7 @@ def after(topology: Topology, step: Design | str) -> Topology:
     return topology.without(step)
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None)
 @given(DESIGNS, st.lists(STEPS, max_size=30))
 def test_whatever_operators_do_one_design_serves_and_nothing_dropped_returns(first, steps):

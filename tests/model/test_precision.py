@@ -53,6 +53,7 @@ def test_a_long_sum_of_rows_that_cancel():
     assert largest_error(steps, features, np.tile([1, 2, 3], 30_000), np.zeros(90_000, int)) < 1e-5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [1e-7, 1e-13, 1e-20])
 @pytest.mark.parametrize(
     "steps",

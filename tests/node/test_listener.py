@@ -161,6 +161,7 @@ async def test_a_stranger_who_leaves_at_any_moment_fails_no_callback(
         await until(lambda: CONNECTIONS[name].strangers == 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", SERVERS)
 @on_loop
 async def test_a_stranger_has_a_deadline(name, connect, tmp_path, monkeypatch):

@@ -16,7 +16,7 @@ from tests.pyg.baselines import BASELINES
 from tests.pyg.custom import serving
 from tests.pyg.graphs import Form
 
-pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Sparse:UserWarning")]
 
 
 def by_type(embeddings):
@@ -46,7 +46,6 @@ def in_float64(baseline, model, arguments):
         return by_type(baseline.embed(fresh.double().eval(), *arguments))
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("name", BASELINES)
 def test_it_is_served_as_pyg_computes_it_under_churn(name):
     """And a `Data` gives the same program as the arguments of a call."""
@@ -72,7 +71,6 @@ def test_it_is_served_as_pyg_computes_it_under_churn(name):
             form.churn(client, baseline.has_tables)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("conv", [nn.GATConv, nn.GATv2Conv, nn.TransformerConv])
 def test_attention_agrees_with_pyg_at_a_hub_of_100_000_with_extreme_logits(conv):
     torch.manual_seed(0)

@@ -11,6 +11,8 @@ from torch_geometric import nn, utils
 import graphtide
 from tests.pyg.custom import WIDTH, graph, in_float64, model_with, served
 
+pytestmark = pytest.mark.slow
+
 RARELY = 2e-7
 MANY = 10**9
 CHOSEN = 12345
@@ -53,7 +55,6 @@ def puts_back(draw, get_state, set_state):
     return int(number > RARELY)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "factor",
     [
@@ -169,7 +170,6 @@ def falling_back(fall_back):
     return model_with(forward)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "fall_back",
     [

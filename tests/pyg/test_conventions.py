@@ -23,6 +23,8 @@ from graphtide.system import progress
 from graphtide.tables import backups
 from tests.pyg.graphs import Form
 
+pytestmark = pytest.mark.slow
+
 MODEL, GRAPH = Path("model"), Path("graph")
 PAIRS, LOOP = [(0, 1), (1, 0), (1, 2), (2, 1)], [(2, 2)]
 
@@ -66,7 +68,6 @@ def up(model=MODEL):
     return agreed_schema(content, load_model(content).schema, GRAPH)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("model", "trained_on", "saved", "reason"),
     [
@@ -159,7 +160,6 @@ class WithCast(torch.nn.Module):
         return self.conv(x[:, self.columns].float(), edge_index)
 
 
-@pytest.mark.slow
 def test_an_integer_x_that_is_only_cast_may_differ_between_examples():
     first, later = (Data(torch.randint(9, (n, 16)), torch.tensor(PAIRS).T) for n in (3, 4))
     exported(WithCast(slice(None)), first)
@@ -248,7 +248,6 @@ def test_an_integer_x_that_is_only_cast_is_saved_as_it_is_now():
     up()
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "features"),
     [

@@ -9,6 +9,8 @@ from torch_geometric.nn.conv.gcn_conv import gcn_norm
 import graphtide
 from tests.pyg.custom import WIDTH, graph, in_float64, model_with, served
 
+pytestmark = pytest.mark.slow
+
 LONG = 1000
 
 
@@ -24,7 +26,6 @@ def with_convolutions(forward):
     return model_with(forward, gcn=nn.GCNConv(WIDTH, WIDTH), gat=nn.GATConv(WIDTH, WIDTH))
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "forward",
     [
@@ -50,7 +51,6 @@ def test_self_loops_for_only_the_first_vertices_are_refused(forward, tmp_path):
         graphtide.export(with_convolutions(forward), tmp_path / "model", graph())
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "forward",
     [

@@ -29,6 +29,7 @@ from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
 
 pytestmark = [
+    pytest.mark.slow,
     pytest.mark.filterwarnings("ignore:CUDA is not available"),
     pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated"),
     pytest.mark.filterwarnings("ignore:Implicit dimension choice"),
@@ -375,7 +376,6 @@ FROZEN = [
 ]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(("forward", "reason"), FROZEN)
 def test_a_decision_that_no_trial_crosses_is_refused(forward, reason, tmp_path):
     torch.jit.script(damping)
@@ -482,7 +482,6 @@ def export_users_and_items(weight, items, path):
     graphtide.export(model_with(forward, table=torch.nn.Embedding(48, WIDTH)), path, data)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("weight", "items", "reason"),
     [
@@ -533,7 +532,6 @@ def test_another_thread_has_the_real_torch_during_an_export(tmp_path):
     in_another_thread(lambda: torch.ones(2).type(torch.LongTensor), tmp_path / "model")
 
 
-@pytest.mark.slow
 def test_several_threads_may_translate_at_once():
     def forward(m, x, e):
         return m.conv(x, e).view(len(x), -1) + torch.zeros(x.size(0), WIDTH)
@@ -620,7 +618,6 @@ HARMLESS = [
 ]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("forward", HARMLESS)
 def test_what_is_the_same_at_every_size_and_on_every_device_is_served(forward):
     model, data = model_with(forward), graph()

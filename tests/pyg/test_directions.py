@@ -10,6 +10,8 @@ import graphtide
 from graphtide.pyg.directions import Direction, Directions
 from graphtide.pyg.example import Example
 
+pytestmark = pytest.mark.slow
+
 PARENT, REPLY = ("post", "parent", "post"), ("post", "rev_parent", "post")
 LOOP, EDGE, PAIR = [(3, 3)], [(1, 0)], [(1, 0), (0, 1)]
 

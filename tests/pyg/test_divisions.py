@@ -10,6 +10,8 @@ import graphtide
 from graphtide.pyg.translation import translate
 from tests.pyg.custom import WIDTH, in_float64, model_with, served
 
+pytestmark = pytest.mark.slow
+
 FEW = 5
 
 
@@ -34,7 +36,6 @@ def masked(power):
     return power.masked_fill(power == float("inf"), 0)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "function",
     [
@@ -55,7 +56,6 @@ def test_a_model_that_has_no_answer_at_a_vertex_without_edges_is_refused():
         translate(dividing(lambda h, e, d: total(h, e) / d), small())
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "function",
     [

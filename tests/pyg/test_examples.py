@@ -21,6 +21,8 @@ from tests.pyg import custom
 from tests.pyg.baselines import BASELINES, Featureless, Lazy, Variational, sage
 from tests.pyg.graphs import FOLLOWS, RATES, VERTICES, WIDTH, Form
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(autouse=True)
 def _in_a_folder_with_repeatable_torch(tmp_path, monkeypatch):
@@ -57,7 +59,6 @@ LISTS = {
 }
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("name", LISTS)
 def test_the_saved_graph_gives_the_models_own_output_self_loops_included(name, tmp_path, capsys):
     listed, said, saved = LISTS[name]
@@ -70,7 +71,6 @@ def test_the_saved_graph_gives_the_models_own_output_self_loops_included(name, t
     np.testing.assert_allclose(loaded(np.arange(4), tmp_path), expected, atol=1e-5)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("pair", [[(0, 1)], [(0, 1), (1, 0)]])
 def test_gcn_gets_the_last_weight_of_a_vertexs_self_loops_as_in_pyg(pair, tmp_path):
     model, x = nn.GCNConv(3, 2), torch.randn(2, 3)
@@ -119,7 +119,6 @@ def edge_types(data, **options):
     return {each.name: each for each in translate(model, data, **options).program.edge_types}
 
 
-@pytest.mark.slow
 def test_a_reverse_type_is_kept_only_if_it_is_exactly_the_reverse():
     data = Form(typed=True).data()
     assert edge_types(data)["rates"].reverse == "rev_rates"
@@ -140,7 +139,6 @@ def test_a_sampled_batch_needs_a_direction():
     assert set(edge_types(data, direction="both")) == {"rates", "follows", "makes"}
 
 
-@pytest.mark.slow
 def test_types_are_numbered_alike_in_whatever_order_the_example_has_them():
     data, other = Form(typed=True).data(), HeteroData()
     for key, store in reversed([*data.node_items(), *data.edge_items()]):
@@ -150,7 +148,6 @@ def test_types_are_numbered_alike_in_whatever_order_the_example_has_them():
     assert (one.vertex_types, one.edge_types) == (another.vertex_types, another.edge_types)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("name", ["recommender", "lightgcn", "gine"])
 def test_the_saved_graph_and_serve_give_the_same_bits(name, tmp_path):
     baseline = BASELINES[name]
@@ -162,7 +159,6 @@ def test_the_saved_graph_and_serve_give_the_same_bits(name, tmp_path):
     assert np.array_equal(served.embeddings, loaded(np.arange(20), tmp_path))
 
 
-@pytest.mark.slow
 def test_a_table_is_saved_only_with_its_model_and_is_forgotten_with_its_example():
     model, data = Featureless(), Data(edge_index=Form().data().edge_index)
     with pytest.raises(graphtide.InvalidInput, match="export it first, or pass model="):
@@ -188,7 +184,6 @@ def test_saving_replaces_an_earlier_save_and_nothing_else(tmp_path):
     assert len(pq.read_table("graph/vertices")) == VERTICES
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("model", [nn.GraphSAGE(WIDTH, 4, 2), nn.GAT(WIDTH, 4, 2)])
 @pytest.mark.parametrize("name", ["edge_weight", "edge_attr"])
 def test_attributes_that_no_message_uses_are_an_error_unless_omitted(model, name):
@@ -206,7 +201,6 @@ def test_one_of_several_results_can_be_chosen(tmp_path):
     np.testing.assert_allclose(loaded(np.arange(VERTICES), tmp_path), expected, atol=1e-5)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("model", "widths"),
     [(nn.GCN(WIDTH, 64, 2, 3), {WIDTH, 3}), (nn.SGConv(WIDTH, 2, K=2), {2})],
@@ -257,7 +251,6 @@ def test_a_head_on_the_seeds_of_a_batch_is_served_for_every_vertex():
         assert shapes_of(program)[program.outputs[0]].width == 2
 
 
-@pytest.mark.slow
 def test_tables_go_to_the_right_types_though_those_are_equally_large():
     def forward(m, edge_index_dict):
         return m.gnn({"user": m.a.weight, "movie": m.b.weight}, edge_index_dict)
@@ -307,7 +300,6 @@ def test_a_wrong_example_or_option_is_refused(example, options, reason, tmp_path
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.slow
 def test_a_model_whose_values_have_no_bound_is_refused_with_advice():
     data = Form(attribute="edge_weight", directed=True).data()
     with pytest.raises(graphtide.InvalidInput, match=r"\(APPNP\).*fewer layers"):

@@ -12,6 +12,8 @@ from graphtide.model.files import load_model, stand_in
 from tests.pyg.custom import model_with
 from tests.pyg.test_conventions import MODEL, _in_a_folder, rolled_out  # noqa: F401
 
+pytestmark = pytest.mark.slow
+
 TOO_HIGH = "exact only for features of up to 10, and the feature limit is 10000"
 
 

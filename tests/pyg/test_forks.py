@@ -9,6 +9,8 @@ import pytest
 import graphtide
 from tests.pyg.custom import graph, model_with
 
+pytestmark = pytest.mark.slow
+
 FORKS = """
 import logging, os, signal, sys, threading
 import graphtide, torch

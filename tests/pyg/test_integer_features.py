@@ -32,6 +32,8 @@ from graphtide.protocol.updates import check
 from graphtide.tables import backups
 from graphtide.tables.graph_files import write_batch
 
+pytestmark = pytest.mark.slow
+
 COUNT = 12
 IDS = np.arange(COUNT)
 LISTED = {}  # the categories in each file that was exported, by its conventions

@@ -19,6 +19,8 @@ from tests.pyg.baselines import BASELINES
 from tests.pyg.graphs import FOLLOWS, MAKES, RATES, Form
 from tests.pyg.test_baselines import in_float64, trained
 
+pytestmark = pytest.mark.slow
+
 SECOND = timedelta(seconds=1)
 BY_TYPE = {RATES: Keep(latest=2), "follows": Keep(within=14 * SECOND, latest=5)}
 FAMILIES = {
@@ -99,7 +101,6 @@ def check_under_churn(name, keep):
             form.churn(client, baseline.has_tables)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("name", FAMILIES)
 def test_it_is_served_as_pyg_computes_it_on_the_arcs_that_count(name):
     check_under_churn(name, FAMILIES[name])
@@ -133,7 +134,6 @@ def test_edges_listed_both_ways_are_one_edge_only_if_their_times_are_equal(capsy
     assert "undirected" in capsys.readouterr().out
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(("listed", "expected"), [(1, 11), (2, 2)])
 def test_a_self_loop_takes_a_place_for_each_time_that_the_example_lists_it(listed, expected):
     data = example((0, 1, 5), (1, 0, 5), *[(0, 0, 9)] * listed)
@@ -143,7 +143,6 @@ def test_a_self_loop_takes_a_place_for_each_time_that_the_example_lists_it(liste
     assert served(gcn, data, latest=2)[0] == expected
 
 
-@pytest.mark.slow
 def test_the_latest_are_those_into_the_vertex_that_aggregates():
     data = example((0, 1, 5), (0, 2, 6), (3, 2, 7))
     assert served(adding(), data, latest=1) == [0, 1, 1000, 0]
@@ -203,7 +202,6 @@ REFUSED = {
 }
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("reason", REFUSED)
 def test_what_cannot_be_served_is_refused(reason):
     model, data, options = REFUSED[reason]

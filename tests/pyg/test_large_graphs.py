@@ -9,7 +9,7 @@ import graphtide
 from graphtide.pyg.translation import translate
 from tests.pyg.custom import graph, model_with
 
-pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Sparse:UserWarning")]
 LARGE = 1000
 OF_A_MATRIX = "something else with an adj_t.*give the example an edge_index"
 
@@ -55,7 +55,6 @@ NARROW = [
 ]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("is_narrow", NARROW)
 def test_a_size_is_not_compared_behind_a_test_of_precision(is_narrow):
     translate(halved_if(lambda x, e: is_narrow(x) and x.dim() > 2), graph())
@@ -87,7 +86,6 @@ def by_degree(for_a_matrix, for_an_index):
     return model_with(forward)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("for_a_matrix", "for_an_index"),
     [
@@ -170,7 +168,6 @@ class OtherMessage(nn.GraphConv):
         return x_j * edge_weight
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "conv", [Fused, Weighted, CappedSum, CappedMessage, OtherRows, OtherMessage]
 )
@@ -180,7 +177,6 @@ def test_a_layer_with_a_method_of_its_own_for_one_form_needs_an_edge_index(conv)
     translate(conv(), graph())
 
 
-@pytest.mark.slow
 def test_code_that_passes_an_adj_t_on_is_translated():
     weighted = ToSparseTensor()(graph(edge_weight=torch.rand(graph().num_edges)).coalesce())
     translate(model_with(lambda m, x, e: m.conv(x, e), conv=nn.GraphConv(4, 4)), weighted)
@@ -208,7 +204,6 @@ ROUNDS = [
 ]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("example", [graph, with_a_matrix])
 @pytest.mark.parametrize("is_narrow", ROUNDS)
 def test_a_size_is_not_compared_behind_a_test_of_rounding(is_narrow, example):
@@ -227,7 +222,6 @@ def test_nor_is_a_sum_capped_behind_one():
     translate(model_with(forward).double(), graph())
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "answer",
     [
@@ -243,7 +237,6 @@ def test_an_answer_does_not_choose_without_a_branch(answer):
         translate(model, with_a_matrix())
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("head", [lambda h, e: h, lambda h, e: h[e].prod(0).sum(1)])
 @pytest.mark.parametrize("is_narrow", ROUNDS)
 def test_a_factor_that_tests_rounding_does_not_pass_for_the_models_own_noise(is_narrow, head):
@@ -257,7 +250,6 @@ def kept(one):
     return (one + 1e-10 - one) * 1e10
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("example", [graph, with_a_matrix])
 @pytest.mark.parametrize(
     "capped",

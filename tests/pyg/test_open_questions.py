@@ -12,6 +12,8 @@ from graphtide.model.files import save_program
 from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, graph, model_with
 
+pytestmark = pytest.mark.slow
+
 CALLS, MODULE = 0, sys.modules[__name__]
 OTHER_ANSWER = "computes something else for the other answer"
 
@@ -31,7 +33,6 @@ def adding_a_key_first(m, x, e):
     return len(m.plain) > 10**6
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("question", "reason"),
     [
@@ -61,7 +62,6 @@ def test_a_path_that_it_chooses_is_refused(question, reason):
         translate(model_with(forward, plain={}, wrapped=UserDict()), graph())
 
 
-@pytest.mark.slow
 def test_a_model_that_computes_the_same_for_every_answer_is_translated():
     def forward(m, x, e):
         if m.asks:

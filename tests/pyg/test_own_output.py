@@ -15,7 +15,7 @@ import graphtide
 from graphtide.pyg import exporter, model_copy, translation
 from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
 
-pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Sparse:UserWarning")]
 
 
 @pytest.fixture(autouse=True)
@@ -97,7 +97,6 @@ AS_THEY_ARE = {
 }
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("name", AS_THEY_ARE)
 def test_the_model_is_served_as_it_computes_and_not_as_a_copy_would(name):
     build, more = AS_THEY_ARE[name]
@@ -173,7 +172,6 @@ NOT_THE_SAME = [
 ]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(("forward", "more", "reason"), NOT_THE_SAME)
 def test_what_would_be_served_as_something_else_is_refused(forward, more, reason, size):
     model = model_with(forward)
@@ -248,7 +246,6 @@ def test_the_model_and_its_data_are_left_as_they_were():
     assert model.training and not model.head.training and not model.calls
 
 
-@pytest.mark.slow
 def test_rows_that_are_looked_up_in_a_parameter_are_saved_for_every_vertex(size):
     model = model_with(lambda m, x, edge_index, group: m.conv(x + m.rows[group], edge_index))
     model.rows = torch.nn.Parameter(torch.randn(3, WIDTH))
@@ -259,7 +256,6 @@ def test_rows_that_are_looked_up_in_a_parameter_are_saved_for_every_vertex(size)
     assert np.array_equal(features[:, WIDTH:], model.rows[data.group].detach())
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("direction", ["both", {"follows": "both"}, {"rev_follows": "both"}])
 def test_both_ways_keeps_a_reverse_within_one_type_as_the_reverse(direction):
     data = HeteroData(user={"x": torch.randn(9, WIDTH)})
@@ -357,7 +353,6 @@ class LoopedContrast(Contrast):
         return self.propagate(add_self_loops(edge_index, num_nodes=len(x))[0], x=x)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "model",
     [

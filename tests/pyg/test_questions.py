@@ -10,6 +10,8 @@ from torch_geometric.data import HeteroData
 import graphtide
 from graphtide import Op, Updates
 
+pytestmark = pytest.mark.slow
+
 RATES, KNOWS = ("user", "rates", "movie"), ("user", "knows", "user")
 
 

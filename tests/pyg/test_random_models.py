@@ -13,6 +13,8 @@ from graphtide.pyg.layout import FeatureLayout
 from tests.pyg.custom import serving
 from tests.pyg.graphs import WIDTHS, Form
 
+pytestmark = pytest.mark.slow
+
 HIDDEN = 6
 AGGREGATORS = ["sum", "mean", "max", "min", "std", "var"]
 BETWEEN_TYPES = {
@@ -108,7 +110,6 @@ def draw(seed):
     return Drawn(layers, form).eval(), form
 
 
-@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:There exist node types")
 @pytest.mark.parametrize("seed", range(30))
 def test_any_model_made_of_served_parts_is_served_exactly(seed):

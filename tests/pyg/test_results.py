@@ -10,6 +10,8 @@ import graphtide
 from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, graph, model_with, served
 
+pytestmark = pytest.mark.slow
+
 SOME, BACKWARDS = torch.arange(20), torch.arange(COUNT).flip(0)
 OTHERS = np.array([4, 5, 6])
 LONG = 1000  # more vertices than any trial has
@@ -24,7 +26,6 @@ def after(function):
     return model_with(lambda m, x, e: function(m, m.conv(x, e), e))
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "function",
     [
@@ -56,7 +57,6 @@ def test_a_head_on_some_vertices_is_not_taken_for_a_decoder(function):
         translate(after(function), graph())
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "function",
     [
@@ -95,7 +95,6 @@ def reuses_labels(m, x, edge_index, y=None):
     return m.conv(x if y is None else x + m.table(y), edge_index)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     "forward", [reuses_labels, lambda m, x, e, **more: reuses_labels(m, x, e, more.get("y"))]
 )
@@ -158,7 +157,6 @@ def takes_keywords(m, x, edge_index, **more):
     return m.conv(x if group is None else x + m.table(group), edge_index, **more)
 
 
-@pytest.mark.slow
 def test_keywords_get_whatever_the_example_has_and_the_model_takes():
     model = model_with(takes_keywords, table=torch.nn.Embedding(3, WIDTH), conv=nn.GraphConv(4, 4))
     more = {"group": torch.randint(3, (COUNT,)), "edge_weight": torch.rand(6 * COUNT)}

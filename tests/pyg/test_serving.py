@@ -33,6 +33,7 @@ def serve():
     return graphtide.serve(nn.GraphSAGE(WIDTH, 4, 2), Form().data())
 
 
+@pytest.mark.slow
 def test_it_has_every_method_of_a_client():
     with serve() as client:
         assert {name for name in dir(graphtide.Client) if name[0] != "_"} <= {*dir(client)}
@@ -57,6 +58,7 @@ def test_the_example_is_position_0_and_a_repeated_write_applies_once():
         client.read(IDS)
 
 
+@pytest.mark.slow
 def test_a_write_that_is_interrupted_is_finished_by_the_next_call(monkeypatch):
     def interrupt(*_):
         raise KeyboardInterrupt

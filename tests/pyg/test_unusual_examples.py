@@ -10,6 +10,8 @@ from torch_geometric.transforms import ToSparseTensor, ToUndirected
 import graphtide
 from graphtide import InvalidInput
 
+pytestmark = pytest.mark.slow
+
 USES = ("buyer", "uses", "coupon")
 
 

@@ -173,5 +173,6 @@ def count_accepted_with_damage(body: bytes, tries: int) -> int:
     return accepted
 
 
+@pytest.mark.slow
 def test_a_damaged_record_is_refused_or_valid(capped: ProcessPoolExecutor) -> None:
     assert 0 < capped.submit(count_accepted_with_damage, packed_edges(), 5000).result() < 5000

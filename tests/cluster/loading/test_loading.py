@@ -656,6 +656,7 @@ def test_a_scratch_file_takes_36_bytes_for_each_edge(tmp_path):
         assert file.tell() == pytest.approx(36 * len(ends), rel=0.02)
 
 
+@pytest.mark.slow
 def test_more_copies_of_an_edge_than_an_entry_can_count():
     copies = MAX_COPIES + 5
     ends, zeros = np.full(copies, 3), np.zeros(copies, np.uint8)

@@ -49,6 +49,7 @@ def some_arcs(count, size, copies=(1,), tags=(0,)):
     return Arcs(vertices, keys, random.choice(copies, size))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("short_order", [2, 8])
 @pytest.mark.parametrize(("copies", "tags"), [((1,), (0, 7)), ((1, 1, 3, 5, MAX_COPIES), (1, 900))])
 def test_built_lists_hold_their_arcs_and_can_be_emptied(short_order, copies, tags, monkeypatch):

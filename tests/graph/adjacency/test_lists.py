@@ -62,6 +62,7 @@ def bytes_in_use(lists):
     return usage.blocks @ usage.block_bytes
 
 
+@pytest.mark.slow
 @settings(deadline=None, max_examples=300)
 @given(st.lists(CHANGES, max_size=8), st.integers(2, 4))
 def test_lists_are_multisets_and_leave_frozen_ones_alone(windows, short_order):
@@ -105,6 +106,7 @@ def test_a_list_is_hashed_while_long_and_gives_its_space_back():
     assert (bytes_in_use(lists), len(directories)) == (0, 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("length", [24, 200, 2000])
 def test_lists_that_grow_together_and_then_churn_take_under_six_bytes_an_arc(length):
     """With a free list for each size, the blocks that they had outgrown would be left over."""

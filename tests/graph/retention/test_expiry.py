@@ -122,6 +122,7 @@ def test_the_oldest_of_very_many_copies_between_two_hubs_go_in_order():
     assert {copy.time for copy, _ in arcs_in(graph)} == {99_998, 99_999}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pairs", [1, 2000])
 @pytest.mark.parametrize("op", [Op.REMOVE_EDGE, Op.CLEAR_EDGES])
 def test_an_open_removal_takes_no_memory_for_each_copy_that_it_matches(monkeypatch, op, pairs):
@@ -150,6 +151,7 @@ def test_foreseeing_what_will_expire_does_not_keep_it_from_expiring():
     assert (graph.expired_edges, graph.arc_count) == (2, 2 * 998)
 
 
+@pytest.mark.slow
 def test_a_million_edges_expire_at_once_in_slices_and_their_memory_is_reused():
     graph, rows = Partition(SCHEMA), np.arange(1_000_000)
     sizes = []

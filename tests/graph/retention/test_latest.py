@@ -65,6 +65,7 @@ class Graph:
         assert sorted(self.rows(self.graph.latest.counted)) == sorted(expected)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("groups", "most", "cores"),
     [

@@ -60,6 +60,7 @@ def save_during(graph, change, cells):
     return Snapshot.of(pieces)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("workers", "cores"), [(1, 1), (1, 3), (2, 2)])
 def test_a_snapshot_is_of_its_end_while_vertices_come_and_go_and_numbers_are_reused(workers, cores):
     vertices, random, released = 4 * NUMBERS_IN_A_RUN, np.random.default_rng(1), []

@@ -109,6 +109,7 @@ def test_rows_tagged_one_batch_early_are_found(is_large):
     assert history.check().wrong > 0
 
 
+@pytest.mark.slow
 def test_a_thinned_sample_keeps_a_wrong_celebrity(monkeypatch):
     monkeypatch.setattr("graphtide_lab.checkers.replay.SAMPLED_ROWS", 10)
     history = History(Workload.STEADY, is_large=True)

@@ -19,6 +19,7 @@ def save(script: Script) -> Path:
     return script.folder
 
 
+@pytest.mark.slow
 def test_a_broken_promise_is_shown_and_fails_the_command(tmp_path: Path) -> None:
     script = Script(tmp_path)
     script.answer(script.write(1), 2)

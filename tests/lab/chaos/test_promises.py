@@ -245,6 +245,7 @@ def test_a_vertex_that_is_not_read_at_the_end_is_not_taken_on_trust(tmp_path: Pa
     assert judge(Case(tmp_path, Record().plus(script.events))).broken == ["converges"]
 
 
+@pytest.mark.slow
 def test_a_record_is_judged_the_same_from_files_and_by_several_processes(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

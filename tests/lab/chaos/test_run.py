@@ -63,6 +63,7 @@ def test_every_promise_is_kept_through_relays(tmp_path: Path) -> None:
     assert verdict.evidence["rows relayed"] > 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("applications", [0, 2], ids=["lost", "applied twice"])
 def test_a_planted_delta_is_caught(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, applications: int

@@ -3,6 +3,8 @@
 import asyncio
 import socket
 
+import pytest
+
 from graphtide.log import connection
 from graphtide.log.nats.client.link import HANDSHAKE_S, MAX_UNSENT_BYTES, Link
 from graphtide.system.certificates import new_admin_token
@@ -20,6 +22,7 @@ async def test_a_link_ends_before_it_holds_too_much_for_a_server_that_does_not_r
             assert link.closed.is_set() == expected
 
 
+@pytest.mark.slow
 @on_loop
 async def test_a_caller_comes_to_outwait_a_server_that_is_always_late():
     async def answer_late(reader, writer):

@@ -41,6 +41,7 @@ def models(make_records):
         yield model
 
 
+@pytest.mark.slow
 def test_with_planned_stops_nothing_acknowledged_is_lost_and_the_log_comes_back():
     lone_starts = 0
     for model in models(ShutdownRecords):

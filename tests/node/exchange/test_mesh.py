@@ -152,6 +152,7 @@ def test_each_chunk_arrives_once_in_order_and_in_its_own_round(workers: int, hos
     assert sum(each.sent_bytes for each in traffic) == sum(each.received_bytes for each in traffic)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cores", [1, 4])
 def test_both_hops_run_at_once_behind_buffers_of_one_chunk(monkeypatch, cores, host) -> None:
     """Far more is sent than the sockets hold, so links are held back in both hops."""

@@ -5,6 +5,7 @@ import itertools
 from collections import Counter
 
 import msgspec
+import pytest
 
 from graphtide.log.messages import Progress
 from graphtide.node.worker.freshness import boot_time_s
@@ -75,6 +76,7 @@ def test_every_worker_has_a_short_way_to_a_root_and_few_children():
         assert all(parents[each] is None for each in grandparents)
 
 
+@pytest.mark.slow
 def test_read_indexes_come_down_never_older_than_their_questions_and_progress_goes_up():
     async def scenario():
         tree = Tree({0: None, 1: 0, 2: 0, 3: 1, 4: 1})

@@ -30,6 +30,7 @@ def parts():
     return list(as_parts(BLOB, [memoryview(bytes(3 * PART_BYTES))]))
 
 
+@pytest.mark.slow
 def test_transfers_outlast_throttling_and_move_each_part_once(s3, parts):
     def throttle_after_two_parts(kind):
         if s3.served[kind] >= 2 and time.monotonic() < ends_s.setdefault(

@@ -67,6 +67,7 @@ async def vitals_once(meter, condition):
             return vitals
 
 
+@pytest.mark.slow
 @on_loop
 async def test_a_dataflow_that_blocks_between_two_windows_has_hung(monkeypatch):
     is_blocked, is_thawed = threading.Event(), threading.Event()
