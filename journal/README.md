@@ -191,6 +191,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 **Measuring and checking**
 
+- [packages-and-names.md](packages-and-names.md): moving modules by a script, and a class's name that was stored data
 - [a-newcomers-path.md](a-newcomers-path.md): following the README on a clean machine, and making its mistakes
 - [baseline.md](baseline.md): the first version's commit and figures
 - [where-the-time-goes.md](where-the-time-goes.md): profiles, the floor, and sharing ten cores

@@ -1,6 +1,7 @@
 """Which model files load, and what is said about those that do not."""
 
 import json
+from typing import get_args
 
 import numpy as np
 import pytest
@@ -15,7 +16,8 @@ from graphtide.model.files import (
     save_program,
     stand_in,
 )
-from graphtide.model.steps import Chain, Smooth
+from graphtide.model.program import Operation
+from graphtide.model.steps import Chain, Smooth, Step
 from graphtide.protocol.updates import check
 from graphtide_lab.checkers.oracle import Oracle
 from graphtide_lab.runners.simulator.replica import Replica
@@ -148,3 +150,18 @@ def test_widths_and_aggregators_follow_from_the_file(aggr):
     replica.run_until_quiet()
     oracle.apply(updates)
     assert not oracle.reference(ids).wrong(replica.workers[0].read(ids)[1]).any()
+
+
+@pytest.mark.parametrize(
+    ("union", "tags"),
+    [
+        (
+            Operation,
+            "features constant linear select concatenate apply combine normalize aggregate attend",
+        ),
+        (Step, "aggregate smooth linear relu normalize"),
+    ],
+    ids=["operations", "steps"],
+)
+def test_renaming_a_class_changes_no_tag_that_files_hold(union, tags):
+    assert {each.__struct_config__.tag for each in get_args(union)} >= set(tags.split())
