@@ -41,7 +41,7 @@ An undeclared identity adds 16 bytes for each vertex to the model's file. The ro
 
 Zeros are both the row of `padding_idx` and that of a vertex without features. At first they were always replaced, which undid a written padding category: a row was 0.3 from PyG's, and not marked.
 Now they are a category if the serving file lists one with that row. So a new vertex of such a table stops a rollout until `--unchecked` is given. So does a row that two categories shared and no longer share, as bags under `max` can.
-A file of 0.9.0 does not list unused padding for a bag, or for a table of over 65,536 rows. While one serves, its zeros are still replaced.
+A file of 0.9.0 does not list unused padding for a bag, or for a table of over 65,536 rows. So new files say that they list it, and while an older one serves, zeros may be a category: replacing them is refused.
 
 Whether a stored `x` alone chooses a row was also guessed, from the folder's rows. With an offset for each vertex, a vertex got another's row, 1.2 from PyG's.
 Now the tracer has a list of functions that treat each vertex alike and by itself. Any other makes the integer a category that is not stored. The file says "and by nothing else", which 0.9.0's do not.

@@ -382,6 +382,17 @@ def test_a_category_that_no_vertex_had_in_the_last_training_is_kept(padding):
     )
 
 
+def test_zeros_may_be_a_category_while_a_file_of_0_9_0_serves():
+    first, second = (Model(lambda m, x: [m.table(x[:, 1])]) for _ in range(2))
+    old, new = exported(first, data := example()), exported(second, data)
+    stored = first.rows[data.x[:, 1]]
+    stored[4] = 0
+    assert np.array_equal(rolled_out(new, old, stored), second.rows[data.x[:, 1]])
+    LISTED[old.conventions] = [replace(x, lists_padding=False) for x in LISTED[old.conventions]]
+    with pytest.raises(InvalidInput, match=r"vertex 4 .* export the model that serves again"):
+        rolled_out(new, old, stored)
+
+
 @pytest.mark.parametrize("size", [COUNT, 1 << 17])
 @pytest.mark.parametrize(
     "rows",

@@ -84,8 +84,8 @@ _IDENTITY = (
 _UNCHECKED = "Or add --unchecked, to take each row as the folder has it"
 _SAME = "Otherwise export and save with the categories that were last written, under their numbers"
 _LIST = (
-    "Otherwise export the model that serves again, and roll it out first, since its file lists no "
-    "categories for these columns"
+    "Otherwise export the model that serves again, and roll it out first, since its file does "
+    "not list all categories for these columns"
 )
 
 logger = logging.getLogger(__name__)

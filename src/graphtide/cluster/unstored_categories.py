@@ -22,12 +22,12 @@ class UnstoredCategories:
     def __init__(self, old: Sequence[Categories], new: Categories) -> None:
         self._columns = slice(new.start, new.stop)
         same = [each for each in old if each.place == new.place]
-        self.are_listed = bool(same)
+        self.are_listed = any(each.lists_padding for each in same)
         self._is_identity = any(each.is_identity for each in (*same, new))
         self._old = _ByRow(same[0].digests if same else np.empty((0, 2)))
         self._new, self._listed = _ByRow(new.digests), set(new.digests[:, 0].tolist())
         [of_zeros] = self._old.of(np.zeros((1, new.stop - new.start), np.float32))
-        self._may_have_zeros = bool(of_zeros) or not same
+        self._may_have_zeros = bool(of_zeros) or not self.are_listed
 
     def may_differ(self, stored: Float32s, given: Float32s) -> Bools:
         """Flags the vertices whose category the given row might change."""

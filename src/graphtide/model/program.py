@@ -172,6 +172,7 @@ class Categories(_Strict, frozen=True):
     stop: int
     digests: Float64s  # [pairs, 2]: see `graphtide.model.categories`
     is_identity: bool = False  # the row is the vertex's own, so no category chooses it
+    lists_padding: bool = False  # a file of 0.9.0 may leave out a table's rows of zeros
 
     @property
     def place(self) -> tuple[int, int, int]:

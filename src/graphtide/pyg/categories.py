@@ -43,7 +43,7 @@ def of_model(layout: FeatureLayout, choices: Choices) -> Iterator[Categories]:
     for field in _fields(layout, choices):
         place = field.type, field.start, field.start + field.rows.shape[1]
         if _categories_of(field, layout):
-            yield Categories(*place, _digests(field))
+            yield Categories(*place, _digests(field), lists_padding=True)
         else:
             yield Categories(*place, _NO_CATEGORY, is_identity=True)
 
