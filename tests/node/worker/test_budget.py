@@ -2,8 +2,10 @@ import math
 from dataclasses import dataclass, field
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
-from graphtide.node.worker.budget import LEAST_READ_SHARE, CpuBudget, CpuTotals
+from graphtide.node.worker.budget import LEAST_READ_SHARE, CpuBudget, CpuTotals, chores_s
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.pacing import rest_s
 
@@ -110,3 +112,8 @@ def test_chores_are_reported_apart_and_take_nothing_from_reads():
     use = budget.use
     assert (use.windows, use.reads, use.chores, use.other) == pytest.approx((0.1, 1.5, 2, 0.3))
     assert use.read_share > 0.95
+
+
+@given(st.floats(0, 10))
+def test_chores_always_get_time_and_never_make_a_period_much_longer(cost_s: float) -> None:
+    assert max(0.03, cost_s / 11) <= chores_s(cost_s) <= max(0.71 - cost_s, cost_s / 9)

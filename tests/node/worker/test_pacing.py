@@ -3,7 +3,7 @@ import math
 from hypothesis import given
 from hypothesis import strategies as st
 
-from graphtide.node.worker.pacing import MAX_PACED_PERIOD_S, Setbacks, copying_s, rest_s
+from graphtide.node.worker.pacing import MAX_PACED_PERIOD_S, Setbacks, rest_s
 
 
 @given(st.floats(0, 0.02))
@@ -14,11 +14,6 @@ def test_with_cheap_windows_a_change_is_visible_within_100_ms(cost_s: float) -> 
 @given(st.floats(0, 10))
 def test_resting_never_makes_a_period_long(cost_s: float) -> None:
     assert cost_s <= cost_s + rest_s(cost_s) <= max(cost_s, MAX_PACED_PERIOD_S + 1e-9)
-
-
-@given(st.floats(0, 10))
-def test_a_save_always_gets_time_and_never_makes_a_period_much_longer(cost_s: float) -> None:
-    assert max(0.03, cost_s / 11) <= copying_s(cost_s) <= max(0.71 - cost_s, cost_s / 9)
 
 
 def test_windows_are_limited_after_a_slow_one_and_only_for_a_while() -> None:
@@ -32,3 +27,9 @@ def test_windows_are_limited_after_a_slow_one_and_only_for_a_while() -> None:
 def test_windows_that_are_all_slow_are_not_limited() -> None:
     setbacks = Setbacks()
     assert {setbacks.most_bytes_after(1 + n % 2 / 2, 100) for n in range(20)} == {math.inf}
+
+
+def test_the_longer_windows_of_an_overload_are_no_setback() -> None:
+    setbacks = Setbacks()
+    windows = [(0.05, 10)] * 20 + [(0.9, 300)] * 20
+    assert {setbacks.most_bytes_after(*each) for each in windows} == {math.inf}

@@ -16,8 +16,15 @@ from graphtide.metadata.worker_totals import CpuUse
 LAG_GOAL_S = 1.2  # windows that reads hold up then last about 0.45 s, below the sequencer's aim
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
 LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
+CHORES_PERIOD_S = 0.7  # that a window and its chores may fill, also below the sequencer's aim
+MOST_CHORES_S, LEAST_CHORES_SHARE = 0.2, 0.1  # after one window; the second is of its time
 RECENT_S = 1.0  # a window that has wanted no core for so long is waiting for a peer or the log
 REPORTED_S = 3.0
+
+
+def chores_s(window_s: float) -> float:
+    """For chores after such a window: the time to spare, and some even in an overload."""
+    return max(min(MOST_CHORES_S, CHORES_PERIOD_S - window_s), LEAST_CHORES_SHARE * window_s)
 
 
 class CpuTotals(NamedTuple):

@@ -23,7 +23,7 @@ from graphtide.metadata.worker_status import Timings
 from graphtide.metadata.worker_totals import JOIN, REST, Traffic
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh
-from graphtide.node.worker import pacing
+from graphtide.node.worker import budget, pacing
 from graphtide.node.worker.chores import Chores
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.phases import PhaseTimer
@@ -107,8 +107,8 @@ class Driver:
             self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
-        copying_s = 0.0 if self._catches_up(cost_s) else pacing.copying_s(cost_s)
-        self.chores.work_until(time.monotonic() + copying_s)
+        chores_s = 0.0 if self._catches_up(cost_s) else budget.chores_s(cost_s)
+        self.chores.work_until(time.monotonic() + chores_s)
         self._gather_statistics()
         self.timer.end_window(self.worker.position)
         # Log readers set the pace. The others wait for them in the next window's first round.

@@ -1,4 +1,4 @@
-"""How long to rest between windows, and how long snapshots and dumps may take there.
+"""When the next window begins, and how much it takes in after a setback.
 
 A longer window coalesces more, so resting saves work, and leaves the cores to reads and the log.
 But a batch that just misses a window waits for that window, the rest, and the next window. So the
@@ -16,10 +16,8 @@ REST_PER_COST = 2.0
 MAX_PACED_PERIOD_S = 0.4
 # With nothing new in its feed a worker still opens a window this often, for a peer may want one.
 IDLE_WINDOW_INTERVAL_S = 0.25
-MIN_COPYING_S, MAX_COPYING_S = 0.03, 0.2
-MIN_COPYING_PER_COST = 0.1
-MAX_COPYING_PERIOD_S = 0.7
-SETBACK_S, SETBACK_RATIO = 0.6, 2.0  # the second is to the usual cost
+# Two such windows in a row make rows stale. The sequencer aims at shorter ones in an overload.
+SETBACK_S, SETBACK_RATIO = 1.0, 2.0  # the second is to the usual cost
 CATCHING_UP_S, LEAST_GROWTH = 0.4, 1.25  # the second is over the usual size
 WINDOWS_REMEMBERED = 11
 
@@ -36,12 +34,6 @@ def rest(until_s: float, is_hurried: Callable[[], bool]) -> None:
         time.sleep(min(left_s, MIN_REST_S))
         if is_hurried():
             return
-
-
-def copying_s(window_cost_s: float) -> float:
-    """For a snapshot or a dump after such a window: the time to spare, and some in any case."""
-    spare_s = min(MAX_COPYING_S, MAX_COPYING_PERIOD_S - window_cost_s)
-    return max(spare_s, MIN_COPYING_S, MIN_COPYING_PER_COST * window_cost_s)
 
 
 class Setbacks:
