@@ -162,7 +162,9 @@ def saved_batches(
 
 def is_sampled(scenario: Scenario) -> bool:
     """Whether the stand-in's oracle checks only a sample, as where it cannot hold the graph."""
-    is_large = scenario.is_large or scenario.market.shares > MOST_SHARES_HELD
+    is_large = (
+        scenario.is_large or bool(scenario.flood) or scenario.market.shares > MOST_SHARES_HELD
+    )
     return (is_large or bool(scenario.latest)) and not scenario.model_file
 
 

@@ -3,7 +3,16 @@
 import typer
 
 from graphtide.cli.main import run
-from graphtide_lab.cli import bench, bench_fleet, chaos, simulate, soak, summarise, windows
+from graphtide_lab.cli import (
+    bench,
+    bench_fleet,
+    chaos,
+    overload,
+    simulate,
+    soak,
+    summarise,
+    windows,
+)
 
 app = typer.Typer(
     help="Try, measure and break Graphtide, on clusters that these commands start themselves.",
@@ -14,6 +23,7 @@ app = typer.Typer(
 app.command()(bench.demo)
 app.command()(bench.bench)
 app.command()(bench.rated)
+app.command()(overload.overload)
 app.command()(windows.windows)
 app.command()(windows.yardstick)
 app.add_typer(bench_fleet.app, name="bench-fleet")

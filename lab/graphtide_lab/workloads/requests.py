@@ -17,6 +17,7 @@ BLOCK_SECONDS = 0.2
 DRIFT_RANKS_PER_SECOND = 1
 WATCHED_LISTINGS = 10
 COPIES = 8  # the large rig is one of so many whole copies, and gets the reads of its ids
+FLOOD_REQUEST_IDS = 1000
 
 _LISTINGS_AT_ONCE = 1 << 16
 _TOP = np.zeros(1, np.int32)
@@ -101,9 +102,9 @@ def shopper_requests(
     """One reader's part of the base reads, a block of time at a time. Arrivals are Poisson."""
     market, readable = scenario.market, _Readable(scenario, ids)
     random = scenario.random(Purpose.READS, reader)
-    ids_per_block = scenario.reads_per_second / readers * BLOCK_SECONDS
 
-    def draw_sizes(kind: Kind) -> Int64s:
+    def draw_sizes(kind: Kind, tick: int) -> Int64s:
+        ids_per_block = scenario.rates_at(tick).ids / readers * BLOCK_SECONDS
         count = random.poisson(ids_per_block * kind.fraction * 2 / (kind.fewest + kind.most))
         return random.integers(kind.fewest, kind.most + 1, count)
 
@@ -113,14 +114,17 @@ def shopper_requests(
         return np.resize(parties if len(parties) else top, count)
 
     def block(start: float) -> list[Request]:
-        population = scenario.population(round(start * TICKS_PER_SECOND))
-        ranking, fraud, uniform = draw_sizes(RANKING), draw_sizes(FRAUD), draw_sizes(UNIFORM)
+        population = scenario.population(tick := round(start * TICKS_PER_SECOND))
+        ranking, fraud, uniform = (draw_sizes(kind, tick) for kind in (RANKING, FRAUD, UNIFORM))
         ranked = readable.listings_near(_popular(random, market.listings, start, ranking.sum()))
         buyers = partial(marketplace.draw_buyers, random, population)
         ranked[ranking.cumsum() - ranking] = readable.drawn(buyers, len(ranking))
         anyone = readable.drawn(lambda n: random.integers(0, population, n, "i4"), uniform.sum())
         numbers = np.concatenate([ranked, draw_parties(fraud.sum()), anyone])
-        sizes, ids = np.concatenate([ranking, fraud, uniform]), market.ids(numbers)
+        sizes = np.concatenate([ranking, fraud, uniform])
+        if scenario.flood:
+            numbers, sizes = _dealt(numbers, max(1, len(numbers) // FLOOD_REQUEST_IDS))
+        ids = market.ids(numbers)
         times = start + random.random(len(sizes)) * BLOCK_SECONDS
         order = np.argsort(times)
         ends = sizes.cumsum()[order]
@@ -176,6 +180,13 @@ def followers_and_others(scenario: Scenario, random: np.random.Generator, count:
     edges = market.first_edges(hubs) + random.integers(market.degrees(hubs))
     anyone = random.integers(scenario.population(scenario.ticks), size=count // 2, dtype=np.int32)
     return np.append(market.numbered_edges(edges).buyers, anyone)
+
+
+def _dealt(numbers: Int32s, requests: int) -> tuple[Int32s, Int64s]:
+    """Among equal requests, so that each has some of every kind. Returns their sizes too."""
+    size = len(numbers) // requests
+    dealt = numbers[: size * requests].reshape(size, requests).T.ravel()
+    return dealt, np.full(requests if size else 0, size)
 
 
 def _block_starts(scenario: Scenario) -> list[float]:

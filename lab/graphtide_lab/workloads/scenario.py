@@ -7,6 +7,7 @@ import math
 from dataclasses import dataclass, replace
 from datetime import timedelta
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -30,9 +31,17 @@ FEATURE_FRACTION = 0.12
 LARGE_SHARES_PER_WRITER = 10
 
 _TICKS_FOR_THE_CLOCK = 5
+_FLOOD_WRITERS, _FLOOD_SAMPLES = 8, 2
 _MOST_SAMPLES = 80  # each costs the oracle a pass over the whole graph
 _MOST_SHARES_OFTEN_SAMPLED = 250  # on one machine, where a pass over more takes up to a minute
 _CANDIDATES_PER_WORKER = 48  # so many ids all but surely include three of any one partition
+
+
+class Rates(NamedTuple):
+    """For each second, of all clients together."""
+
+    updates: float
+    ids: float
 
 
 @dataclass(frozen=True)
@@ -62,6 +71,9 @@ class Scenario:
     is_on_fleet: bool = False
     assumed_per_second: float = 0.0  # reads that each assume one new edge
     calm_rate: float | None = None  # updates/s before and after an overload, if not the base rate
+    # The rates of each second, in place of all those above. To reach several times a worker's
+    # capacity with few cores, requests are large. The graph is made from its seed, and sampled.
+    flood: tuple[Rates, ...] = ()
 
     @property
     def is_lean(self) -> bool:
@@ -74,6 +86,8 @@ class Scenario:
     @property
     def writers(self) -> int:
         """How many send a batch every tick."""
+        if self.flood:
+            return _FLOOD_WRITERS
         return math.ceil(self.market.shares / (LARGE_SHARES_PER_WRITER if self.is_large else 1))
 
     @property
@@ -91,6 +105,8 @@ class Scenario:
     @property
     def samples(self) -> int:
         """At how many moments live answers are kept for the oracle."""
+        if self.flood:
+            return _FLOOD_SAMPLES
         if self.is_large and self.market.shares > _MOST_SHARES_OFTEN_SAMPLED:
             return max(1, int(self.seconds) // 60)
         return min(max(8, int(self.seconds) // 30), _MOST_SAMPLES)
@@ -127,12 +143,16 @@ class Scenario:
 
     def batch_size(self, tick: int) -> int:
         """How many updates each writer sends at this tick."""
-        per_second = self.updates_per_second / self.writers
+        return max(1, round(self.rates_at(tick).updates / self.writers / TICKS_PER_SECOND))
+
+    def rates_at(self, tick: int) -> Rates:
+        if self.flood:
+            return self.flood[tick // TICKS_PER_SECOND]
+        updates = self.updates_per_second
         is_calm_before = self.workload is Workload.OVERLOAD and tick < self.tick_at(0)
         if is_calm_before or self.is_recovery(tick):
-            calm = self.calm_rate or SHARE_UPDATES_PER_SECOND * self.market.shares
-            per_second = min(per_second, calm / self.writers)
-        return max(1, round(per_second / TICKS_PER_SECOND))
+            updates = min(updates, self.calm_rate or SHARE_UPDATES_PER_SECOND * self.market.shares)
+        return Rates(updates, self.reads_per_second)
 
     def population(self, tick: int) -> int:
         """How many vertices have arrived before this tick. They have the lowest numbers."""

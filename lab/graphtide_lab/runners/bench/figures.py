@@ -14,6 +14,7 @@ import numpy as np
 
 from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.metadata.worker_totals import REST, PhaseTime
+from graphtide.protocol.arrays import Float64s
 from graphtide_lab.checkers import freshness
 from graphtide_lab.faults.timed import Outage
 from graphtide_lab.runners.bench.histogram import Histogram, Percentiles
@@ -205,10 +206,7 @@ def recovery(scenario: Scenario, recording: Recording, outage: Outage | None) ->
         _longest_without_ack(writes[writes["writer"] == writer], began)
         for writer in range(scenario.writers)
     ]
-    reads = np.concatenate([recording.reads, recording.probes])
-    bad_reads = reads[reads["failed"] | freshness.has_stale_row(writes, reads)]
-    refusals = writes[writes["position"] == NOT_SAVED]
-    last_trouble = float(np.append(bad_reads["ended"], refusals["ended"]).max(initial=ended))
+    last_trouble = float(troubles(recording).max(initial=ended))
     has_recovered = last_trouble < scenario.total_seconds - freshness.FRESH_SECONDS
     due, until = recording.reads["due"], max(last_trouble, ended + AFTERMATH_SECONDS)
     meanwhile = recording.reads[(began <= due) & (due < until)]
@@ -217,6 +215,13 @@ def recovery(scenario: Scenario, recording: Recording, outage: Outage | None) ->
         fresh_again_s=round(last_trouble - ended, 2) if has_recovered else math.inf,
         read=Histogram.of(meanwhile["ended"] - meanwhile["due"]).percentiles(),
     )
+
+
+def troubles(recording: Recording) -> Float64s:
+    """When each refused write, and each failed or stale read, ended."""
+    writes, reads = recording.writes, np.concatenate([recording.reads, recording.probes])
+    bad_reads = reads[reads["failed"] | freshness.has_stale_row(writes, reads)]
+    return np.append(bad_reads["ended"], writes["ended"][writes["position"] == NOT_SAVED])
 
 
 def _longest_without_ack(writes: Table, since: float) -> float:

@@ -160,7 +160,7 @@ class Reader:
         self._on_answer = on_answer
         self._keeps_clocks = scenario.expires
         self._sample_period = scenario.total_seconds / scenario.samples
-        is_lone = scenario.is_large and client.slices.ranges == 1
+        is_lone = (scenario.is_large or scenario.flood) and client.slices.ranges == 1
         self._seen: Any = _SeenOfAll() if is_lone else _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
         self._failures = Reasons()

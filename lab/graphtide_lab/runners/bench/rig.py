@@ -17,6 +17,8 @@ LARGE_CORES, LARGE_LOG_CORES, LARGE_LOAD_CORES = 32, 3, 5  # the worker has the 
 LARGE_IDS_PER_READER_SECOND = 850_000
 LARGE_WRITERS_PER_PROCESS = 25
 LARGE_READER_NAP_S = 0.002  # the client then takes a third less CPU
+FLOOD_READERS_PER_CORE = 2  # of the worker's
+FLOOD_WRITERS_PER_PROCESS = 2
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,7 @@ class Rig:
     reader_nap_s: float = 0.0  # the least that a reader sleeps, which counts in its latencies
     discards_snapshots: bool = False
     has_network: bool = False  # each node has a namespace, whose links a fault can harm
+    memory_limit_bytes: int | None = None  # of each worker
 
 
 def plan_rig(
@@ -78,6 +81,22 @@ def plan_large_rig(scenario: Scenario, load_cores: int | None, discards_snapshot
         writers_per_process=LARGE_WRITERS_PER_PROCESS,
         reader_nap_s=LARGE_READER_NAP_S,
         discards_snapshots=discards_snapshots,
+    )
+
+
+def plan_flood_rig(cores: int) -> Rig:
+    """The worker's cores, two for the log, and the rest for the load, which needs the most."""
+    available = tuple(sorted(os.sched_getaffinity(0)))
+    servers = available[: cores + LOG_CORES]
+    load = available[len(servers) :] or servers
+    return Rig(
+        replicas=1,
+        cores=cores,
+        readers=min(len(load), FLOOD_READERS_PER_CORE * cores),
+        server_cpus=servers,
+        load_cpus=load,
+        writers_per_process=FLOOD_WRITERS_PER_PROCESS,
+        reader_nap_s=LARGE_READER_NAP_S,
     )
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import replace
 from pathlib import Path
@@ -86,11 +86,11 @@ def run(
     """One after another, on one cluster. The oracle begins once that has stopped."""
     later, faults = iter(scenarios), [fault] if fault else []
     last = next(later)
-    with _cluster(last, rig, watcher, keep_in) as cluster:
-        gathered = [(last, _exercise(cluster, last, rig, faults, watcher))]
+    with cluster_for(last, rig, watcher, keep_in) as cluster:
+        gathered = [(last, exercise(cluster, last, rig, faults, watcher))]
         for scenario in later:
             last = replace(scenario, newcomers=last.numbers - last.market.vertices)
-            gathered.append((last, _exercise(cluster, last, rig, faults, watcher)))
+            gathered.append((last, exercise(cluster, last, rig, faults, watcher)))
     began, oracle = time.monotonic(), loaded_oracle(last, last.model())
     for scenario, evidence in gathered:
         checks = check_answers(scenario, evidence, watcher, oracle)
@@ -101,12 +101,12 @@ def run(
 def gather_evidence(
     scenario: Scenario, rig: Rig, watcher: Watcher, faults: Sequence[Fault], keep_in: Path | None
 ) -> Evidence:
-    with _cluster(scenario, rig, watcher, keep_in) as cluster:
-        return _exercise(cluster, scenario, rig, faults, watcher)
+    with cluster_for(scenario, rig, watcher, keep_in) as cluster:
+        return exercise(cluster, scenario, rig, faults, watcher)
 
 
 @contextmanager
-def _cluster(
+def cluster_for(
     scenario: Scenario, rig: Rig, watcher: Watcher, keep_in: Path | None
 ) -> Iterator[Started]:
     """Leaves no process behind, and no file unless there is a new folder to `keep_in`."""
@@ -119,9 +119,15 @@ def _cluster(
             yield cluster
 
 
-def _exercise(
-    cluster: Started, scenario: Scenario, rig: Rig, faults: Sequence[Fault], watcher: Watcher
+def exercise(
+    cluster: Started,
+    scenario: Scenario,
+    rig: Rig,
+    faults: Sequence[Fault],
+    watcher: Watcher,
+    is_over: Callable[[Progress], bool] = lambda _: False,
 ) -> Evidence:
+    """Put the load on the cluster. `is_over` is asked once a second, and may cut it short."""
     folder, load_seconds, store, network = cluster
     if store:
         store.discard()
@@ -154,7 +160,10 @@ def _exercise(
                 meter.read(clock.now())
                 if inflicting.done():
                     inflicting.result()  # raises now, rather than at the end of a long run
-                watcher.streaming(load.board.progress())
+                watcher.streaming(progress := load.board.progress())
+                if is_over(progress):
+                    load.board.cut_short()
+                    break
                 meter.find_processes()
             watcher.doing("waiting for the last writes")
             recording, outages = load.finish(), inflicting.result()

@@ -53,6 +53,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         model=model,
         clock="manual" if scenario.expires else None,
         cpus=rig.server_cpus,
+        memory_limit_bytes=rig.memory_limit_bytes,
         partitioner=scenario.partitioner,
         watchdog=False,  # a fault ends when the benchmark says so
     )
@@ -61,10 +62,11 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         network = Network([*options.shape.log_names(), *options.shape.assignments()])
         hosts = {name: network.placement(name) for name in network.hosts}
         options = replace(options, placements=hosts)
-    if not scenario.is_large:
+    is_from_seed = scenario.is_large or bool(scenario.flood)
+    if not is_from_seed:
         report("making the graph", None)
         scenario.market.write_parquet(graph)
-    elif scenario.seconds < _SHORTEST_FULL_RUN_S:
+    elif scenario.is_large and scenario.seconds < _SHORTEST_FULL_RUN_S:
         options = replace(options, snapshot_interval_s=scenario.seconds / _SNAPSHOTS_IN_A_SHORT_RUN)
     with ExitStack() as stack:
         store = None
@@ -81,7 +83,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
                 stack.enter_context(
                     local.running(folder, replace(options, placements=placements), report)
                 )
-            elif scenario.is_large:
+            elif is_from_seed:
                 _up_from_seed(folder, options, scenario, report)
                 stack.callback(local.down, folder)
             else:
