@@ -39,6 +39,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [plan-for-whole-copies.md](plan-for-whole-copies.md): `plan` recommends whole copies
 - [reads-in-slices.md](reads-in-slices.md): copies add reads: slices
 - [state-by-use.md](state-by-use.md): aggregators by use
+- [shrinking-caches.md](shrinking-caches.md): caches give up their least useful entries at the memory's limit
 - [the-large-rig-holds.md](the-large-rig-holds.md): towards a large rig that holds
 
 **A thousand small machines**

@@ -19,6 +19,7 @@ from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation, run_trial
 from tests.dataflow.test_checksums import plant
+from tests.dataflow.test_chores import by_id
 from tests.dataflow.test_repartition import resize
 from tests.dataflow.test_simulated import DELTAS_ONLY, shrink_pieces, unsplitting
 from tests.programs import FAMILIES
@@ -151,3 +152,20 @@ def test_a_read_does_not_take_a_new_vertex_for_the_one_that_had_its_number():
     listings = 1 << TYPE_SHIFT | ids
     assert lone.worker.graph.add_vertices(listings).max() <= len(ids)  # as in the next window
     assert lone.is_right(listings)
+
+
+def test_a_dump_of_one_type_folds_only_that_type_on_every_worker():
+    trial = Trial(0, replace(DELTAS_ONLY, program=TYPED))
+    trial.run()
+    replica = trial.replica
+    replica.workers[1].due_dump = 7, 1
+    replica.new_epoch()  # so that no worker is in the middle of an agreement
+    replica.run_until_quiet()
+    for worker in replica.workers:
+        assert worker.due_dump == (7, 1)
+        _, ids, embeddings = worker.embeddings()
+        dump, are_wanted = worker.begin_dump(vertex_type=1), ids >> TYPE_SHIFT == 1
+        while not dump.has_ended:
+            worker.advance_dump(50)
+        assert 0 < dump.folded == are_wanted.sum() < len(ids)
+        assert by_id(0, *dump.sink.whole()) == by_id(0, ids[are_wanted], embeddings[are_wanted])

@@ -34,6 +34,7 @@ def test_random_trials_are_exact_and_reach_every_mechanism(first_seed):
     assert events["split"] > 0
     assert events["images in slices"] > 0
     assert events["dumps"] > 0
+    assert events["shrunk caches"] > 50
 
 
 def unsplitting(seed):

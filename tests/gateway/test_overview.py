@@ -163,6 +163,13 @@ def test_the_totals_of_a_retired_replica_are_dropped() -> None:
     assert totals.by_replica == {}
 
 
+def test_the_smallest_caches_are_in_the_metrics() -> None:
+    sample = healthy_sample(2, 1, 1.0)
+    assert scrape(sample, ReplicaTotals())["cache_ratio",] == 1
+    sample.workers[1].cache_fraction = 0.25
+    assert scrape(sample, ReplicaTotals())["cache_ratio",] == 0.25
+
+
 def test_a_worker_near_a_limit_or_in_a_crash_loop_is_shown_before_writes_are_refused() -> None:
     sample = healthy_sample(2, 1, 1.0)
     sample.workers[0].fullness = {"memory": 0.5, "arcs": 0.25}

@@ -20,6 +20,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from graphtide.dataflow.ports import ALL_TYPES
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
@@ -65,8 +66,9 @@ class _Columns:
     def __init__(self, replica: Replica, schema: Schema, only_type: str | None) -> None:
         self._names = pa.array([each.name for each in schema.vertex_types], pa.string())
         self._widths = np.array(replica.type_widths, np.int64)  # 0 for those that are left out
+        self.vertex_type = ALL_TYPES
         if only_type is not None:
-            number = vertex_type_number(only_type, schema)
+            number = self.vertex_type = vertex_type_number(only_type, schema)
             width = embedding_width(number, replica.type_widths, schema)
             self._widths = width * (np.arange(len(self._widths)) == number)
         widths = set(self._widths.tolist()) - {0} or {replica.output_width}
@@ -141,7 +143,7 @@ class _Copies:
 
     async def begin(self, at_least: int) -> None:
         max_lag_s = self._limits.max_lag_s
-        request = Begin(self._dump_id, at_least, max_lag_s)
+        request = Begin(self._dump_id, at_least, max_lag_s, self.columns.vertex_type)
         await self._insist(0, request, f"is silent, or over {max_lag_s:g} s behind (--max-lag)")
 
     async def pieces(self, partition: int) -> AsyncIterator[pa.RecordBatch]:

@@ -10,6 +10,9 @@ from graphtide.protocol.times import NO_TIME
 
 MAX_CHUNK_BYTES = 2 << 20
 ROUTINE_STRIPES = 256  # or more; an audit that somebody has asked for has fewer
+AUDIT = "audit"  # the phase in which a worker makes one
+ALL_TYPES = -1  # of vertices, for a dump
+NO_DUMP = 0, ALL_TYPES  # as an id and a type
 UNLIMITED = 2**63 - 1  # the offer of a worker that has no share of the log
 
 

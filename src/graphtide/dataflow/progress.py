@@ -25,6 +25,7 @@ class WorkerReport(NamedTuple):
     trust: RecoveryLevel
     is_dense: bool  # whether its last window ended with a dense pass
     dump_id: int
+    dump_type: int  # of the vertices that it is for
     split_version: int  # of the newest split list that it knows
     split_edits: int  # of the one that it has routed by
     must_gather: bool  # the edges of vertices that are leaving that list
@@ -41,6 +42,7 @@ class WindowPlan(NamedTuple):
     is_behind: bool
     tops_up: bool  # whether to take in more before the layers run
     dump_id: int
+    dump_type: int
     trusts: list[int]  # by worker
     split_versions: list[int]  # by worker
     routes_again: bool  # as some worker has yet to follow an edit of the split list
@@ -68,7 +70,7 @@ def agree(
     router.hold(*routed)
     reaches, clocks, behind, cut_short, *rest = by_worker(announced)
     marks, standings = rest[: len(mark)], rest[len(mark) :]
-    trusts, dense, dump_ids, versions, edits, must_gather, *intakes = standings
+    trusts, dense, dump_ids, dump_types, versions, edits, must_gather, *intakes = standings
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
     return WindowPlan(
@@ -78,6 +80,7 @@ def agree(
         is_behind=any(behind) or any(cut_short),
         tops_up=(all(dense) or min(trusts) < RecoveryLevel.EVERYTHING) and mark.position != end,
         dump_id=max(dump_ids),
+        dump_type=dump_types[dump_ids.index(max(dump_ids))],
         trusts=trusts,
         split_versions=versions,
         routes_again=min(edits) < max(versions) >> EDITS_SHIFT,

@@ -61,7 +61,7 @@ def reserve_for(worker: Worker) -> Reserve:
     old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
     caches = [layer.cache for layer in worker.layers]
-    of_caches = sum(each.room * each.slot_bytes for each in caches)
+    of_caches = sum(max(0, each.allowed_size - each.held_size) * each.slot_bytes for each in caches)
     of_links = sum(each.members.links.size_bytes for each in caches)
     mirrors = _mirrors_reserved_for(worker)
     of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
@@ -79,7 +79,7 @@ def reserve_for(worker: Worker) -> Reserve:
         stored.doublings(of_links, keeps_old=share == 1),
         stored.hub_bytes_per_end(),
         optional_bytes,
-        of_caches + sum(len(each.members) * each.slot_bytes for each in caches),
+        of_caches + sum(each.held_size * each.slot_bytes for each in caches),
         sum(each.full_size * each.slot_bytes for each in caches),
     )
 

@@ -30,7 +30,7 @@ from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.operators.layer import build_layers
 from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.dataflow.overlays.publication import Publication
-from graphtide.dataflow.ports import Audit, AuditReport, EmptyFeed, Feed
+from graphtide.dataflow.ports import ALL_TYPES, NO_DUMP, Audit, AuditReport, EmptyFeed, Feed
 from graphtide.dataflow.progress import WindowPlan, WorkerReport, agree
 from graphtide.dataflow.recovery import RecoveryLevel, introduce_to_newcomers, newcomers
 from graphtide.dataflow.repartition import Repartition
@@ -177,7 +177,8 @@ class Worker:
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.before_withdrawing: Callable[[], object] = bool  # the readers' view. It may block
-        self.dump_id = 0  # set it on any worker, and after the next window all have it
+        # An id and a type of vertex. Set it on any worker, and after the next window all have it.
+        self.due_dump = NO_DUMP
         self.is_compared = True  # whether another replica has digests; any thread may set it
         self.budget = tuning.budget  # likewise
         self._most_bytes = ANY_AMOUNT  # that lists and old rows may come to in this window
@@ -241,24 +242,30 @@ class Worker:
             self.advance_dump()
         return dump.position, *gathered.whole()
 
-    def begin_dump(self, sink: Sink | None = None, memory_bytes: int = ANY_AMOUNT) -> Dump:
+    def begin_dump(
+        self, sink: Sink | None = None, memory_bytes: int = ANY_AMOUNT, vertex_type: int = ALL_TYPES
+    ) -> Dump:
         """As `embeddings`, by `advance_dump`, between which windows may run. It ends any other."""
         assert self._view is not None
-        if self.dump:
-            self.dump.end()
-        rows, self.dump = self.layers[-1].rows, None
+        self.end_dump()
         sink = Gathered(self.reader.width) if sink is None else sink
-        self.dump = Dump(
-            self.graph, rows, self._dump_reader, self.position, self._view, sink, memory_bytes
-        )
+        source = self.graph, self.layers[-1].rows, self._dump_reader, self.position, self._view
+        self.dump = Dump(*source, sink, memory_bytes, vertex_type)
         return self.dump
 
-    def advance_dump(self) -> None:
-        """Fold a slice. Call it between windows, and not while recovering."""
+    def advance_dump(self, most_cells: int = ANY_AMOUNT) -> int:
+        """As `Dump.advance`. Call it between windows, and not while recovering."""
         assert self.dump is not None
         assert self._view is not None
-        self.dump.advance(self._view)
+        cells = self.dump.advance(self._view, most_cells)
         self.dump = None if self.dump.has_ended else self.dump
+        return cells
+
+    def end_dump(self) -> None:
+        """Give up the one that is under way, if any."""
+        if self.dump:
+            self.dump.end()
+            self.dump = None
 
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin an epoch: go back in the log to the graph that is furthest behind."""
@@ -363,7 +370,8 @@ class Worker:
         self.on_phase("route")
         is_dense = self.layers[-1].density.is_dense
         cuts, intake = self.vertex_cuts.announce(), self.budget.intake(self.graph)
-        standing = WorkerReport(self._trust, is_dense, self.dump_id, *cuts, *intake)
+        dump_id, dump_type = self.due_dump
+        standing = WorkerReport(self._trust, is_dense, dump_id, dump_type, *cuts, *intake)
         audit, self._audit = self._audit, None
         agreeing = agree(
             self.grid, feed, self._router, self._shares, standing, is_compared=self.is_compared
@@ -374,22 +382,20 @@ class Worker:
             self._is_refuted = (
                 audit.report.has_findings and self._trust is not RecoveryLevel.REFUTED
             )
-        self._trust, self.dump_id = self._trust.among(plan.trusts), plan.dump_id
+        self._trust, self.due_dump = self._trust.among(plan.trusts), (plan.dump_id, plan.dump_type)
         self._shares = Shares.of(plan.intakes, self._log_readers, self.index)
         self.is_cut_short = plan.is_cut_short
         return plan
 
     def _fit_caches(self) -> None:
-        """To the budget. Evicting frees no memory, so a cache that is too large begins anew."""
-        fraction = self.budget.cache_fraction
+        """To the budget. One that is too large shrinks by a step, so that no window waits long."""
         for layer in self.layers:
-            cache = layer.cache
-            if fraction >= cache.fraction or len(cache.members) <= fraction * cache.full_size:
-                cache.fraction = fraction
-            elif self._view and not self.recovering:
-                layer.drop_cache(fraction)
+            layer.cache.allow(self.budget.cache_fraction)
+            if layer.cache.is_too_large and self._view and not self.recovering:
+                layer.shrink_cache()
                 if layer is self.layers[-1]:
                     self._show_new_cache(self._view)
+                layer.cache.give_back()
 
     def _show_new_cache(self, view: View) -> None:
         assert self.published is not None
@@ -500,9 +506,7 @@ class Worker:
         with self.publication.switching():
             self.publication.withdraw()
             self.reader.withdraw()
-        if self.dump:
-            self.dump.end()
-            self.dump = None
+        self.end_dump()
 
     def _publish(self) -> None:
         """Move the readers on, and only then reuse what their last view was made of."""

@@ -284,6 +284,9 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     used = [((limit,), at) for limit, (at, _) in highest_fullness(sample.workers).items()]
     about = "How much of a limit the fullest worker uses. Growth stops at 0.8, or 0.95 of memory."
     yield _family(GaugeMetricFamily, "fullness_ratio", about, ("limit",), used)
+    least = min((each.cache_fraction for each in sample.workers), default=1)
+    about = "The least share of their full size that any worker has memory for in its caches."
+    yield _gauge("cache_ratio", about, least)
     yield _gauge("vertices", "Vertices held by one replica.", seen.vertices)
     yield _gauge("hubs", "Hubs among them.", seen.hubs)
     yield _gauge("split_vertices", "Hubs among them that are split.", seen.split_vertices)

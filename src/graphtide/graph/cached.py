@@ -74,6 +74,11 @@ class CachedVertices:
         self.index.release(slots)
         self.reassigned.append(slots)
 
+    def compact(self) -> tuple[Int64s, Int64s]:
+        """Move the vertices in the highest slots to the free ones. Returns both kinds of slots."""
+        self.reassigned.extend(moves := self.index.compact())
+        return moves
+
     def follow(self, changes: Changes) -> None:
         """After `classify`."""
         if changes.arcs is None:

@@ -118,3 +118,9 @@ class Column:
         self.array = self.with_room(length)
         if self._blank is not None:
             self.array[used:] = self._blank
+
+    def shorten_to(self, length: int) -> None:
+        """Give back the memory of the rest. Whoever reads that, now or once the column has been
+        extended again, finds what was there, or zeros."""
+        self.array = self.array[:length]
+        give_back(self._space[len(self.array) :])

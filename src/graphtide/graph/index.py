@@ -152,6 +152,20 @@ class Index:
         self._free.extend_to(self._free_count)
         self._free.array[first : self._free_count] = numbers[::-1]
 
+    def compact(self) -> tuple[Int64s, Int64s]:
+        """Leave no free number below one that is in use. Returns the old and the new of the ids
+        that have had to move. Another thread that looks one up meanwhile may miss it."""
+        old = len(self) + 1 + np.flatnonzero(self.ids[len(self) + 1 :] != FREE)
+        ids = self.ids[old]
+        self.release(old)
+        self._free.array[: self._free_count] = np.sort(self._free.array[: self._free_count])[::-1]
+        return old, self.add_missing(ids, are_distinct=True)
+
+    def shorten(self) -> None:
+        """After `compact`: forget the free numbers."""
+        self._ids.shorten_to(len(self) + 1)
+        self._free_count = 0
+
     def rekey(self, multipliers: Sequence[int]) -> None:
         """Take another index's `multipliers`. If they differ, the table is built again at once."""
         if list(multipliers) != self.multipliers:

@@ -78,6 +78,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     memory_limit_bytes: int = 0
     kernel_versions: int = 0  # in the cache on its disk, when it started
     fullness: dict[str, float] = {}  # the fraction used of each limit
+    cache_fraction: float = 1.0  # of their full size, that it has memory for
     room: int | None = None  # for additions; None until it has been measured since it caught up
     largest_hubs: dict[int, int] = {}  # degrees, by id
     edge_ends: int = 0  # a replica's add up to twice its edges

@@ -2,18 +2,20 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Self
 
-from graphtide.dataflow.ports import ROUTINE_STRIPES, AuditReport
+from graphtide.dataflow.ports import AUDIT, ROUTINE_STRIPES, AuditReport
 from graphtide.log.connection import Log
 from graphtide.log.messages import Mark
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import read_topology
-from graphtide.metadata.worker_status import gather_status
+from graphtide.metadata.worker_status import WorkerStatus, gather_status
+from graphtide.metadata.worker_totals import PhaseTime
 from graphtide.protocol.errors import Unavailable
 
 ATTEMPTS = 3
@@ -21,7 +23,8 @@ POLL_S = 0.25
 FIRST_POLL_S = 0.01  # after a mark, and `POLL_S_PER_WORKER` more. Later ones are ever longer
 POLL_S_PER_WORKER = 0.001
 POLL_GROWTH = 1.2
-VERTICES_IN_A_STRIPE = 5_000  # for each core, which checks them in about 50 ms
+STRIPE_S = 0.1  # for which a stripe should hold up the slowest worker
+FEWEST_VERTICES = 500  # in a stripe, for each core
 
 logger = logging.getLogger(__name__)
 
@@ -66,16 +69,30 @@ async def verify(
 ) -> Verification:
     """Audit every stripe in turn. Raises `Unavailable` if a report is missing for `timeout_s`.
 
-    Each worker's reports are added up, and so are those of several positions.
+    A trial with the narrowest stripe shows how many there must be. Each worker's reports are added
+    up, and so are those of several positions.
     """
     statuses = await gather_status(log, None, POLL_S)
     most = max((each.counters.vertices / each.cores for each in statuses), default=0)
-    stripes = min(1 + int(most / VERTICES_IN_A_STRIPE), ROUTINE_STRIPES - 1)
-    whole = await _audit_patiently(log, Mark(0, stripes), timeout_s)
-    for stripe in range(1, stripes):
+    narrowest = min(1 + int(most / FEWEST_VERTICES), ROUTINE_STRIPES - 1)
+    whole = await _audit_patiently(log, Mark(0, narrowest), timeout_s)
+    if narrowest == 1:
+        return whole
+    took_s = _longest_auditing_s(statuses, await gather_status(log, len(statuses), POLL_S))
+    stripes = max(1, math.ceil(narrowest * min(1, took_s / STRIPE_S)))
+    for stripe in range(stripes):
         report(stripe / stripes)
         whole = whole.followed_by(await _audit_patiently(log, Mark(stripe, stripes), timeout_s))
     return whole
+
+
+def _longest_auditing_s(before: Sequence[WorkerStatus], after: Sequence[WorkerStatus]) -> float:
+    """That any worker has spent between the two. It is infinite if none has answered twice."""
+    earlier, later = (
+        {each.incarnation: each.phases.totals.get(AUDIT, PhaseTime()).wall_s for each in statuses}
+        for statuses in (before, after)
+    )
+    return max((later[each] - earlier[each] for each in later.keys() & earlier), default=math.inf)
 
 
 async def _audit_patiently(log: Log, mark: Mark, timeout_s: float) -> Verification:

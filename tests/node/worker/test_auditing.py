@@ -1,5 +1,7 @@
 """What is made of audit reports: in the background, and by `graphtide verify`."""
 
+import asyncio
+import copy
 from collections import deque
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -7,8 +9,11 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from graphtide.dataflow.ports import AuditReport
+from graphtide.dataflow.ports import AUDIT, AuditReport
 from graphtide.metadata.membership import Assignment
+from graphtide.metadata.worker_status import WorkerStatus
+from graphtide.metadata.worker_totals import PhaseTime
+from graphtide.node import verify as verifying
 from graphtide.node.verify import Verification
 from graphtide.node.worker.audits import AuditWatch, Digests, Disputes
 
@@ -73,3 +78,29 @@ def test_a_wrong_aggregator_or_mirror_is_a_finding() -> None:
     first, second = Verification(9, reports).findings
     assert "partition 0 had 1 wrong aggregators" in first
     assert "2 wrong mirrors" in second
+
+
+@pytest.mark.parametrize(
+    ("vertices", "vertex_s", "stripes"),
+    [(100, 1e-3, 1), (99_999, 4.99e-6, 5), (99_999, 4.99e-5, 50), (10**8, 1e-5, 255)],
+)
+def test_verify_has_as_many_stripes_as_their_time_calls_for(
+    monkeypatch, vertices, vertex_s, stripes
+) -> None:
+    status, marks = WorkerStatus(node="w", pid=1, incarnation="a"), []
+    status.counters.vertices = vertices
+    status.phases.totals[AUDIT] = spent = PhaseTime(wall_s=7)
+
+    async def gather(*_):
+        return [copy.deepcopy(status)]
+
+    async def audit(_, mark, __):
+        marks.append((mark.stripe, mark.stripes))
+        spent.wall_s += vertices * vertex_s / mark.stripes
+        return Verification(len(marks), {Assignment(0, 0): report(0, mirrors=len(marks) == 1)})
+
+    monkeypatch.setattr(verifying, "gather_status", gather)
+    monkeypatch.setattr(verifying, "_audit", audit)
+    assert asyncio.run(verifying.verify(Mock(), 60)).findings  # those of the trial count
+    assert marks[-stripes:] == [(stripe, stripes) for stripe in range(stripes)]
+    assert len(marks) == stripes + (vertices > 100)

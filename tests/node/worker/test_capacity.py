@@ -89,7 +89,7 @@ def test_new_features_are_priced_as_reaching_every_worker():
     assert 0 < room.additions * 64 < (950 - 500 - ROUTING_MIB) * MIB
 
 
-def measure(capacity, monkeypatch, *readings, is_compared=True, published=7):
+def measure(capacity, monkeypatch, *readings, is_compared=True, published=7, reserve=None):
     """Run `keep_measuring` on readings of (resident MiB, scratch MiB, whether it is recovering)."""
     worker = SimpleNamespace(graph=Partition(16), is_compared=is_compared, recovering=False)
     worker.published = published
@@ -99,7 +99,8 @@ def measure(capacity, monkeypatch, *readings, is_compared=True, published=7):
     def read(*_):
         resident_mib, scratch_mib, _ = left.pop(0)  # the `IndexError` ends it
         worker.recovering = bool(left) and left[0][2]
-        return Memory(resident_mib * MIB, 1000 * MIB, ""), reserve_of(), scratch_mib * MIB, 0.0
+        memory = Memory(resident_mib * MIB, 1000 * MIB, "")
+        return memory, reserve or reserve_of(), scratch_mib * MIB, 0.0
 
     monkeypatch.setattr(capacity_module, "_measure", read)
     monkeypatch.setattr(capacity, "interval_s", lambda _: 0)
@@ -119,6 +120,21 @@ def test_a_survivor_that_fills_up_in_a_replay_starts_over(capacity, monkeypatch)
 def test_one_that_has_given_up_its_view_does_not(capacity, monkeypatch):
     measure(capacity, monkeypatch, (500, 0, False), (780, 0, True), published=None)
     assert capacity.has_outgrown_its_view
+
+
+def test_a_dump_may_take_half_of_what_is_spare_so_that_it_need_not_hurry(capacity):
+    noted(capacity, 350 - ROUTING_MIB)
+    assert capacity.dump_bytes == pytest.approx(300 * MIB, rel=0.01)
+
+
+def test_the_log_says_when_the_caches_shrink_and_when_they_are_whole(capacity, monkeypatch, caplog):
+    caplog.set_level("INFO", capacity_module.logger.name)
+    reserve = reserve_of()._replace(full_cache_bytes=80 * MIB)
+    readings = [(mib - ROUTING_MIB, 0, False) for mib in (500, 894, 897, 500)]
+    measure(capacity, monkeypatch, *readings, reserve=reserve)
+    shrunk, whole = caplog.messages
+    assert shrunk.startswith("at 89% of the limit on memory, the caches get 50% of their size")
+    assert "whole caches again" in whole
 
 
 def test_a_dump_leaves_room_for_additions_in_a_worker_that_had_any(capacity):
@@ -213,9 +229,9 @@ def test_removing_many_vertices_takes_little_more_memory_than_a_list_of_their_ar
 
 def test_caches_shrink_before_the_worker_is_full_and_grow_again_with_room_to_spare(capacity):
     fraction, fractions = 1.0, []
-    for others_mib in (800, 855, 845, 885, 945, 915, 865, 800):
+    for others_mib in (800, 860, 857, 885, 919, 945, 936, 865, 800):
         cached_mib = int(80 * fraction)
         reserve = reserve_of()._replace(cache_bytes=cached_mib * MIB, full_cache_bytes=80 * MIB)
         noted(capacity, others_mib + cached_mib - ROUTING_MIB, reserve=reserve)
         fractions.append(fraction := capacity.budget(0).cache_fraction)
-    assert fractions == [1, 7 / 8, 7 / 8, 1 / 2, 0, 0, 1 / 2, 1]
+    assert fractions == [each / 32 for each in (32, 28, 28, 19, 7, 0, 0, 24, 32)]

@@ -16,7 +16,7 @@ IDS, ROWS = np.arange(30), np.arange(30 * 16, dtype=np.float32).reshape(30, 16)[
 
 
 def written() -> DumpFile:
-    file = DumpFile(None, 5, 30)
+    file = DumpFile(None, 5)
     for some in (slice(0, 1), slice(1, 20), slice(20, 30)):
         file(IDS[some], ROWS[some])
     file.finish()
@@ -33,8 +33,10 @@ def test_a_file_gives_back_its_slices_in_pieces_of_any_size():
 
 
 def test_a_disk_without_room_is_named(tmp_path, monkeypatch):
+    file = DumpFile(str(tmp_path), 16)
     with pytest.raises(OSError, match=f"over half of the .* free in {tmp_path}"):
-        DumpFile(str(tmp_path), 16, 1 << 50)
+        file.require_room(1 << 50)
+    file.close()
 
     def refuse(*_):
         raise OSError(errno.ENOSPC, "full")

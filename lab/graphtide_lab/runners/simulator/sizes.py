@@ -12,6 +12,7 @@ from graphtide.graph.columns import room_for
 
 _TINY = {
     "graphtide.dataflow.operators.cache._LEAST_SLOTS": 3,
+    "graphtide.dataflow.operators.cache._SHED_ANYWAY": 2,
     "graphtide.dataflow.operators.hub_aggregates._SCANNED_AT_ONCE": 5,
     "graphtide.dataflow.operators.layer._VERTICES_IN_A_SLICE": 30,
     "graphtide.dataflow.serving.dump._VERTICES_IN_A_SLICE": 30,
@@ -66,6 +67,7 @@ def tiny_sizes(seed: int) -> Iterator[None]:
 
     replaced: dict[str, object] = {**small_pieces(1000), **_TINY}
     replaced |= {f"graphtide.graph.{name}.room_for": less_room for name in ("columns", "rows")}
+    replaced["graphtide.graph.columns.give_back"] = lambda part: part.fill(0)  # as if it were large
     replaced |= {name: value for name, value in _SOMETIMES.items() if chance.random() < 0.2}
     with ExitStack() as stack:
         for name, value in replaced.items():

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.exchange.intake import ANY_AMOUNT
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.serving.dump import Dump, Gathered
@@ -33,6 +34,7 @@ from graphtide_lab.runners.simulator.times import with_times
 
 _MOST_STEPS = 3_000_000
 _MANY = 255
+_CACHE_FRACTIONS = (1, 1, 1, 0.8, 0.5, 0.2, 0.05, 0)
 
 # One that admits and keeps all, one that is soon full, one that evicts for debts, and the default.
 CACHES = (CacheTuning(100, 0, 0), CacheTuning(0.01, 0, 0), CacheTuning(100, 0, 1), CacheTuning())
@@ -226,6 +228,7 @@ class Trial:
         self._copies: dict[Worker, ImageInSteps] = {}
         self._dumps: dict[Worker, Dump] = {}
         self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
+        self._memory = random.Random(seed + 0.25)  # likewise
         self._split_list = SplitList()
         self._marked_by = (0, 0)  # an edit of that list, and the log's end just after it
         self._seen: dict[Worker, int] = {}
@@ -331,12 +334,22 @@ class Trial:
             self._take_image(worker)
         elif is_news and worker in self._copies:
             self._advance_copy(worker)
+        if is_news and self._memory.random() < 0.3:
+            self._resize_caches(worker)
         if is_news and not worker.recovering:
             self._advance_dump(worker)
         if self._setup.tuning.giant_length and self._chance.random() < 0.1 / self._setup.workers**2:
             self._extend_split_list(worker)
         if self._setup.unsplits and self._chores.random() < 0.05 / self._setup.workers**2:
             self._shorten_split_list(worker)
+
+    def _resize_caches(self, worker: Worker) -> None:
+        fraction = self._memory.choice(_CACHE_FRACTIONS)
+        worker.budget = worker.budget._replace(cache_fraction=fraction)
+        caches = (layer.cache for layer in worker.layers)
+        self.events["shrunk caches"] += sum(
+            0 < fraction * c.full_size < len(c.members) for c in caches
+        )
 
     def _take_image(self, worker: Worker) -> None:
         """All at once, or in slices between the next windows."""
@@ -360,7 +373,7 @@ class Trial:
                 self._dumps[worker] = worker.begin_dump()
             return
         if not self._dumps[worker].has_ended and worker.position % 3 == 0:
-            worker.advance_dump()
+            worker.advance_dump(self._memory.choice((100, ANY_AMOUNT, ANY_AMOUNT)))
         if self._dumps[worker].has_ended and (dump := self._dumps.pop(worker)).is_whole:
             places = {vertex: place for place, vertex in enumerate(self._ids.tolist())}
             assert isinstance(dump.sink, Gathered)

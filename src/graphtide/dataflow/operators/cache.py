@@ -10,6 +10,8 @@ any other by a change. All costs here are counted in rows gathered.
   than `_PATIENCE` folds.
 - A full cache charges rent for those that it turns away, to the slots under a clock's hand. A
   nominee displaces one of those if a single fold costs more than that one's remaining credit.
+- When the worker is short of memory, those with the least credit go. The others move to the lowest
+  slots, so that the system can have the memory of the rest.
 
 A worker that has just started has seen nothing, and begins with the longest lists.
 See journal/state-by-use.md.
@@ -44,6 +46,7 @@ _NOMINEES = 1 << 14  # for each core
 _MOST_DISPLACING = 1 << 8  # for each core, in one window
 _SLOTS_FOR_A_NOMINEE = 8  # that the hand passes
 _LEAST_SLOTS = 16
+_SHED_SHARE, _SHED_ANYWAY = 1 / 16, 1 << 12  # of the members, or so many for each core, in one step
 # Admitting takes a dozen calls. So nominees wait until they are this share of the members, or for
 # so many windows.
 _BATCH, _MOST_WAITED = 1 / 24, 8
@@ -113,6 +116,7 @@ class Cache:
         self._leaving = [_NONE]  # slots, which are evicted once the window is published
         self._hand = self._waited = 0
         self.fraction = 1.0  # of its `full_size`, that the worker has memory for
+        self.is_too_large = False  # since that fell, and until it has shrunk
 
     @property
     def debts(self) -> Int32s:
@@ -135,9 +139,46 @@ class Cache:
         return min(slots, eligible)
 
     @property
+    def allowed_size(self) -> int:
+        """Likewise, in the memory that it may have."""
+        return int(self.fraction * self.full_size)
+
+    @property
+    def held_size(self) -> int:
+        """The slots that take memory, whether or not they are in use. Any thread may ask."""
+        return len(self.members.vertices) - 1
+
+    @property
     def room(self) -> int:
-        """How many more vertices it may hold. Any thread may ask."""
-        return max(0, int(self.fraction * self.full_size) - len(self.members))
+        """How many more vertices it may hold."""
+        return max(0, self.allowed_size - len(self.members))
+
+    def allow(self, fraction: float) -> None:
+        """So much of its `full_size`, from now on."""
+        has_fallen, self.fraction = fraction < self.fraction, fraction
+        if has_fallen or self.is_too_large:
+            self.is_too_large = self.held_size > self.allowed_size
+
+    def shrink(self, inputs: LayerInputs) -> Int64s:
+        """Between windows, by one step. Returns the slots to which vertices have moved."""
+        members = self.members
+        most = max(int(_SHED_SHARE * len(members)), _SHED_ANYWAY * self._graph.pool.cores)
+        if (count := min(len(members) - self.allowed_size, most)) > 0:
+            slots = members.slots()
+            members.remove(slots[np.argpartition(self._credits(slots), count - 1)[:count]])
+        old, new = members.compact()
+        self.debts[new] = self.debts[old]
+        return self.aggregates.rescan(inputs, new)
+
+    def give_back(self) -> None:
+        """After `shrink`, once readers have been shown the result."""
+        self.settle()
+        self.members.index.shorten()
+        self._debts.shorten_to(slots := len(self.members.vertices))
+        self.aggregates.shorten_to(slots)
+        if self.outputs:
+            self.outputs.shorten_to(slots)
+        self.is_too_large = self.held_size > self.allowed_size
 
     def admit(self, inputs: LayerInputs) -> Int64s:
         """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""
@@ -227,6 +268,12 @@ class Cache:
             count = room + self._displace(savings[room:count][:most])
         return np.sort(ranked[:count] & (1 << NUMBER_SHIFT) - 1)
 
+    def _credits(self, slots: Int64s) -> Int64s:
+        """How much more these may come to owe. Long lists that were used lately have the most."""
+        degrees = np.minimum(self.aggregates.totals.counts[slots, DEGREE], self._longest)
+        credits: Int64s = _PATIENCE * degrees - self.debts[slots]
+        return credits
+
     def _displace(self, savings: Int64s) -> int:
         """Given those of some nominees, the highest first. Returns how many get a place."""
         vertices, count = self.members.vertices, _SLOTS_FOR_A_NOMINEE * len(savings)
@@ -234,8 +281,7 @@ class Cache:
         slots = first + np.flatnonzero(vertices[first : first + count] != FREE)
         self._hand = first + count
         self.debts[slots] += savings.sum() // count
-        degrees = np.minimum(self.aggregates.totals.counts[slots, DEGREE], self._longest)
-        left = _PATIENCE * degrees - self.debts[slots]
+        left = self._credits(slots)
         poorest = np.argsort(left)[: len(savings)]
         leaving = slots[poorest[left[poorest] < savings[: len(poorest)]]]
         if len(leaving):

@@ -66,6 +66,13 @@ class HubAggregates:
         self._gates = Column(row_type, width) if cached is None else self._floors
         self._others, self._pieces_others = (Column(row_type, OTHERS * width) for _ in range(2))
         self._is_large = Column(np.bool_)
+        self._by_slot: list[TotalsTable | Column] = [
+            self._hubs,
+            self._others,
+            self._floors,
+            self._gates,
+            self._is_large,
+        ]
 
     @property
     def totals(self) -> Totals:
@@ -102,10 +109,15 @@ class HubAggregates:
 
     def extend_to(self, slots: int) -> None:
         """Make room for so many slots, and for the lists as they are now."""
-        for by_slot in (self._hubs, self._others, self._floors, self._gates, self._is_large):
+        for by_slot in self._by_slot:
             by_slot.extend_to(slots)
         lists = self._graph.inbound
         self._bounds.extend_to((len(lists.directories) // 2 >> uncompiled(region_order)(lists)) + 1)
+
+    def shorten_to(self, slots: int) -> None:
+        """Give back the memory of all further ones."""
+        for by_slot in self._by_slot:
+            by_slot.shorten_to(slots)
 
     def rescan(self, inputs: LayerInputs, slots: Int64s) -> Int64s:
         """Set these hubs' state from their lists, whatever it was. Returns the slots."""

@@ -85,6 +85,11 @@ class HubOutputs:
         self._rows.extend_to(2 * slots)
         self._versions.extend_to(slots)
 
+    def shorten_to(self, slots: int) -> None:
+        """Give back the memory of all further ones, once it is published that nobody holds them."""
+        self._rows.shorten_to(2 * slots)
+        self._versions.shorten_to(slots)
+
     def publish(self, slots: Int64s, vertices: Int64s) -> HubRows:
         """For readers, given each slot that has changed hands, and its vertex now or 0.
 

@@ -120,11 +120,17 @@ class Layer:
         else:
             self.hub_outputs.extend_to(len(self._graph.hub_slots.vertices))
 
-    def drop_cache(self, fraction: float) -> None:
-        """Between windows: begin a new one. The old one's memory is free once no view has it."""
+    def shrink_cache(self) -> None:
+        """Between windows. It is to be published, and can then give its memory back."""
+        if self.cache.allowed_size:
+            moved = self.cache.shrink(self.inputs)
+            if self.cache.outputs:
+                self.compute_cached(moved)
+            return
+        # A new one is also rid of the index and the links, which never shrink.
         self._graph.cached.discard(self.cache.members.numbers)
         cache, unknown = self._empty_cache(self.cache.tuning), Changes()
-        cache.fraction = fraction
+        cache.allow(self.cache.fraction)
         unknown.forget_arcs()
         cache.members.extend()
         cache.members.follow(unknown)

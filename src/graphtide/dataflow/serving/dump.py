@@ -1,32 +1,40 @@
-"""Every embedding at one position, folded a slice at a time while windows go on.
+"""The embeddings at one position, folded a slice at a time while windows go on.
 
 Hubs' embeddings are ready, and are copied at once. Any other needs its list and its neighbours'
 rows as they were. Those rows are kept, from the undo log, before each window is published. Lists
 are not: a vertex whose list a window has changed is folded then, while the old one is still there.
 So a window does work for a dump only in proportion to what it has changed.
 
-A dump is given so much memory for those rows. It gets on at least as fast as it uses that up.
+Work is counted in *cells* of lists, so that whoever has a clock can size a slice by time.
+
+A dump is given so much memory for the old rows. If they might not all fit, and are using it up
+faster than the dump gets on, it `is_pressed`.
 """
 
 from collections.abc import Callable
 
 import numpy as np
 
+from graphtide.dataflow.ports import ALL_TYPES
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import View
+from graphtide.graph.adjacency.cells import length_of
 from graphtide.graph.columns import room_for
 from graphtide.graph.old_rows import OldRows
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import VertexRows
 from graphtide.graph.views import HUB
+from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.lanes import padded
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
+from graphtide.protocol.schema import TYPE_SHIFT
 
 Sink = Callable[[Int64s, Float32s], None]  # is given ids and their embeddings, which it may keep
 
-_VERTICES_IN_A_SLICE = 1 << 12  # for each core: a few milliseconds at width 16
+_VERTICES_IN_A_SLICE = 1 << 12  # at most, for each core
+_CELLS_FOR_AN_OUTPUT = 16  # that take about as long
 _BYTES_FOR_A_NUMBER = 5  # whether it is due, and where its old row is
-_USED_BY_THE_END = 0.6  # of its memory. The rest is for one window that changes far more
+_USED_AT_FIRST, _USED_BY_THE_END = 0.3, 0.6  # of its memory. The rest is for one very busy window
 _LEAST_KEPT = 0.1  # of all rows. With less memory, even an ordinary window might not fit
 
 
@@ -47,7 +55,7 @@ class Gathered:
 class Dump:
     """To be begun and advanced between windows, and not while recovering. `reader` is its own.
 
-    Once it `is_whole`, its `sink` has had all live vertices, in no order.
+    Once it `is_whole`, its `sink` has had all live vertices of `vertex_type`, in no order.
     """
 
     def __init__(
@@ -59,6 +67,7 @@ class Dump:
         view: View,
         sink: Sink,
         memory_bytes: int,
+        vertex_type: int,
     ) -> None:
         """`rows` are the last layer's input, and `view` is the one published at `position`."""
         self.position, self.sink = position, sink
@@ -71,13 +80,17 @@ class Dump:
         counts = []
 
         def are_live_hubs(owned: Int64s) -> Bools:
-            are_live = self._is_due[owned] = graph.are_live(owned)
+            are_live = graph.are_live(owned)
+            if vertex_type != ALL_TYPES:
+                are_live &= graph.ids.take(owned) >> TYPE_SHIFT == vertex_type
+            self._is_due[owned] = are_live
             counts.append(np.count_nonzero(are_live))
             return are_live & (graph.flags.take(owned) & HUB).astype(np.bool_)
 
         hubs = graph.owned(are_live_hubs)
         self.total, self.folded, self._next = int(sum(counts)), 0, 0
         self._old: OldRows | None = OldRows(rows, graph.pool)
+        self._is_outdated = False  # whether the published view is a later one than its own
         graph.watchers.append(self._keep_numbers)
         self._fold(hubs, view)
 
@@ -99,16 +112,26 @@ class Dump:
     @property
     def is_pressed(self) -> bool:
         """Whether it had better be advanced before another window."""
-        allowed = _USED_BY_THE_END * self._most_kept * self.folded / max(1, self.total)
+        progress = self.folded / max(1, self.total)
+        allowed = (
+            _USED_AT_FIRST + (_USED_BY_THE_END - _USED_AT_FIRST) * progress
+        ) * self._most_kept
         return self._old is not None and not self._can_keep_all and self._old.count >= allowed
 
-    def advance(self, view: View) -> None:
-        """Fold a slice, given the view that is published now."""
-        first = self._next
-        self._next += self._slice * len(self._is_due) // max(1, self.total)
-        self._fold(first + np.flatnonzero(self._is_due[first : self._next]), self._as_it_was(view))
+    def advance(self, view: View, most_cells: int) -> int:
+        """Fold a slice, given the view that is published now. Returns the cells that it cost."""
+        first, count = self._next, min(self._slice, 1 + most_cells // _CELLS_FOR_AN_OUTPUT)
+        self._next += count * len(self._is_due) // max(1, self.total)
+        due = first + np.flatnonzero(self._is_due[first : self._next])
+        lengths = uncompiled(length_of)(view.inputs.lists.heads.take(due))
+        cells = (lengths + _CELLS_FOR_AN_OUTPUT).cumsum()
+        count = min(count, max(1, int(cells.searchsorted(most_cells, "right"))))
+        if count < len(due):
+            due, self._next = due[:count], int(due[count])
+        self._fold(due, self._as_it_was(view))
         if self.is_whole:
             self.end()
+        return int(cells[len(due) - 1]) if len(due) else 0
 
     def outlast(self, view: View, touched: Int64s) -> None:
         """Before a window replaces `view`, given the vertices whose lists it has changed."""
@@ -119,6 +142,7 @@ class Dump:
         self._old.keep_changed()
         touched = touched.compress(touched < len(self._is_due))
         self._fold(touched.compress(self._is_due.take(touched)), self._as_it_was(view))
+        self._is_outdated = True
 
     def end(self) -> None:
         """Free what it has kept."""
@@ -135,6 +159,8 @@ class Dump:
     def _as_it_was(self, view: View) -> View:
         """For the vertices that are due: none was a hub, though one may have been split since."""
         assert self._old is not None
+        if not self._is_outdated:  # so the first window need not fold the cached ones, the dearest
+            return view._replace(cached=view.cached.unnoticed())
         inputs = view.inputs._replace(versions=self._old.versions)
         return view._replace(inputs=inputs, hubs=view.hubs.emptied(), cached=view.cached.emptied())
 

@@ -9,9 +9,11 @@ is priced at its worst. The price only limits how many may be acknowledged and n
 Once they are applied, what they really took is measured.
 
 No answer depends on the caches of aggregates, so they shrink, to nothing, before a worker is full.
+Their first part saves the most, so the smaller they are, the nearer to full they may take it.
 """
 
 import asyncio
+import logging
 import math
 import time
 from collections.abc import Mapping
@@ -57,10 +59,14 @@ _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there i
 _FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
 _SPARED_FOR_A_DUMP = 0.8  # of what is spare. Without the rest, writes would be refused meanwhile
 _FOR_OLD_ROWS = 0.99  # of the limit: a window that would go beyond it gives up the readers' view
-_CLEAR_OF_CACHES = 0.02  # of the limit: caches give way before the graph's room is less
-_FOR_REGROWING = 0.02  # of the limit: spare besides that, so that no cache goes back and forth
-_CACHE_STEPS = 8  # from nothing to their full size. Each step down empties them for a moment
+# Of the limit: the room that caches leave the graph when they are nearly empty, and when whole.
+_CLEAR_OF_EMPTY_CACHES, _CLEAR_OF_CACHES = 0.01, 0.02
+_FOR_REGROWING = 0.005  # of the limit: spare besides that, so that no cache goes back and forth
+_CACHE_STEPS = 32  # from nothing to their full size
+_WORTH_LOGGING = 1 / 8  # of that size
 _WORTH_TRIMMING = 0.01  # of the limit
+
+logger = logging.getLogger(__name__)
 
 
 def bytes_per_end(model: Model, workers: int) -> int:
@@ -134,7 +140,7 @@ class Capacity:
         self.fullness: dict[str, float] = {}
         self.limit_bytes = 0
         self._old_bytes = ANY_AMOUNT
-        self._cache_steps = _CACHE_STEPS
+        self.cache_fraction = 1.0  # of their full size, that there is memory for
         self.dump_bytes = 0  # what one that begins now may take
         self.question_bytes = 0  # likewise
         self.window = WindowSize(0, 0, 0)
@@ -188,8 +194,9 @@ class Capacity:
         lent_bytes = is_lent * min(_LENT_FACTOR * spare_bytes, free_bytes - spare_bytes)
         ends[MEMORY] = prices.ends_for(spare_bytes + lent_bytes)
         wanted_bytes = max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES)
-        self.dump_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
-        self.question_bytes = int(spare_bytes - self.dump_bytes) // 2
+        least_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
+        self.dump_bytes = max(least_bytes, int(spare_bytes) // 2)  # so that it need not hurry
+        self.question_bytes = int(spare_bytes - least_bytes) // 2
         self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
@@ -230,18 +237,25 @@ class Capacity:
         self.has_outgrown_its_view = at > most
 
     def _size_caches(self, reserve: Reserve, at: float) -> None:
-        def steps_leaving(spare: float) -> int:
-            free_bytes = (refusing_at(MEMORY) - spare - at) * self.limit_bytes
-            fraction = (reserve.cache_bytes + free_bytes) / max(1, reserve.full_cache_bytes)
-            return int(_CACHE_STEPS * min(1, max(0, fraction)))
+        if not reserve.full_cache_bytes:  # as with `latest`
+            self.cache_fraction = 1.0
+            return
 
-        least = steps_leaving(_CLEAR_OF_CACHES + _FOR_REGROWING)
-        self._cache_steps = min(max(least, self._cache_steps), steps_leaving(_CLEAR_OF_CACHES))
+        def fraction_leaving(spare: float) -> float:
+            free = refusing_at(MEMORY) - _CLEAR_OF_EMPTY_CACHES - spare - at
+            more_bytes = (_CLEAR_OF_CACHES - _CLEAR_OF_EMPTY_CACHES) * self.limit_bytes
+            fraction = (reserve.cache_bytes + free * self.limit_bytes) / (
+                reserve.full_cache_bytes + more_bytes
+            )
+            return int(_CACHE_STEPS * min(1, max(0, fraction))) / _CACHE_STEPS
+
+        least = fraction_leaving(_FOR_REGROWING)
+        self.cache_fraction = min(max(least, self.cache_fraction), fraction_leaving(0))
 
     def budget(self, numbers: int) -> Budget:
         """For the next windows, given how many numbers the graph had before it was measured."""
         least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
-        of_state = self._old_bytes, self._cache_steps / _CACHE_STEPS
+        of_state = self._old_bytes, self.cache_fraction
         return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, *of_state)
 
     def recent_bytes(self, kept_bytes: int) -> int:
@@ -262,11 +276,14 @@ async def keep_measuring(
     capacity: Capacity, gauge: MemoryGauge, driver: Driver, view: ServedView
 ) -> NoReturn:
     """Go on until cancelled, or raise `StartOver`."""
+    logged = capacity.cache_fraction
     while True:
         position = None if driver.worker.recovering else view.published
         numbers = len(driver.worker.graph.ids)
         memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(_measure, gauge, driver)
         capacity.note(position, memory, reserve, scratch_bytes, driver.fullness)
+        if _is_news(capacity.cache_fraction, logged):
+            _log_caches(logged := capacity.cache_fraction, capacity.fullness[MEMORY])
         has_view = driver.worker.published is not None  # a whole copy may have given it up
         if capacity.has_outgrown_its_view and has_view and driver.worker.is_compared:
             raise StartOver("there is no memory to keep old rows for readers during this replay")
@@ -279,6 +296,23 @@ async def keep_measuring(
         if capacity.should_trim:
             await asyncio.to_thread(tuning.return_freed_memory)
         await asyncio.sleep(capacity.interval_s(cost_s))
+
+
+def _is_news(fraction: float, logged: float) -> bool:
+    has_reached_an_end = fraction in (0, 1) or logged == 1
+    return fraction != logged and (has_reached_an_end or abs(fraction - logged) >= _WORTH_LOGGING)
+
+
+def _log_caches(fraction: float, at: float) -> None:
+    if fraction == 1:
+        logger.info("there is memory for the whole caches again")
+    else:
+        logger.warning(
+            "at %.0f%% of the limit on memory, the caches get %.0f%% of their size, "
+            "so reads and windows cost more",
+            100 * at,
+            100 * fraction,
+        )
 
 
 def _measure(gauge: MemoryGauge, driver: Driver) -> tuple[Memory, Reserve, int, float]:

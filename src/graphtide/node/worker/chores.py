@@ -1,9 +1,14 @@
-"""What the dataflow thread does between windows: audits, and copies for snapshots and dumps."""
+"""What the dataflow thread does between windows: audits, and copies for snapshots and dumps.
+
+Copies are made in steps of a few milliseconds, until the deadline that the driver gives. Only a
+dump that is running out of memory goes beyond it, since it would otherwise have to be given up.
+"""
 
 import logging
 import time
 from collections.abc import Callable
 
+from graphtide.dataflow.ports import AUDIT
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.snapshot.writing import Save
@@ -11,7 +16,8 @@ from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Copy, Dumps
 from graphtide.node.worker.snapshot_stream import Outflow
 
-DUMPING_S = 0.1  # at least, since a dump keeps more rows with each window that it outlasts
+STEP_S = 0.01  # of a dump, which takes one after every window however late that is
+FIRST_STEP_CELLS = 1 << 14  # later steps are sized by how long the last one took
 
 logger = logging.getLogger(__name__)
 
@@ -25,18 +31,23 @@ class Chores:
         self._worker, self._dumps, self._on_phase = worker, dumps, on_phase
         self._saving: tuple[Outflow, Save] | None = None
         self._dumping: tuple[Copy, Dump] | None = None
+        self._step_cells, self._has_overrun = FIRST_STEP_CELLS, False
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a snapshot or a dump is under way."""
+        return bool(self._saving or self._dumping)
 
     def work_until(self, deadline_s: float) -> None:
         """To be called after every window. It returns early if there is nothing more to do."""
-        began_s = time.monotonic()
         self.audit()
-        deadline_s += time.monotonic() - began_s
-        self._save_if_asked(deadline_s)
+        # A snapshot leaves a dump half of the time.
+        self._save_if_asked((time.monotonic() + deadline_s) / 2 if self._dumping else deadline_s)
         self._dump_if_agreed(deadline_s)
 
     def audit(self) -> None:
         """The one that the last window has asked for, if any. It cannot be put off."""
-        self._on_phase("audit")
+        self._on_phase(AUDIT)
         self._worker.audit()
 
     def _save_if_asked(self, deadline_s: float) -> None:
@@ -56,44 +67,72 @@ class Chores:
 
     def _dump_if_agreed(self, deadline_s: float) -> None:
         worker = self._worker
-        dump_id, worker.dump_id = worker.dump_id, self._dumps.take_dump_id(worker.position)
+        dump_id, vertex_type = worker.due_dump
+        worker.due_dump = self._dumps.take_due(worker.position)
         if dump_id and not worker.recovering:
             self._on_phase("dump")
-            self._begin_dump(dump_id)
+            self._begin_dump(dump_id, vertex_type)
         if self._dumping and not worker.recovering:
-            self._advance_dump(*self._dumping, max(deadline_s, time.monotonic() + DUMPING_S))
+            self._advance_dump(*self._dumping, deadline_s)
 
-    def _begin_dump(self, dump_id: int) -> None:
+    def _begin_dump(self, dump_id: int, vertex_type: int) -> None:
         worker = self._worker
         self._dumps.note(dump_id, 0.0)
+        self._drop_dump()
         try:
-            file = DumpFile(self._dumps.folder, worker.reader.width, worker.graph.owned_count)
+            file = DumpFile(self._dumps.folder, worker.reader.width)
+            dump = worker.begin_dump(file, self.dump_memory_bytes, vertex_type)
+            self._dumping, self._has_overrun = (Copy(dump_id, dump.position, file), dump), False
+            file.require_room(dump.total)
         except OSError as error:
             self._give_up_dump(dump_id, str(error))
-            return
-        if self._dumping:
-            self._dumping[0].file.close()
-        dump = worker.begin_dump(file, self.dump_memory_bytes)
-        self._dumping = Copy(dump_id, dump.position, file), dump
 
     def _advance_dump(self, copy: Copy, dump: Dump, deadline_s: float) -> None:
         self._on_phase("dump")
-        while not dump.has_ended and (time.monotonic() < deadline_s or dump.is_pressed):
-            self._worker.advance_dump()
+        while not dump.has_ended and copy.file.is_ready_within(
+            deadline_s - time.monotonic(), to_finish=False
+        ):
+            self._take_step()
+            if time.monotonic() >= deadline_s:
+                break
+        if dump.is_pressed and not self._has_overrun:
+            self._has_overrun = True
+            logger.warning("a dump is short of memory, so it hurries, and reads may be marked")
+        while dump.is_pressed:
+            self._take_step()
         self._dumps.note(copy.dump_id, dump.folded / max(1, dump.total))
-        if not dump.has_ended:
-            return
-        self._dumping, failure = None, ""
+        if dump.has_ended and copy.file.is_ready_within(
+            deadline_s - time.monotonic(), to_finish=True
+        ):
+            self._end_dump(copy, dump)
+
+    def _take_step(self) -> None:
+        began_s = time.monotonic()
+        cells = self._worker.advance_dump(self._step_cells)
+        if (took_s := time.monotonic() - began_s) > STEP_S:
+            self._step_cells = max(self._step_cells // 2, 1)
+        elif 2 * took_s < STEP_S and 2 * cells > self._step_cells:
+            self._step_cells *= 2
+
+    def _end_dump(self, copy: Copy, dump: Dump) -> None:
         try:
             copy.file.finish()
         except OSError as error:
-            failure = str(error)
-        if dump.is_whole and not failure:
+            self._give_up_dump(copy.dump_id, str(error))
+            return
+        if dump.is_whole:
+            self._dumping = None
             self._dumps.hold(copy)
         else:
-            copy.file.close()
-            self._give_up_dump(copy.dump_id, failure or "a window changed too many rows to keep")
+            self._give_up_dump(copy.dump_id, "a window changed too many rows to keep")
 
     def _give_up_dump(self, dump_id: int, reason: str) -> None:
         logger.warning("gave up a dump: %s", reason)
+        self._drop_dump()
         self._dumps.note(dump_id, reason)
+
+    def _drop_dump(self) -> None:
+        self._worker.end_dump()
+        if self._dumping:
+            self._dumps.discard(self._dumping[0])
+            self._dumping = None

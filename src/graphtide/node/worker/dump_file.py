@@ -6,7 +6,7 @@ import os
 import shutil
 import tempfile
 from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -14,22 +14,18 @@ import numpy as np
 from graphtide.protocol.arrays import Float32s, Int64s
 
 _WRITERS = 3
-_SLICES_IN_FLIGHT = 8
+_SLICES_IN_FLIGHT = 8  # beyond which the next one waits
 _ID_BYTES = 8
 
 
 class DumpFile:
     """A dump's sink. It holds each slice as its ids and then its rows. All may raise `OSError`."""
 
-    def __init__(self, folder: str | None, width: int, most_rows: int) -> None:
+    def __init__(self, folder: str | None, width: int) -> None:
         self._row_bytes = 4 * width
-        path = Path(folder or tempfile.gettempdir())
-        path.mkdir(parents=True, exist_ok=True)
-        needed, free = most_rows * (_ID_BYTES + self._row_bytes), shutil.disk_usage(path).free
-        if 2 * needed > free:  # the log may share the disk
-            sizes = f"{needed >> 20:,} MiB, which is over half of the {free >> 20:,} MiB free"
-            raise OSError(errno.ENOSPC, f"its copy takes {sizes} in {path}")
-        self._file = tempfile.TemporaryFile(buffering=0, dir=path)  # noqa: SIM115 - see `close`
+        self._folder = Path(folder or tempfile.gettempdir())
+        self._folder.mkdir(parents=True, exist_ok=True)
+        self._file = tempfile.TemporaryFile(buffering=0, dir=self._folder)  # noqa: SIM115 - `close`
         self._starts = [0]  # the first row of each slice
         self._writers = ThreadPoolExecutor(_WRITERS, "dump")
         self._writes: deque[Future[None]] = deque()
@@ -44,6 +40,17 @@ class DumpFile:
         self._starts.append(len(self) + len(ids))
         if len(self._writes) > _SLICES_IN_FLIGHT:
             self._writes.popleft().result()
+
+    def require_room(self, rows: int) -> None:
+        needed, free = rows * (_ID_BYTES + self._row_bytes), shutil.disk_usage(self._folder).free
+        if 2 * needed > free:  # the log may share the disk
+            sizes = f"{needed >> 20:,} MiB, which is over half of the {free >> 20:,} MiB free"
+            raise OSError(errno.ENOSPC, f"its copy takes {sizes} in {self._folder}")
+
+    def is_ready_within(self, timeout_s: float, *, to_finish: bool) -> bool:
+        """Wait for the disk, but only so long. Says whether the next slice, or `finish`, won't."""
+        writes = list(self._writes)[: None if to_finish else -_SLICES_IN_FLIGHT // 2]
+        return not wait(writes, max(0.0, timeout_s)).not_done
 
     def finish(self) -> None:
         """Wait until all is written."""

@@ -15,9 +15,11 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from graphtide.dataflow.ports import ALL_TYPES, NO_DUMP
 from graphtide.log.connection import Log, Message
 from graphtide.metadata.membership import Assignment
 from graphtide.node.worker.dump_file import DumpFile
+from graphtide.protocol.schema import MAX_VERTEX_TYPES
 
 PIECE_BYTES = 512 << 10  # a probe may have to wait for one, on the same connection
 HELD_FOR_S = 3600.0  # after it was made, or last fetched from
@@ -33,6 +35,7 @@ class Begin(msgspec.Struct, frozen=True, tag=True):
     dump_id: DumpId
     at_least: int  # a position
     max_lag_s: float  # copying slows a window down, so it needs some freshness to spare
+    vertex_type: Annotated[int, msgspec.Meta(ge=ALL_TYPES, lt=MAX_VERTEX_TYPES)] = ALL_TYPES
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):
@@ -73,7 +76,7 @@ def subject(assignment: Assignment) -> str:
 
 
 class Dumps:
-    """Belongs to the event loop. The dataflow thread calls `take_dump_id`, `note` and `hold`."""
+    """Belongs to the event loop. The dataflow thread calls those from `take_due` to `discard`."""
 
     def __init__(
         self,
@@ -108,10 +111,12 @@ class Dumps:
         """Whether its rows may be wrong, and must not be fetched."""
         self._is_withheld = is_withheld
 
-    def take_dump_id(self, position: int) -> int:
-        """The dump id of a dump that may begin at `position`, or 0."""
-        is_due = self._begun and self._begun[0].at_least <= position
-        return self._begun.pop().dump_id if is_due else 0
+    def take_due(self, position: int) -> tuple[int, int]:
+        """The id and the type of vertex of a dump that may begin at `position`, or `NO_DUMP`."""
+        if not self._begun or self._begun[0].at_least > position:
+            return NO_DUMP
+        request = self._begun.pop()
+        return request.dump_id, request.vertex_type
 
     def note(self, dump_id: int, state: float | str) -> None:
         """How far a new copy has got, or why it was given up. Any older one goes."""
@@ -121,11 +126,15 @@ class Dumps:
     def hold(self, copy: Copy) -> None:
         self._loop.call_soon_threadsafe(self._keep, copy)
 
+    def discard(self, copy: Copy) -> None:
+        """One that will never be held. Freeing its file may take seconds."""
+        self._files.submit(copy.file.close)
+
     def _keep(self, copy: Copy | None) -> None:
         if self._expiry:
             self._expiry.cancel()
         if self._copy and self._copy is not copy:
-            self._files.submit(self._copy.file.close)
+            self.discard(self._copy)
         self._copy = copy
         self._expiry = self._loop.call_later(HELD_FOR_S, self._keep, None) if copy else None
 

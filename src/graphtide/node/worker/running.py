@@ -148,6 +148,7 @@ class RunningWorker:
         status.memory_limit_bytes = self._capacity.limit_bytes
         status.kernel_versions = count_cached_versions()
         status.fullness = self._capacity.fullness
+        status.cache_fraction = self._capacity.cache_fraction
         status.room = room.additions if (room := self._capacity.room) else None
         status.largest_hubs, status.edge_ends = self.driver.largest_hubs, self.driver.edge_ends
         status.snapshots_saved = self._snapshotter.saved

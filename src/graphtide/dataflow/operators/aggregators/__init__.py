@@ -90,6 +90,11 @@ class TotalsTable:
             column.extend_to(rows)
         self.totals = Totals._make(column.array for column in self._columns)
 
+    def shorten_to(self, rows: int) -> None:
+        for column in self._columns:
+            column.shorten_to(rows)
+        self.extend_to(rows)
+
 
 @inline
 def relation_of(aggregation: Aggregation, entry: int) -> int:
