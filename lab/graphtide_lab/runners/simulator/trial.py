@@ -66,6 +66,7 @@ class Setup:
     program: Program | None = None  # a model in place of those, with its own widths and depth
     keep: Keep | None = None  # of a model like the stand-in. A program has its own
     clears: bool = False  # whether the stream has op 4, as it always does if edges have times
+    shrinks: bool = False  # whether the memory for caches, and the time for dumps, keep changing
 
     @staticmethod
     def draw(seed: int) -> "Setup":
@@ -228,7 +229,7 @@ class Trial:
         self._copies: dict[Worker, ImageInSteps] = {}
         self._dumps: dict[Worker, Dump] = {}
         self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
-        self._memory = random.Random(seed + 0.25)  # likewise
+        self._memory = random.Random(seed + 0.75)  # likewise
         self._split_list = SplitList()
         self._marked_by = (0, 0)  # an edit of that list, and the log's end just after it
         self._seen: dict[Worker, int] = {}
@@ -334,7 +335,7 @@ class Trial:
             self._take_image(worker)
         elif is_news and worker in self._copies:
             self._advance_copy(worker)
-        if is_news and self._memory.random() < 0.3:
+        if is_news and self._setup.shrinks and self._memory.random() < 0.3:
             self._resize_caches(worker)
         if is_news and not worker.recovering:
             self._advance_dump(worker)
@@ -373,7 +374,8 @@ class Trial:
                 self._dumps[worker] = worker.begin_dump()
             return
         if not self._dumps[worker].has_ended and worker.position % 3 == 0:
-            worker.advance_dump(self._memory.choice((100, ANY_AMOUNT, ANY_AMOUNT)))
+            is_short = self._setup.shrinks and self._memory.random() < 0.3
+            worker.advance_dump(100 if is_short else ANY_AMOUNT)
         if self._dumps[worker].has_ended and (dump := self._dumps.pop(worker)).is_whole:
             places = {vertex: place for place, vertex in enumerate(self._ids.tolist())}
             assert isinstance(dump.sink, Gathered)
@@ -447,5 +449,5 @@ def run_trial(
     seed: int, any_model: bool = False, program: Program | None = None, keep: Keep | None = None
 ) -> Counter[str]:
     """Run the trial that belongs to a seed, and count what happened in it."""
-    trial = Trial(seed, replace(Setup.draw(seed), any_model=any_model, program=program, keep=keep))
-    return trial.run_and_count()
+    setup = replace(Setup.draw(seed), any_model=any_model, program=program, keep=keep, shrinks=True)
+    return Trial(seed, setup).run_and_count()
