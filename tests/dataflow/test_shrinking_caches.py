@@ -13,6 +13,7 @@ from graphtide.dataflow.reserve import reserve_for
 from graphtide.dataflow.worker import Budget, Worker
 from graphtide.protocol.updates import Op
 from graphtide.system.memory import resident_bytes
+from graphtide_lab.runners.simulator.readers import run_with_readers, setup_for_readers
 from graphtide_lab.runners.simulator.sizes import tiny_sizes
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation
 from tests.dataflow.test_reserve import Lone, ring
@@ -136,3 +137,10 @@ def test_a_move_that_leaves_the_embedding_behind_is_caught(monkeypatch):
     monkeypatch.setattr(Cache, "shrink", lambda *given: shrink(*given)[:0])
     with pytest.raises(Violation):
         run_shrinking_trials(monkeypatch, 1, None)
+
+
+@pytest.mark.slow
+def test_reads_after_every_kernel_are_exact_while_caches_shrink():
+    setups = [setup_for_readers(seed, FAMILIES["typed weighted"]()) for seed in range(6)]
+    trials = (run_with_readers(seed, replace(it, shrinks=True)) for seed, it in enumerate(setups))
+    assert sum(events["shrunk caches"] for events in trials) > 5
