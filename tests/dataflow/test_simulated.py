@@ -23,9 +23,8 @@ DELTAS_ONLY = Setup(
 )
 
 
-@pytest.mark.parametrize(
-    "first_seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (50, 100, 150))]
-)
+@pytest.mark.slow
+@pytest.mark.parametrize("first_seed", range(0, 200, 50))
 def test_random_trials_are_exact_and_reach_every_mechanism(first_seed):
     events = sum((run_trial(seed) for seed in range(first_seed, first_seed + 50)), Counter())
     for name in ("crashes", "pauses", "deltas", "dense_passes", "segments_repaired", "audits"):
