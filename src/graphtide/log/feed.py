@@ -204,6 +204,7 @@ class LogFeed:
         self._max_offered_bytes = MAX_OFFERED_BYTES + (cores - 1) * OFFERED_BYTES_PER_FURTHER_CORE
         self._loop = asyncio.get_running_loop()
         self._sought = asyncio.Event()
+        self._is_halted = False
         self._changed = threading.Condition()
         self._stretch = _Stretch(0, self._max_held_bytes)
 
@@ -231,6 +232,11 @@ class LogFeed:
         """From now on. Call it on the event loop."""
         self._max_held_bytes = size_bytes
         self._stretch.holding.resize(size_bytes)
+
+    def halt(self) -> int:
+        """Offer nothing more, ever, and return the last position. Call it on the event loop."""
+        self._is_halted = True
+        return self.fetched
 
     def seek(self, position: int) -> None:
         """Go on with the batches after `position`."""
@@ -426,6 +432,8 @@ class LogFeed:
         while True:
             step = await steps.get()
             held = await step.fetching if step.fetching else []
+            if self._is_halted:
+                return
             with self._changed:
                 stretch.held += held
                 stretch.offered_ms = step.clock_ms

@@ -6,6 +6,7 @@ to having its graph, and `running` puts together the parts that it has from then
 
 A worker keeps only a cache on disk and has nothing to flush, so exiting is always safe. That is
 also how it gives up an assignment or an outdated graph: its supervisor starts it again.
+A whole copy that is asked to stop first hands its reads over: see `handover`.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ import uvloop
 
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.log.connection import Log, connect
+from graphtide.log.feed import LogFeed
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering
@@ -44,6 +46,7 @@ from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import empty_cache_of_spare, own_disk
+from graphtide.node.worker.handover import await_other_copies, await_stop_request, obey_stop_request
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import ReadIndexNode
 from graphtide.node.worker.restore import Loading, fetch_start
@@ -115,7 +118,18 @@ class WorkerProcess:
         held = await self._hold(assignment, seen, tasks)
         model, worker = await self._load_under_watch(held, tasks)
         self._running = RunningWorker(held, model, worker, self._thread, self._view)
+        if held.replica.workers == 1 and isinstance(feed := self._running.driver.feed, LogFeed):
+            tasks.create_task(self._hand_over_when_stopped(held, feed))
         await self._running.run(tasks)
+
+    async def _hand_over_when_stopped(self, held: HeldAssignment, feed: LogFeed) -> None:
+        await await_stop_request()
+        serving = {each.number for each in self._topology.serving} if self._topology else set()
+        if (own := held.replica.number) in serving and self._view.published is not None:
+            members, token = held.ownership.members.items(), self._config.token
+            others = {at: each.read_address for (at, _), each in members if at in serving - {own}}
+            await await_other_copies(feed.halt(), others, token, held.description.partitioner)
+        obey_stop_request()
 
     async def _hold(
         self, assignment: Assignment, seen: Membership, tasks: asyncio.TaskGroup
