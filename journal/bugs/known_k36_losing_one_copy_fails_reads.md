@@ -26,3 +26,18 @@ With a timeout of 0.1 s, and pauses at any moment, none failed after 20.
 
 A client that has seen a position may not be given an earlier one. So only the first option above could end this, and it would make every answer older.
 `test_no_read_fails_when_the_copy_that_was_ahead_is_lost`, in `tests/client/test_slices.py`, is expected to fail.
+
+## A planned stop (fixed in 0.10.0)
+
+SIGTERM used to end a worker at once, so a restart in turn cost reads as much as a crash. Now a whole copy halts its feed, and goes on answering until each other serving copy has published all that it had fetched.
+It then exits, and its clients move without waiting. See `node/worker/handover.py`.
+
+| option | |
+|---|---|
+| Flag its answers as leaving, so that clients prefer the others | Not built. It changes the read protocol, and a copy that goes on computing can stay ahead for ever. A client that is idle would not hear it. |
+| Ask the others for their status through the log | Not built. A dead copy and a slow one look alike there, and in `down` the log stops too, so each stop would take the whole limit. |
+| **Chosen:** halt, and watch the others as a client does | A copy that is gone refuses the connection at once. If all are stopped together, the one that is furthest behind leaves first. |
+
+It waits for at most 2 s, by when its own rows are stale. A worker of a replica that has several still ends at once: not each of them reads the log, so one cannot halt alone.
+
+**Test.** `tests/node/worker/test_handover.py`. Without the change, its read failed with "it is at position 0, and 2 is needed".

@@ -23,13 +23,14 @@ WARMUP_S = 4.0
 async def _write(
     target: str, interval_s: float, rows: int, start_s: float, seconds: float
 ) -> list[float]:
-    random, delays_s = np.random.default_rng(), []
+    random, delays_s = np.random.default_rng(), list[float]()
     batches = [random.integers(100_000, size=(2, rows)) for _ in range(8)]
 
     async def write(number: int, due_s: float) -> None:
         change = client.remove_edges if number % 2 else client.add_edges
+        src, dst = batches[number // 2 % len(batches)]
         try:
-            await change(*batches[number // 2 % len(batches)], kind=0)
+            await change(src, dst, kind=0)
             delay_s = time.monotonic() - due_s
         except graphtide.Error:
             delay_s = np.inf
