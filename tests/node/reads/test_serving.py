@@ -168,6 +168,16 @@ async def test_the_threads_keep_to_their_share_of_a_core_whatever_an_id_costs(id
 
 
 @on_loop
+async def test_reads_are_answered_however_small_their_share():
+    async with serving(TOKEN) as (worker, connect):
+        client = await connect()
+        worker.server.threads.set_core_share(1e-7)  # alone, that would be minutes for each read
+        for _ in range(3):
+            client.writer.write(reads.encode_read(OWNED))
+            await asyncio.wait_for(client.expect_rows(OWNED), 10)
+
+
+@on_loop
 async def test_a_client_that_does_not_read_is_not_served_until_it_does(token):
     async with serving(token) as (worker, connect):
         slow, other = await connect(), await connect()

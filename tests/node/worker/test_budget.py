@@ -26,6 +26,7 @@ class ModelWorker:
     began_s: float = 0.0  # the last window
     next_s: float = 0.0
     left_s: float = 0.0  # of that window's work
+    marked_s: float = 0.0  # of the reads' time
 
     def run(self, seconds: float) -> float:
         """Returns the worst lag."""
@@ -45,6 +46,7 @@ class ModelWorker:
         reads_s = min(reads_s, STEP_S - NICED_SHARE * working_s)
         ran_s = min(working_s, STEP_S - reads_s)
         self.left_s -= ran_s
+        self.marked_s += reads_s * (now_s - self.published_s > FRESH_FOR_S)
         if has_ended := bool(working_s) and self.left_s <= 0:
             self.published_s, self.next_s = self.began_s, now_s + rest_s(now_s - self.began_s)
         is_queued = self.reads > self.budget.read_share
@@ -75,12 +77,26 @@ def test_rows_stay_fresh_when_writes_jump_during_a_flood_of_reads():
     assert worker.run(10) < FRESH_FOR_S
 
 
-@pytest.mark.parametrize(("writes", "reads"), [(0.05, 0.8), (0.3, 0.5), (0.65, 0.33), (3, 0.33)])
-def test_reads_that_fit_or_that_are_within_their_third_are_never_held_back(writes, reads):
+@pytest.mark.parametrize(("writes", "reads"), [(0.05, 0.8), (0.3, 0.5), (0.65, 0.33), (3, 0.24)])
+def test_reads_that_fit_or_that_are_assured_are_never_held_back(writes, reads):
     worker = ModelWorker(writes, reads)
     worker.run(30)
     assert worker.totals.queued_ids == 0
     assert worker.budget.use.short == ["windows"] * (writes > 1)
+
+
+def test_a_flood_of_reads_stands_back_for_a_dear_window_and_so_few_are_marked():
+    worker = ModelWorker(writes=0.25, reads=4)
+    for _ in range(10):
+        worker.run(10)
+        worker.left_s += 1.0
+    assert worker.marked_s < 0.01 * worker.totals.reads_s
+
+
+def test_a_flood_of_reads_keeps_a_quarter_however_stale_the_rows_are():
+    worker = ModelWorker(writes=3, reads=4)
+    worker.run(30)
+    assert worker.totals.reads_s > 0.245 * 30
 
 
 def spending(seconds: int, **each_second: float) -> CpuTotals:
@@ -117,3 +133,11 @@ def test_chores_are_reported_apart_and_take_nothing_from_reads():
 @given(st.floats(0, 10))
 def test_chores_always_get_time_and_never_make_a_period_much_longer(cost_s: float) -> None:
     assert max(0.03, cost_s / 11) <= chores_s(cost_s) <= max(0.71 - cost_s, cost_s / 9)
+
+
+def test_a_dump_after_a_long_quiet_takes_nothing_from_reads():
+    budget = CpuBudget(1, START, has_peers=False)
+    for second in range(1, 1001):
+        budget.update(quiet := spending(second, dataflow_s=0.01), lag_s=0.3)
+    budget.update(quiet._replace(clock_s=1001, dataflow_s=11, chores_s=1), lag_s=0.3)
+    assert budget.read_share > 0.9

@@ -39,6 +39,7 @@ from graphtide.protocol.reads import (
     BUSY_AFTER_S,
     ID_BYTES,
     MAX_IDS,
+    MAX_SILENCE_S,
     REQUEST,
     STALE,
     UNPUBLISHED,
@@ -55,6 +56,7 @@ _TURN_WORDS = _HEADER_WORDS + MAX_IDS
 _MOST_READS = _TURN_WORDS // (_HEADER_WORDS + 1)  # in a turn
 _LONGEST_STALL_S = BUSY_AFTER_S / 2  # one long wait is no overload, so it counts for no more
 _BURST_S = 0.1  # how far a thread may run ahead of its share of a core
+_LONGEST_SLEEP_S = MAX_SILENCE_S / 3  # or clients would take the worker for dead
 _POLL_US = 50
 _MAP_NORESERVE = 0x4000
 
@@ -503,9 +505,10 @@ def _keep_to_share(shared: _Shared, space: _Space, spent_s: float, paid_s: float
     """Sleep off a turn's CPU time. `paid_s`, which it returns anew, is when all is slept off."""
     now_s = _time_s(space, _CLOCK)
     paid_s = max(paid_s, now_s - spent_s) + spent_s / shared.control[0].core_share
+    paid_s = min(paid_s, now_s + _BURST_S + _LONGEST_SLEEP_S)
     if paid_s - now_s > _BURST_S:
         libc.usleep(int((paid_s - now_s - _BURST_S) * 1e6))
-    return paid_s  # type: ignore[no-any-return]
+    return paid_s
 
 
 @kernel

@@ -1,9 +1,13 @@
 """One budget for a worker's cores: what windows, reads and chores each get, by measured CPU time.
 
 Reads run at a higher priority than the dataflow, which keeps them prompt. So it is reads that are
-limited: to whatever windows do not need in order to keep the rows fresh, and never to less than a
-third of each core. Clients refuse the reads that do not fit, and the sequencer refuses the writes.
-Chores are given time between windows, and no claim on the cores. See journal/one-cpu-budget.md.
+limited: to whatever windows do not need in order to keep the rows fresh, down to a third of each
+core. Clients refuse the reads that do not fit, and the sequencer refuses the writes. Chores are
+given time between windows, and no claim on the cores. See journal/one-cpu-budget.md.
+
+One window can cost many times the last, as when a hub gets new features. Reads that have been
+taking most of their third, or more, then stand back until the rows are fresh: their answers would
+be marked. They still get a quarter over any few seconds.
 
 Nothing here reads a clock.
 """
@@ -13,9 +17,11 @@ from typing import NamedTuple
 
 from graphtide.metadata.worker_totals import CpuUse
 
-LAG_GOAL_S = 1.2  # windows that reads hold up then last about 0.45 s, below the sequencer's aim
+LAG_GOAL_S = 1.0  # windows that reads hold up then last about 0.4 s, below the sequencer's aim
+NEARLY_STALE_S = 1.7
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
 LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
+ASSURED_PART, STANDING_BACK_PART = 0.75, 0.3  # of that least share: on average, and at any moment
 CHORES_PERIOD_S = 0.7  # that a window and its chores may fill, also below the sequencer's aim
 MOST_CHORES_S, LEAST_CHORES_SHARE = 0.2, 0.1  # after one window; the second is of its time
 RECENT_S = 1.0  # a window that has wanted no core for so long is waiting for a peer or the log
@@ -64,9 +70,13 @@ class CpuBudget:
     def update(self, totals: CpuTotals, lag_s: float) -> None:
         """Keep for the next window the share with which it would end before `LAG_GOAL_S`."""
         if windows := totals.windows - self._published.windows:
-            spent_s = max(0.0, totals.windows_s - self._published.windows_s)
+            spent_s = totals.windows_s - self._published.windows_s
             self._window_s, self._published = spent_s / windows / self._cores, totals
-        needed = self._window_s / (LAG_GOAL_S - lag_s) if lag_s < LAG_GOAL_S else 1.0
+        running_s = (totals.windows_s - self._published.windows_s) / self._cores
+        # Or what was spent long ago, or over a long quiet, would count.
+        lately_s = (totals.windows_s - self._looks[0].totals.windows_s) / self._cores
+        cost_s = max(0.0, min(max(self._window_s, running_s), lately_s))
+        needed = cost_s / (LAG_GOAL_S - lag_s) if lag_s < LAG_GOAL_S else 1.0
         last = self._looks[-1].totals
         wanted_s = totals.dataflow_s + totals.denied_s - last.dataflow_s - last.denied_s
         wanted = wanted_s / (totals.clock_s - last.clock_s) / self._cores
@@ -75,13 +85,13 @@ class CpuBudget:
             self._looks.popleft()
         recent = (each for each in self._looks if totals.clock_s - each.totals.clock_s < RECENT_S)
         usable = max(each.wanted_share for each in recent)
-        self.read_share = max(self._least, 1 - min(needed, usable))
+        stands_back = lag_s > NEARLY_STALE_S and self._has_had_assured_reads()
+        least = self._least * (STANDING_BACK_PART if stands_back else 1)
+        self.read_share = max(least, 1 - min(needed, usable))
 
     @property
     def use(self) -> CpuUse:
-        first, last = self._looks[0].totals, self._looks[-1].totals
-        spent = CpuTotals._make(now - then for then, now in zip(first, last, strict=True))
-        use = CpuUse(read_share=self.read_share)
+        spent, use = self._lately_spent(), CpuUse(read_share=self.read_share)
         if spent.clock_s:
             other_s = spent.process_s - spent.reads_s - spent.dataflow_s
             parts_s = spent.windows_s, spent.reads_s, spent.chores_s, other_s
@@ -92,3 +102,11 @@ class CpuBudget:
         if spent.queued_ids:
             use.short.append("reads")
         return use
+
+    def _has_had_assured_reads(self) -> bool:
+        spent = self._lately_spent()
+        return spent.reads_s > ASSURED_PART * self._least * self._cores * spent.clock_s
+
+    def _lately_spent(self) -> CpuTotals:
+        first, last = self._looks[0].totals, self._looks[-1].totals
+        return CpuTotals._make(now - then for then, now in zip(first, last, strict=True))
