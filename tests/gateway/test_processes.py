@@ -205,13 +205,13 @@ def test_if_one_process_is_killed_all_start_again(gateway: Gateway, victim: int)
 def test_the_first_process_says_how_a_fork_has_ended() -> None:
     program = """
 import asyncio, os, socket
-from graphtide.gateway.channel import Channel
+from graphtide.gateway.channel import FrontChannel
 near, far = socket.socketpair()
 if not os.fork():
     os.kill(os.getpid(), 9)
 far.close()
 async def main():
-    await (await Channel.over(near)).serve({})
+    await (await FrontChannel.over(near)).serve({})
 asyncio.run(main())
 """
     done = subprocess.run([sys.executable, "-c", program], capture_output=True, check=False)

@@ -241,7 +241,7 @@ def test_nothing_that_is_compiled_into_a_kernel_can_be_patched(monkeypatch, name
 
 
 def test_nor_can_a_bug_that_is_planted_in_another_process():
-    code = "from graphtide.graph import lists; lists._AHEAD = 1"
+    code = "from graphtide.graph.adjacency import lists; lists._AHEAD = 1"
     ended = subprocess.run([sys.executable, "-c", code], capture_output=True, check=False)
     assert b"compiled into a kernel" in ended.stderr
 

@@ -264,11 +264,11 @@ def await_upgrade(access: Access, patience: StepWaiter, removals: RemovalOrder |
 def why_clock_is_held(access: Access) -> str | None:
     """None too if the sequencer cannot tell, as while two log nodes are paused."""
 
-    async def ask() -> SequencerAnswer | None:
+    async def ask() -> SequencerAnswer:
         async with connected(access) as log:
-            return await if_answered(ask_about_clock(log), _CLOCK_ANSWER_S)
+            return await ask_about_clock(log)
 
-    answer = asyncio.run(ask())
+    answer = asyncio.run(if_answered(ask(), _CLOCK_ANSWER_S))
     return answer.reason if answer and answer.clock_leap_ms else None
 
 

@@ -249,7 +249,8 @@ async def test_nothing_is_shown_until_the_worker_has_all_that_was_acknowledged_b
 
 CLIENT = """
 import socket, sys
-from graphtide.protocol import reads, tls
+from graphtide.protocol import reads
+from graphtide.system import tls
 token, port, request = sys.argv[1], int(sys.argv[2]), bytes.fromhex(sys.argv[3])
 link = tls.as_client(socket.create_connection(("127.0.0.1", port)), token)
 link.sendall(reads.encode_greeting(token, 0, 0))
