@@ -22,6 +22,7 @@ Only the owner or root may take a lease, so anybody else gives `--finished`. A l
 A writer's `open` signals the holder with SIGIO, which ends a process. We ask for SIGURG instead, which is ignored.
 
 A pipe with a `--writer` leaves its unended line, since a later run can give the rest. One without cannot be continued, so leaving the line would only lose it. Its end counts as the file's end, and the shell must report a producer that died.
+A file that the shell gives as standard input cannot be continued either. Its whole lines were applied at first, and the second run that the message asked for doubled them. Now nothing of it is applied.
 
 ## A line that grows all the same
 

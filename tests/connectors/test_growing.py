@@ -94,13 +94,22 @@ def test_a_pipe_that_can_be_resumed_leaves_it_too(rig: Rig) -> None:
     assert targets(rig, src) == [5, 12]
 
 
-def test_so_does_a_file_that_is_standard_input(rig: Rig, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("options", "first"), [(["--writer", "redirected"], [5]), ([], [])])
+def test_a_file_that_is_standard_input_is_applied_in_part_only_if_it_can_be_resumed(
+    rig: Rig, tmp_path: Path, options: list[str], first: list[int]
+) -> None:
+    def run() -> str:
+        words = [sys.executable, "-m", "graphtide", "ingest", "--dir", rig.folder, "-", *options]
+        with path.open() as given:
+            done = subprocess.run(words, stdin=given, capture_output=True, text=True, check=False)
+        return done.stderr if done.returncode else done.stdout
+
     src = next(VERTICES)
     path = append(tmp_path / "0.csv", f"src,dst\n{src},5\n{src},1")
-    command = [sys.executable, "-m", "graphtide", "ingest", "--dir", rig.folder, "-"]
-    with path.open("a"), path.open() as given:
-        done = subprocess.run(command, stdin=given, capture_output=True, text=True, check=False)
-    assert (done.returncode, "still writing" in done.stderr, targets(rig, src)) == (1, True, [5])
+    with path.open("a") as file:
+        assert ("still writing" in run(), targets(rig, src)) == (True, first)
+        file.write("2\n")
+    assert ("Ingested" in run(), targets(rig, src)) == (True, [5, 12])
 
 
 def test_a_writer_that_opens_the_file_during_the_check_does_not_end_the_process(

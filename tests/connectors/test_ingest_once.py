@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import itertools
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -17,13 +18,16 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from graphtide import Keep, connect
 from graphtide.cli.main import app
 from graphtide.cli.options import access, connected
+from graphtide.cluster.local import commands as local
 from graphtide.connectors import copies
 from graphtide.connectors.ingest import Bookmark, _clearing_first, writer_name
 from graphtide.connectors.prefixes import MAX_TRAIL_BYTES
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
 from graphtide.log.writer import LogWriter
+from graphtide.model.files import stand_in
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import MAX_UPDATES, Batch, Updates, check, encode
@@ -351,3 +355,56 @@ def test_a_file_that_was_begun_needs_no_word_on_its_columns(rig: Rig, tmp_path: 
     assert "Ingested 1 rows" in as_admin(rig, append(path, f"{src},2,new\n"))
     assert "may mark a row as deleted" in as_admin(rig, append(path, f"{src},1,deleted\n"))
     assert targets(rig, src) == [1, 2]
+
+
+@pytest.mark.parametrize("form", ["0.csv", "0.jsonl", "pipe"])
+def test_a_refusal_offers_no_option_that_takes_a_column_from_another_input(
+    rig: Rig, tmp_path: Path, form: str
+) -> None:
+    src = next(VERTICES)
+    vertices = append(tmp_path / "v.csv", f"id,kind,features\n{src},seller,{' 1' * WIDTH}\n")
+    text = f"src,dst,kind\n{src},1,2\n"
+    if form == "0.jsonl":
+        text = f'{{"src": {src}, "dst": 1, "kind": 2}}\n'
+    with piped(text) as pipe:
+        edges = pipe if form == "pipe" else append(tmp_path / form, text)
+        said = as_admin(rig, vertices, edges)
+        assert re.findall(r"--ignore (\S+)", said) == ["'*'"]
+        assert "Ingested 2 rows" in as_admin(rig, vertices, edges, "--ignore", "*")
+    assert rig.client.edges(src, at_least=rig.client.write(NOTHING)).kind.tolist() == [2]
+
+
+def test_it_offers_the_name_of_a_field_that_no_input_uses(rig: Rig, tmp_path: Path) -> None:
+    parts = [append(tmp_path / f"{x}.csv", f"id,src,dst\n{x},1,2\n") for x in range(2)]
+    assert "--ignore id " in as_admin(rig, *parts)
+
+
+def test_a_refusal_says_which_rows_a_second_run_would_double(rig: Rig, tmp_path: Path) -> None:
+    src = next(VERTICES)
+    later = append(tmp_path / "0.csv", f"src,dst,note\n{src},3,x\n")
+    with piped(f"src,dst\n{src},1\n{src},2\n") as pipe:
+        assert f"2 rows of {pipe} were applied" in as_admin(rig, pipe, later)
+    lines = f'{{"src": {src}, "dst": 4}}\n{{"src": {src}, "dst": 5, "note": 1}}\n'
+    with piped(lines) as pipe:
+        assert f"1 rows of {pipe} were applied" in as_admin(rig, pipe, "--batch-rows", 1)
+    with piped(lines) as pipe:
+        assert "were applied" not in as_admin(rig, pipe)
+    assert targets(rig, src) == [1, 2, 4]
+
+
+def test_it_says_what_it_made_of_the_columns(rig: Rig, tmp_path: Path) -> None:
+    path = append(tmp_path / "0.csv", f"src,dst,x\n{next(VERTICES)},5,a\n")
+    assert "src from 'src', dst from 'dst'; ignoring 'x'" in as_admin(rig, path, "--ignore", "x")
+
+
+def test_edges_without_times_are_not_those_that_were_loaded(tmp_path: Path) -> None:
+    (edges := tmp_path / "graph/edges").mkdir(parents=True)
+    append(edges / "0.csv", f"src,dst,time\n1,2,{now() - HOUR}\n1,3,{now() - HOUR}\n")
+    (model := tmp_path / "model").write_bytes(stand_in(keep=Keep(latest=5)))
+    options = local.ClusterOptions(
+        model=model, graph=edges.parent, workers=1, cores=1, watchdog=False
+    )
+    with local.running(folder := tmp_path / "cluster", options), connect(folder) as client:
+        loaded = Rig(folder, client, [])
+        assert "Ingested" in as_admin(loaded, append(tmp_path / "0.csv", "src,dst\n1,2\n1,3\n"))
+        assert targets(loaded, 1) == [2, 2, 3, 3]

@@ -12,7 +12,7 @@ import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -167,14 +167,17 @@ def is_json(head: bytes, path: Path) -> bool:
     return start[:1] in b"{[" if start else not text_tables.NAME.fullmatch(path.name)
 
 
-def settled_choices(paths: Iterable[Path], schema: Schema, choices: ColumnChoices) -> ColumnChoices:
+def settled_choices(paths: Sequence[Path], schema: Schema, choices: ColumnChoices) -> ColumnChoices:
     """Those by which all of these files are read alike. A bad file is reported in its turn."""
+    uses: dict[Path, Iterable[str]] = dict.fromkeys(paths, choices.fields)  # unless a header tells
     for path in filter(Path.is_file, paths):
         with suppress(InvalidInput), open_input(path, choices._replace(is_begun=True)) as source:
-            if source.use() is None:
+            if use := source.use():
+                uses[path] = use.sources.keys()
+            else:
                 source.peek(min(source.fill(_SETTLING_LINES), _SETTLING_LINES), schema)
             choices = choices_after(source)
-    return choices
+    return choices._replace(used_by_others=set().union(*uses.values()) if len(uses) > 1 else ())
 
 
 def choices_after(source: InputBuffer) -> ColumnChoices:

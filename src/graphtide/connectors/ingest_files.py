@@ -53,8 +53,21 @@ class FileIngest:
         self._listing = Listing(self._schema, declared.is_listed_once or ingester.sets)
         self._judged: dict[Path, Extent] = {}
         self._loaded = set[Beginning]()
+        self._unresumable: dict[str, int] = {}  # rows applied, by the pipe that has no writer
 
     async def apply(self, paths: Sequence[Path]) -> None:
+        try:
+            await self._apply(paths)
+        except InvalidInput as error:
+            applied = [f"{rows:,} rows of {x}" for x, rows in self._unresumable.items() if rows]
+            if not applied:
+                raise
+            raise InvalidInput(
+                f"{error}\n{' and '.join(applied)} were applied. A pipe without a --writer is not "
+                "resumed, so leave those rows out of the next run, or they are applied again"
+            ) from error
+
+    async def _apply(self, paths: Sequence[Path]) -> None:
         self._choices = await asyncio.to_thread(settled_choices, paths, self._schema, self._choices)
         self._loaded = await read_loaded(Registry(self._ingester.log))
         for path in filter(Path.is_file, paths):
@@ -92,8 +105,8 @@ class FileIngest:
         with open_input(path, await self._choices_for(path)) as source:
             doubt = self._doubt_about_pipe(path)
             if left := doubt * bool(source.unended_bytes):
-                if not source.ended_bytes:
-                    raise InvalidInput(unended(source.name, left))
+                if writer is None or not source.ended_bytes:
+                    raise InvalidInput(f"no line was applied: {unended(source.name, left)}")
                 source = source.cut_at(source.ended_bytes)
             await self._judge_pipe(source)
             if source.is_streamed:
@@ -150,6 +163,7 @@ class FileIngest:
     async def _send(self, source: InputBuffer, name: str | None, unread: str, left: str) -> None:
         """Given why some rows of the command are `unread`, and why a last line is `left`."""
         objection = self._listing.objection or (unjudged(unread) if unread else "")
+        before = self._ingester.tally.rows
         try:
             await self._ingester.ingest(
                 source, name, lambda: self._on_progress(source), objection * self._listing.is_judged
@@ -158,6 +172,9 @@ class FileIngest:
             if left:  # an earlier run may have applied that line
                 raise InvalidInput(f"nothing was added: {unended(source.name, left)}") from error
             raise
+        finally:
+            if name is None:
+                self._unresumable[source.name] = self._ingester.tally.rows - before
         if left:
             raise InvalidInput(f"all lines but one were applied: {unended(source.name, left)}")
 

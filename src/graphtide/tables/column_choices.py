@@ -52,6 +52,7 @@ class ColumnChoices(NamedTuple):
     table: str = ""  # "vertices" or "edges", for those of a graph's folder
     syntax: Syntax = "command"
     is_begun: bool = False  # some of it was applied before, so it is read as it was then
+    used_by_others: Collection[str] = ()  # fields that another input of the command may use
 
     @staticmethod
     def of(
@@ -169,9 +170,9 @@ class ColumnChoices(NamedTuple):
 
     def refuse(self, unused: Sequence[str]) -> None:
         """Raise `InvalidInput` if there are any."""
-        refuse_unused(
-            unused, self.syntax, () if self.syntax in ("command", "query") else self.ignored
-        )
+        ignored = () if self.syntax in ("command", "query") else self.ignored
+        shared = [name for name in unused if _folded(name) in self.used_by_others]
+        refuse_unused(unused, self.syntax, ignored, shared)
 
     @property
     def ignores_the_rest(self) -> bool:

@@ -45,19 +45,30 @@ def listed(names: Sequence[str]) -> str:
     return shown + f" and {len(names) - _MOST_SHOWN:,} more" * (len(names) > _MOST_SHOWN)
 
 
-def refuse_unused(names: Sequence[str], syntax: Syntax, ignored: Sequence[str]) -> None:
-    """Raise `InvalidInput` if there are any. The list to paste has those `ignored` already too."""
+def refuse_unused(
+    names: Sequence[str], syntax: Syntax, ignored: Sequence[str], shared: Sequence[str]
+) -> None:
+    """Raise `InvalidInput` if there are any. The list to paste has those `ignored` already too.
+
+    A name is ignored in all inputs, so it is not offered if it is `shared` with one that uses it.
+    """
     if not (names := list(dict.fromkeys(names))):
         return
     reason = f"the column{'s' * (len(names) > 1)} {listed(names)} would not be used"
     for name in [each for each in names if each.strip().lower() in _OUR_NAMES][:1]:
         ours = _OUR_NAMES[name.strip().lower()]
         reason += f", and {name} looks meant for the model: if it takes that, name it {ours}"
+    remedy = how_to_ignore([*ignored, *names], syntax)
+    if shared:
+        remedy = (
+            f"give {_IGNORING[syntax]([THE_REST])} for all that are not used. To ignore "
+            f"{listed(shared)} by name would take it from the other inputs too"
+        )
     choosing = {"command": "choose it with --column", "toml": "choose it in columns.toml"}
     raise InvalidInput(
         f"{reason}. If one is a field such as op, dst or time, "
         f"{choosing.get(syntax, 'rename it')}. If none marks a row as deleted or otherwise changes "
-        f"what it means, {how_to_ignore([*ignored, *names], syntax)}"
+        f"what it means, {remedy}"
     )
 
 
