@@ -121,6 +121,15 @@ def test_no_part_of_a_doubtful_list_is_applied(
     assert degree(rig, src) == 0
 
 
+def test_files_that_together_list_most_pairs_both_ways_need_an_op(rig: Rig, tmp_path: Path) -> None:
+    forth = append(tmp_path / "0.jsonl", line(src := next(VERTICES), 1) + line(src, 2))
+    back = append(tmp_path / "1.csv", f"1,{src}\n2,{src}\n3,{src}\n")
+    assert "most edges are listed both ways" in as_admin(rig, forth, back)
+    back.write_text(f"op,src,dst\n0,1,{src}\n0,2,{src}\n")
+    assert "Ingested 4 rows" in as_admin(rig, forth, back)
+    assert degree(rig, src) == 4
+
+
 def test_neither_a_vertex_nor_a_longer_file_hides_a_list_both_ways(
     rig: Rig, tmp_path: Path
 ) -> None:

@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 
 from graphtide import InvalidInput, Keep, Op, Updates
 from graphtide.cli.main import app
+from graphtide.connectors.replay import graph
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.updates import check
@@ -184,3 +185,15 @@ def test_the_queries_own_columns_come_out_as_they_went_in(again, tmp_path, monke
     pd.DataFrame({"time": [day(4)] * 2}).rename_axis("id").reset_index().to_parquet("q.parquet")
     found = again("--events events-0.parquet --queries q.parquet out.parquet")
     assert list(found.sort_values("id").id) == [0, 1]
+
+
+def test_a_graph_that_changes_between_two_reads_gives_no_output(tmp_path, monkeypatch):
+    def read_then_change(piece, schema):
+        yield from read_piece(piece, schema)
+        save(tmp_path / "graph/edges/0.parquet", [{"src": 0, "dst": 2, "time": day(1)}])
+
+    read_piece = graph.read_piece
+    monkeypatch.setattr(graph, "read_piece", read_then_change)
+    with pytest.raises(InvalidInput, match=r"changed while .*edges/0.parquet"):
+        replay(tmp_path, None)
+    assert not (tmp_path / "out.parquet").exists()

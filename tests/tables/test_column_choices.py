@@ -18,6 +18,7 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.client.inputs import as_updates
+from graphtide.connectors.files import open_input
 from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.queries import read_queries
 from graphtide.gateway.arrow_streams import encode
@@ -26,6 +27,7 @@ from graphtide.protocol.schema import MIN_TIME, Schema
 from graphtide.protocol.updates import Batch, check
 from graphtide.tables.column_choices import ColumnChoices
 from graphtide.tables.graph_files import find_pieces, read_piece
+from graphtide.tables.json_updates import Update, updates_from_objects
 from tests.connectors.test_files import read
 from tests.protocol.schemas import RATES, TYPED
 
@@ -198,3 +200,20 @@ def test_what_was_begun_is_read_as_it_was(tmp_path: Path) -> None:
     assert len(find_pieces(tmp_path / "graph", SCHEMA, is_loaded=True)) == 1
     with pytest.raises(InvalidInput):
         find_pieces(tmp_path / "graph", SCHEMA)
+
+
+def test_a_begun_files_range_goes_on_across_reads(tmp_path: Path) -> None:
+    index = pd.RangeIndex(5, 70_005, name="src")  # more rows than are read at once
+    pd.DataFrame({"dst": 1}, index).to_parquet(path := tmp_path / "0.parquet")
+    with open_input(path, ColumnChoices(is_begun=True)) as source:
+        assert source.peek(source.fill(len(index)), SCHEMA).src.tolist() == list(index)
+
+
+def test_the_type_of_an_edge_in_json_cannot_say_delete() -> None:
+    with pytest.raises(InvalidInput, match="an edge's type would not be used"):
+        updates_from_objects([Update(src=1, dst=2, type="delete")], SCHEMA)
+
+
+def test_an_op_and_a_kind_may_be_in_capitals() -> None:
+    batch = check(as_updates(edges(OP=["ADD_EDGE", "REMOVE_EDGE"], Kind=[4, 5]), SCHEMA), SCHEMA)
+    assert (batch.op.tolist(), batch.kind.tolist()) == ([0, 1], [4, 5])

@@ -220,3 +220,8 @@ def test_an_unnamed_index_of_dates_is_chosen_or_ignored(tmp_path: Path) -> None:
     assert read(path, TIMED, ColumnChoices({"time": [""]})).time.tolist() == [DAY_MS]
     assert read(path, TIMED, ColumnChoices(ignored=[""])).time.tolist() == [NO_TIME]
     assert read(path).src.tolist() == [1]
+
+
+@pytest.mark.parametrize("way", [as_table, as_request, as_parquet, as_csv])
+def test_blank_text_is_no_time(way: Any, tmp_path: Path) -> None:
+    assert way(edges("time", ["", " ", "1970-01-02"]), tmp_path) == [NO_TIME, NO_TIME, DAY_MS]
