@@ -69,8 +69,9 @@ from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.system.files import draft_folder
 from graphtide.tables import backups
-from graphtide.tables.graph_files import FilePiece, find_pieces, read_piece
+from graphtide.tables.graph_files import FilePiece
 from graphtide.tables.inventory import discrepancy, take_inventory
+from graphtide.tables.listed_files import ListedFiles
 
 _PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
@@ -119,7 +120,8 @@ class TableRows:
         if not (types := tables_by_type(model)) and not self._unsure:
             raise InvalidInput("--graph gives the rows of embedding tables, and the model has none")
         self._are_retrained = set(of_tables(model.conventions)) != set(of_tables(held))
-        pieces = find_pieces(folder, model)
+        self._files = ListedFiles(folder, model)
+        pieces = self._files.pieces
         require_own_rows(model, pieces, backups.conventions_of(folder))
         self._pieces = [each for each in pieces if each.table == "vertices" and each.type in types]
         if len({each.type for each in self._pieces}) < len(types):
@@ -149,7 +151,7 @@ class TableRows:
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
-            yield from read_piece(piece, self._schema)
+            yield from self._files.read(piece)
 
     def digest(self) -> str:
         """Of the rows, wherever the folder is and whatever else it has. Each backup has its own."""
@@ -157,7 +159,7 @@ class TableRows:
         found = xxhash.xxh3_64((self._folder / backups.MANIFEST).read_bytes() if is_backup else b"")
         for piece in self._pieces:
             columns = self._columns[piece.type]
-            for batch in read_piece(piece, self._schema):
+            for batch in self._files.read(piece):
                 found.update(batch.src.tobytes())
                 found.update(batch.features.reshape(-1, len(columns))[:, columns].tobytes())
         return found.hexdigest()
@@ -270,7 +272,7 @@ class TableRows:
 
     def _features_of(self, type: int) -> Iterator[Float32s]:
         for piece in self._pieces:
-            for batch in read_piece(piece, self._schema) if piece.type == type else ():
+            for batch in self._files.read(piece) if piece.type == type else ():
                 yield batch.features.reshape(-1, len(self._columns[type]))
 
     def _with_rows(self, ids: Int64s, features: Float32s) -> Int64s:
