@@ -21,8 +21,8 @@ We had answered with undoing, with a sample of 32 edges, and by stopping a strea
 Only the owner or root may take a lease, so anybody else gives `--finished`. A lease says nothing of other machines, so the file system must also be of a listed local kind. Neither case was run for real: the test empties that list.
 A writer's `open` signals the holder with SIGIO, which ends a process. We ask for SIGURG instead, which is ignored.
 
-A pipe with a `--writer` leaves its unended line, since a later run can give the rest. One without cannot be continued, so leaving the line would only lose it. Its end counts as the file's end, and the shell must report a producer that died.
-A file that the shell gives as standard input cannot be continued either. Its whole lines were applied at first, and the second run that the message asked for doubled them. Now nothing of it is applied.
+A pipe with a `--writer` leaves its unended line, since a later run can give the rest. One without cannot be continued, so nothing of it is applied until `--finished`. We tried two other rules.
+Taking a pipe's end for the file's end made half a row of a producer that was cut off. Applying the whole lines of a redirected file doubled them in the second run, which the message asked for.
 
 ## A line that grows all the same
 
@@ -52,6 +52,8 @@ Only `remove_edge` does more when it is repeated. So a file that has one is not 
 
 Edges without an `op` are applied only once every input of the command has been read to its end. While writing that rule we found two more holes.
 The check ended at a bad row and let the rows before it through. And a long file that had each pair once hid a short one that had them both ways, so each input is now also judged alone.
+A later trial found a third: one JSON line with an edge's `op` exempted all the others. Now each line speaks for itself, at the cost of reading a file with ops twice.
+A stream is refused before its first row, and not at its first edge. The cost is that a live stream of only features needs `--listed-once` too.
 
 We did not add an option that folds a stream which has both ways. Where a model counts self loops twice, folding must remember each loop across batches and restarts. `--set` or a filter on `src <= dst` serves instead.
 

@@ -94,6 +94,14 @@ def test_a_pipe_that_can_be_resumed_leaves_it_too(rig: Rig) -> None:
     assert targets(rig, src) == [5, 12]
 
 
+def test_a_pipe_that_cannot_be_resumed_waits_whole_for_the_word(rig: Rig) -> None:
+    text = b"src,dst\nV,5\nV,12".replace(b"V", b"%d" % (src := next(VERTICES)))
+    assert "may have been cut off" in ingest(rig, "-", given=text[:-1])
+    assert targets(rig, src) == []
+    assert "Ingested 2 rows" in ingest(rig, "-", "--finished", given=text)
+    assert targets(rig, src) == [5, 12]
+
+
 @pytest.mark.parametrize(("options", "first"), [(["--writer", "redirected"], [5]), ([], [])])
 def test_a_file_that_is_standard_input_is_applied_in_part_only_if_it_can_be_resumed(
     rig: Rig, tmp_path: Path, options: list[str], first: list[int]
@@ -127,8 +135,9 @@ def test_a_writer_that_opens_the_file_during_the_check_does_not_end_the_process(
     assert extent_of(path)[:3] == (3, "", False)
 
 
+@pytest.mark.parametrize("is_sent", [False, True])
 def test_a_line_that_grew_after_it_was_applied_stops_every_run_and_is_not_undone(
-    rig: Rig, tmp_path: Path
+    rig: Rig, tmp_path: Path, is_sent: bool
 ) -> None:
     src = next(VERTICES)
     as_admin(rig, path := append(tmp_path / "0.csv", f"src,dst\n{src},5\n{src},1"))
@@ -136,7 +145,7 @@ def test_a_line_that_grew_after_it_was_applied_stops_every_run_and_is_not_undone
     for _ in range(2):
         assert f"as add_edge with src {src} and dst 1, and has grown" in as_admin(rig, path)
         assert targets(rig, src) == [1, 5]
-    with killed_at(2, is_sent=False):
+    with killed_at(2, is_sent):
         assert as_admin(rig, path, ACCEPT) == "killed"
     assert "Ingested" in as_admin(rig, path)
     assert targets(rig, src) == [1, 5, 6, 12]

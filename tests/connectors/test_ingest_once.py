@@ -239,7 +239,8 @@ def test_a_pattern_means_the_same_columns_in_every_pipe(rig: Rig) -> None:
     src, numbers = next(VERTICES), range(1, WIDTH + 1)
 
     def table(order: Sequence[int]) -> str:
-        return f"id {' '.join(f'f{chr(96 + x)}' for x in order)}\n{src} {' '.join(map(str, order))}"
+        header = " ".join(f"f{chr(96 + x)}" for x in order)
+        return f"id {header}\n{src} {' '.join(map(str, order))}\n"
 
     with piped(table(numbers)) as first, piped(table(numbers[::-1])) as second:
         assert "Ingested 2 rows" in as_admin(rig, first, second, "--column", "features=f*")

@@ -90,12 +90,40 @@ def test_others_say_how_they_are_listed_before_their_first_row(
         assert degree(rig, src) == edges
 
 
-def test_a_live_stream_does_so_too(rig: Rig) -> None:
-    (reading, writing), src = os.pipe(), next(VERTICES)
+def streamed(rig: Rig, text: str) -> str:
+    """What is said of a stream that is still open."""
+    reading, writing = os.pipe()
     with os.fdopen(reading), os.fdopen(writing, "w") as stream:
-        print(line(src, 1), end="", file=stream, flush=True)
-        assert UNJUDGED in as_admin(rig, f"/dev/fd/{reading}")
+        print(text, end="", file=stream, flush=True)
+        return as_admin(rig, f"/dev/fd/{reading}", "--batch-rows", 1)
+
+
+def test_a_live_stream_does_so_too(rig: Rig) -> None:
+    assert UNJUDGED in streamed(rig, line(src := next(VERTICES), 1))
     assert degree(rig, src) == 0
+
+
+@pytest.mark.parametrize("form", ["stream", "growing", "before a pipe"])
+def test_not_even_a_vertex_is_applied_before_that(rig: Rig, tmp_path: Path, form: str) -> None:
+    text = "\n" + vertex_line(src := next(VERTICES)) + line(src, 1)
+    with append(path := tmp_path / "0.jsonl", text).open("a") as file, piped(line(1, 2)) as pipe:
+        if form == "before a pipe":
+            file.close()
+        inputs = [path] if form == "growing" else [path, pipe]
+        said = (
+            streamed(rig, text) if form == "stream" else as_admin(rig, *inputs, "--batch-rows", 1)
+        )
+    assert said.startswith("nothing of ")
+    assert not rig.client.features([src], at_least=rig.client.write(NOTHING)).features.any()
+
+
+def test_one_edges_op_says_nothing_of_the_others(rig: Rig, tmp_path: Path) -> None:
+    src = next(VERTICES)
+    text = line(src, 2, ', "op": "add_edge"') + line(src, 1) + line(1, src)
+    assert "are listed both ways, but" in as_admin(rig, append(tmp_path / "0.jsonl", text))
+    assert degree(rig, src) == 0
+    assert "line 2: only the rows before this one" in streamed(rig, text + "{\n")
+    assert degree(rig, src) == 1
 
 
 def test_an_op_says_it_and_vertices_need_not(rig: Rig) -> None:
@@ -165,3 +193,29 @@ def test_a_replay_follows_the_same_rules(
     with events.open("a"):
         assert said in str(CliRunner().invoke(app, words).exception)
         assert "Wrote 1 embeddings" in CliRunner().invoke(app, [*words, option]).output
+
+
+@pytest.mark.parametrize(
+    ("text", "option", "said"),
+    [
+        ("src,dst,at\n1,2,2026-01-30", "--finished", "may have been cut off"),
+        (
+            "".join(
+                line(src, dst, f', "at": "2026-01-30"{more}')
+                for src, dst, more in [(7, 8, ', "op": 1'), (1, 2, ""), (2, 1, "")]
+            ),
+            "--listed-once",
+            "are listed both ways, but",
+        ),
+    ],
+)
+def test_so_do_its_pipes(model: Path, tmp_path: Path, text: str, option: str, said: str) -> None:
+    def replay(*options: str) -> str:
+        with piped(text) as events:
+            words = "--model", model, "--queries", queries, "--cores", 1, "--events", events
+            done = CliRunner().invoke(app, ["replay", *map(str, (*words, target, *options))])
+        return str(done.exception or done.output)
+
+    queries, target = append(tmp_path / "queries.csv", "id,time\n1,2026-02-01\n"), tmp_path / "out"
+    assert said in replay()
+    assert "Wrote 1 embeddings" in replay(option)

@@ -30,7 +30,7 @@ from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.properties import cached_property
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import as_times
-from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check, most_updates
+from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check, most_updates, take
 from graphtide.system.polling import readable
 from graphtide.tables import arrow, text_tables
 from graphtide.tables.arrow import updates_from_fields
@@ -70,7 +70,7 @@ class InputBuffer(Protocol):
     """Rows that have been read and are held, followed by those that have not."""
 
     name: str
-    is_literal: bool  # each row is one edge, even if all are listed both ways
+    begins_with_edge_op: bool | None  # of JSON lines, once the first has been peeked
     is_ended: bool  # no rows follow those that are held
     choices: ColumnChoices  # for the other inputs of its data set
     is_streamed: bool  # its rows are sent as they come, before the later ones can be looked at
@@ -94,6 +94,9 @@ class InputBuffer(Protocol):
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         """Check the first of the rows held. Raises `InvalidInput`."""
+
+    def bare(self, peeked: Batch, schema: Schema) -> Batch:
+        """Of the batch just peeked, the rows with no op. One with an op is never a reverse."""
 
     def times(self, name: str, needed: Bools) -> Int64s:
         """The column `at` or `time` of the batch that was just peeked, or else `NO_TIME`."""
@@ -232,7 +235,8 @@ class _Table:
     def __init__(self, name: str, file: TableFile, folder: FolderColumns) -> None:
         self.name, self.file, self.folder, self.choices = name, file, folder, file.choices
         self.is_ended = False
-        self.is_literal = is_literal(file.columns)
+        self._is_literal = is_literal(file.columns)
+        self.begins_with_edge_op: bool | None = None
         self.is_streamed = False
         self.unended_bytes = file.unended_bytes if isinstance(file, TextTable) else 0
         self.ended_bytes = file.ended_bytes if isinstance(file, TextTable) else 0
@@ -292,6 +296,9 @@ class _Table:
             if batch.features.size and of_tables(schema.conventions):
                 require_served_tables(self.file.columns, schema, self._of_backup)
             return batch
+
+    def bare(self, peeked: Batch, schema: Schema) -> Batch:
+        return take(peeked, np.empty(0, np.int64), schema) if self._is_literal else peeked
 
     def complaint(self, update: int, reason: str) -> InvalidInput:
         return InvalidInput(f"{self.name}: {InvalidRow(self._removed + update, reason)}")
@@ -357,7 +364,8 @@ class _JsonLines:
     def __init__(self, name: str, source: _Bytes, folder: FolderColumns, is_piped: bool) -> None:
         self.name = name
         self.is_ended = False
-        self.is_literal = False  # until an edge's line has an op, as every vertex's must
+        self.begins_with_edge_op: bool | None = None
+        self._lack_op: list[bool] = []
         self.is_streamed = is_piped
         self.unended_bytes = self.ended_bytes = 0  # half an object is never valid
         self._source, self._folder, self.choices = source, folder, folder.choices
@@ -403,9 +411,9 @@ class _JsonLines:
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         objects = [self._decode(row) for row in self._filled(rows)]
-        self.is_literal |= any(
-            each.op is not msgspec.UNSET and OPS[each.op] in EDGE_OPS for each in objects
-        )
+        self._lack_op = [each.op is msgspec.UNSET for each in objects]
+        if objects and self.begins_with_edge_op is None:
+            self.begins_with_edge_op = not self._lack_op[0] and OPS[objects[0].op] in EDGE_OPS
         with _naming(self.name):
             self._folder.fill_in(objects, schema)
         for name in ("at", "time") if self.choices.has_moments else ():
@@ -421,6 +429,9 @@ class _JsonLines:
         except InvalidRow as bad:
             raise self.complaint(bad.row, bad.reason) from bad
         return batch
+
+    def bare(self, peeked: Batch, schema: Schema) -> Batch:
+        return take(peeked, np.flatnonzero(self._lack_op), schema)
 
     def complaint(self, update: int, reason: str) -> InvalidInput:
         return self._complaint(self._filled(len(self._held))[update], reason)

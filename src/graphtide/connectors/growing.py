@@ -9,9 +9,11 @@ import fcntl
 import os
 import re
 import signal
+import sys
 from pathlib import Path
 from typing import NamedTuple
 
+from graphtide.connectors.files import STANDARD_INPUT
 from graphtide.tables.parquet import MAGIC
 from graphtide.tables.text_tables import ended_bytes
 
@@ -44,6 +46,20 @@ def extent_of(path: Path, is_finished: bool = False) -> Extent:
     size_bytes = ended_bytes(path, status.st_size) if doubt else status.st_size
     version = status.st_ino, status.st_mtime_ns
     return Extent(size_bytes, doubt, size_bytes < status.st_size, version)
+
+
+def doubt_about_pipe(path: Path, is_finished: bool) -> str:
+    """Why its last line may be half of one."""
+    if given := redirected(path):
+        return extent_of(given, is_finished).doubt
+    return "" if is_finished else "the program that gave it may have been cut off"
+
+
+def redirected(path: Path) -> Path | None:
+    """The file that the shell gave as standard input, if the path means that."""
+    if path != STANDARD_INPUT:
+        return None
+    return given if (given := Path(f"/dev/fd/{sys.stdin.fileno()}")).is_file() else None
 
 
 def unended(name: object, doubt: str) -> str:

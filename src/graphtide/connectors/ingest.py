@@ -26,7 +26,6 @@ from graphtide.connectors.exactly_once import (
     share_of,
 )
 from graphtide.connectors.files import InputBuffer
-from graphtide.connectors.listing import has_bare_edges
 from graphtide.connectors.prefixes import Prefix
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import move_bookmark, read_bookmark
@@ -168,12 +167,12 @@ class Ingester:
         source: InputBuffer,
         name: str | None,
         on_progress: Callable[[], None],
-        objection: str = "",
+        objection_to: Callable[[Batch], str] = lambda _: "",
     ) -> None:
         """Apply those of the rows that have not yet been applied under this name.
 
         An input with no name cannot be resumed, so it takes no writer's name and no bookmark.
-        With an `objection`, it stops before any undirected edge that has no op.
+        It stops before a batch to which there is an objection.
         """
         self._sender.tables = KnownTables(self.schema, source.tables(self.schema) or self._tables)
         reading = _Reading(source, self.schema)
@@ -181,7 +180,7 @@ class Ingester:
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
             part = await self._within_room(reading, last, rows)
-            if objection and has_bare_edges(source, part.batch, self.schema):
+            if objection := objection_to(part.batch):
                 raise _objected(reading, objection)
             await self._require_near_times(source, part)
             await self._sender.pace(part.bookmark.rows)

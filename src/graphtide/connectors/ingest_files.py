@@ -1,8 +1,8 @@
 """One `ingest` of files and pipes: what each is known by, and what is refused before it is sent."""
 
 import asyncio
-import sys
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,9 +15,9 @@ from graphtide.connectors.files import (
     scanned,
     settled_choices,
 )
-from graphtide.connectors.growing import Extent, extent_of, unended
+from graphtide.connectors.growing import Extent, doubt_about_pipe, extent_of, redirected, unended
 from graphtide.connectors.ingest import Differs, Ingester, writer_name
-from graphtide.connectors.listing import Listing, unjudged
+from graphtide.connectors.listing import Listing
 from graphtide.log.registry import Registry
 from graphtide.metadata.loaded_files import Beginning, read_loaded
 from graphtide.protocol.errors import InvalidInput
@@ -103,7 +103,7 @@ class FileIngest:
         """Nothing tells one pipe without a writer's name from another, so it is never resumed."""
         writer, name = self._declared.writer, None
         with open_input(path, await self._choices_for(path)) as source:
-            doubt = self._doubt_about_pipe(path)
+            doubt = doubt_about_pipe(path, self._declared.is_finished)
             if left := doubt * bool(source.unended_bytes):
                 if writer is None or not source.ended_bytes:
                     raise InvalidInput(f"no line was applied: {unended(source.name, left)}")
@@ -111,7 +111,7 @@ class FileIngest:
             await self._judge_pipe(source)
             if source.is_streamed:
                 unread = f"{source.name} is sent as it comes"
-            elif left or (doubt and _redirected(path)):
+            elif left or (doubt and redirected(path)):
                 unread = f"{source.name} may not be whole, since {doubt}"
             if writer is not None:
                 name = await self._name_for(source, _input_name(path, writer), is_harmless=False)
@@ -126,13 +126,6 @@ class FileIngest:
         name = _input_name(path, writer) + _WITH_SET * self._ingester.sets
         can_resume = writer is not None or await asyncio.to_thread(path.is_file)
         return self._choices._replace(is_begun=can_resume and await self._has_begun(name))
-
-    def _doubt_about_pipe(self, path: Path) -> str:
-        """Why its last line may be half of one."""
-        if given := _redirected(path):
-            return extent_of(given, self._declared.is_finished).doubt
-        can_go_on = self._declared.writer is not None and not self._declared.is_finished
-        return "the program that gave it may have been cut off" * can_go_on
 
     async def _judge_pipe(self, source: InputBuffer) -> None:
         try:
@@ -162,11 +155,11 @@ class FileIngest:
 
     async def _send(self, source: InputBuffer, name: str | None, unread: str, left: str) -> None:
         """Given why some rows of the command are `unread`, and why a last line is `left`."""
-        objection = self._listing.objection or (unjudged(unread) if unread else "")
+        objection_to = partial(self._listing.objection_to, source, unread)
         before = self._ingester.tally.rows
         try:
             await self._ingester.ingest(
-                source, name, lambda: self._on_progress(source), objection * self._listing.is_judged
+                source, name, lambda: self._on_progress(source), objection_to
             )
         except Differs as error:
             if left:  # an earlier run may have applied that line
@@ -181,13 +174,6 @@ class FileIngest:
 
 def _input_name(path: Path, writer: str | None) -> str:
     return str(path.resolve()) if writer is None else f"{writer}\0{path}"
-
-
-def _redirected(path: Path) -> Path | None:
-    """The file that the shell gave as standard input, if the path means that."""
-    if path != STANDARD_INPUT:
-        return None
-    return given if (given := Path(f"/dev/fd/{sys.stdin.fileno()}")).is_file() else None
 
 
 def _is_pipe(path: Path) -> bool:

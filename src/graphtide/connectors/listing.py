@@ -3,7 +3,8 @@
 The engine sends such an edge both ways itself, so a list that has both would count double. The
 first rows of that list can be those of one that has each pair once, and only its end tells. So no
 *bare* edge, which is undirected and has no `op`, is applied before all inputs have been judged
-whole, unless the user has said how they are listed.
+whole, unless the user has said how they are listed. Nor is any other row of an input that has one.
+A stream may have one at any time, unless it begins with an edge that has an `op`.
 
 `--graph` folds a list that has its edges both ways. Here it is only refused, since a later run must
 give the same updates.
@@ -25,6 +26,7 @@ _REMEDY = (
     "If each row is an edge of its own, say so with --listed-once, or give it an op. If each pair "
     "is listed both ways, keep only the rows with src <= dst"
 )
+_WITHOUT_SUCH_EDGES = "If it will have no such edge, give --listed-once too"
 
 
 class Listing:
@@ -35,6 +37,7 @@ class Listing:
         self.objection = ""  # to any bare edge, since one of the inputs is not known whole
         self._schema = schema
         self._balances: undirected.Balances = {}
+        self._with_bare_edges = set[str]()  # names of inputs
 
     def add_file(self, path: Path, choices: ColumnChoices, extent: Extent) -> None:
         if not self.is_judged or extent.size_bytes == 0:
@@ -64,12 +67,26 @@ class Listing:
     def judge(self) -> None:
         self._refuse(self._balances)
 
+    def objection_to(self, source: InputBuffer, unread: str, peeked: Batch) -> str:
+        """Why its next batch must not be applied, given why some rows of the command are unread."""
+        reason = self.objection or (unjudged(unread) if unread else "")
+        if not (self.is_judged and reason and len(peeked.op)):
+            return ""
+        bare = source.bare(peeked, self._schema)
+        kinds = bare.kind[bare.op == Op.ADD_EDGE]
+        if np.isin(kinds, self._schema.undirected_kinds).any():
+            return reason
+        if source.is_streamed and not source.begins_with_edge_op:
+            return f"{reason}. {_WITHOUT_SUCH_EDGES}"
+        return reason * (source.name in self._with_bare_edges)
+
     def _balances_of(self, source: InputBuffer) -> undirected.Balances:
         balances: undirected.Balances = {}
-        for batch in () if source.is_literal else read_batches(source, self._schema):
-            if source.is_literal:
-                return {}
-            balances = undirected.total(balances, undirected.balances_of(batch, self._schema))
+        for batch in read_batches(source, self._schema):
+            bare = source.bare(batch, self._schema)
+            balances = undirected.total(balances, undirected.balances_of(bare, self._schema))
+        if balances:
+            self._with_bare_edges.add(source.name)
         return balances
 
     def _refuse(self, balances: undirected.Balances) -> None:
@@ -89,8 +106,3 @@ def unjudged(cause: str) -> str:
         f"the model's edges are undirected, so a list that has them both ways would count twice. "
         f"Only the whole list shows that, but {cause}. {_REMEDY}"
     )
-
-
-def has_bare_edges(source: InputBuffer, peeked: Batch, schema: Schema) -> bool:
-    kinds = peeked.kind[peeked.op == Op.ADD_EDGE]
-    return not source.is_literal and bool(np.isin(kinds, schema.undirected_kinds).any())

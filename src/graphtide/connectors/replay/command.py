@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide.connectors.files import settled_choices
-from graphtide.connectors.growing import Extent, extent_of, unended
+from graphtide.connectors.growing import Extent, doubt_about_pipe, extent_of, unended
 from graphtide.connectors.listing import Listing
 from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.graph import first_clock, starting_graph
@@ -103,7 +103,7 @@ def _replay(model: Model, inputs: ReplayInputs, target: Path, pool: Pool, report
 def _judged_extents(
     inputs: ReplayInputs, schema: Schema, choices: ColumnChoices
 ) -> dict[Path, Extent]:
-    """Of the files of events. A replay cannot be resumed, so it leaves no line for later."""
+    """Of the events. A replay cannot be resumed, so it leaves no line for later."""
     listing = Listing(schema, inputs.is_listed_once)
     extents = {x: extent_of(x, inputs.is_finished) for x in filter(Path.is_file, inputs.events)}
     for path, extent in extents.items():
@@ -113,7 +113,8 @@ def _judged_extents(
     if listing.objection:
         raise InvalidInput(listing.objection)
     listing.judge()
-    return extents
+    pipes = [each for each in inputs.events if each not in extents]
+    return extents | {x: Extent(doubt=doubt_about_pipe(x, inputs.is_finished)) for x in pipes}
 
 
 def _on_disk(path: Path, count: int, width: int) -> Float32s:

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from graphtide.connectors.files import InputBuffer, choices_after, open_input
-from graphtide.connectors.growing import Extent
+from graphtide.connectors.growing import Extent, unended
 from graphtide.connectors.listing import Listing
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.batches import Batches
@@ -99,6 +99,8 @@ def _runs(
 ) -> Generator[Batches, None, undirected.Balances]:
     balances: undirected.Balances = {}
     with open_input(path, shared.choices, extent.size_bytes) as source:
+        if source.unended_bytes and extent.doubt:
+            raise InvalidInput(unended(source.name, extent.doubt))
         last = MIN_TIME
         while (rows := min(source.fill(size), size)) or not source.is_ended:
             if rows and len((batch := source.peek(rows, schema)).op):
@@ -112,10 +114,11 @@ def _runs(
                     shared.choices = choices_after(source)
                 yield Batches.singly(batch, 1, at, schema)
                 last = int(at[-1])
-                if schema.undirected_kinds and not source.is_literal:
-                    balances = undirected.total(balances, undirected.balances_of(batch, schema))
+                if schema.undirected_kinds:
+                    bare = source.bare(batch, schema)
+                    balances = undirected.total(balances, undirected.balances_of(bare, schema))
             source.drop(rows)
-        return {} if source.is_literal else balances
+        return balances
 
 
 def _moments(source: InputBuffer, are_additions: Bools, last: int) -> Int64s:
