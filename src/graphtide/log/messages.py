@@ -320,11 +320,12 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     has_tick: bool = False  # a position that only moves the clock. With a mark, it is the mark's
     fence: int = 0  # the highest layout of any `FenceTables` so far
     oldest_tables: int = 0  # replicas with a lower `Layout.tables` are gone, and must not apply it
-    pace_bytes_per_s: int = 0  # at which the next sequencer is to accept writes, or 0 for any
+    pace_bytes_per_s: int = 0  # that the workers can apply, or 0 if that is not known
     backlog_additions: int = ANY_ROOM  # there are at most so many in `backlog_bytes`
     caught_up_epochs: dict[int, int] = {}  # by replica. Only restarts since make a crash loop
     accepted_lead_ms: int = 0  # what is left of a leap back that the operator has accepted
     acceptances: int = 0  # of leaps, so far
+    is_overloaded: bool = False  # so the pace holds even while no replica has all its workers
 
     @property
     def first_batch(self) -> int:

@@ -1,72 +1,11 @@
-"""Admission against a model of workers that apply the log in windows."""
-
-import numpy as np
-import pytest
+"""What admission allows while workers are away, and the room that it keeps."""
 
 from graphtide.log.graph_outline import GraphOutline, PartitionOutline
 from graphtide.log.messages import Claim, Commit, Identity, Location, Progress, ReplyTo, Room
-from graphtide.log.sequencer.admission import BURST_BYTES, Admission
+from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.metadata.membership import Member
-
-TICK_S = 0.02
-CAPACITY = 75e6  # bytes a second
-
-
-def simulate(offered, window_s, seconds=60, reporting=(0, 1), accepted_s=None):
-    """Returns the share of time that writes were accepted, and the worst backlog in bytes.
-
-    `accepted_s` gets the time of each write.
-    """
-    admission = Admission(1 << 60)
-    admission.workers = {0: 2, 1: 2}
-    written = published = in_window = open_ticks = worst = 0
-    window_end_s = 0.0
-    for tick in range(int(seconds / TICK_S)):
-        now_s = tick * TICK_S
-        if now_s >= window_end_s:
-            published, in_window = in_window, written
-            window_end_s = now_s + window_s(in_window - published)
-        for partition in reporting:
-            admission.note_progress(Progress(0, partition, published), now_s)
-            admission.note_progress(Progress(1, partition, 0), now_s)  # a replica that is stuck
-        is_open = admission.is_open(written, now_s) and admission.room(now_s)
-        if is_open and not admission.pacer.queue_s:
-            admission.pacer.draw_ticket(int(offered * TICK_S))
-            if accepted_s is not None:
-                accepted_s.append(now_s)
-            open_ticks += 1
-            written += int(offered * TICK_S)  # one position for each byte
-            admission.note_cut(written, int(offered * TICK_S), now_s)
-        worst = max(worst, written - published)
-    return open_ticks * TICK_S / seconds, worst
-
-
-def test_the_longest_healthy_windows_are_not_throttled():
-    assert simulate(CAPACITY, lambda _: 0.95)[0] == 1
-
-
-def test_twice_the_capacity_leaves_a_few_seconds_of_work_and_keeps_the_workers_busy():
-    accepted, backlog = simulate(2 * CAPACITY, lambda size: size / CAPACITY)
-    assert accepted > 0.45
-    assert backlog / CAPACITY < 6
-
-
-@pytest.mark.parametrize("overload", [1.3, 2, 5])
-@pytest.mark.parametrize("fixed_s", [0, 0.3])
-def test_an_overload_is_accepted_evenly_at_the_workers_rate(overload, fixed_s):
-    accepted_s, rate = [], CAPACITY / 4
-    simulate(overload * rate, lambda size: fixed_s + size / rate, accepted_s=accepted_s)
-    by_second = np.bincount(np.array(accepted_s, int), minlength=60)[30:] * TICK_S * overload
-    assert 0.65 < by_second.min() <= by_second.max() < 1.15
-    assert by_second.mean() > 0.97 - fixed_s
-
-
-def test_windows_that_are_long_whatever_they_hold_are_not_starved():
-    accepted_s = []
-    simulate(CAPACITY / 4, lambda _: 1.6, accepted_s=accepted_s)
-    assert sum(each >= 30 for each in accepted_s) * TICK_S / 30 > 0.5
 
 
 def test_a_large_graph_may_come_back_to_a_backlog_in_proportion():
@@ -80,16 +19,17 @@ def test_a_large_graph_may_come_back_to_a_backlog_in_proportion():
     assert not admission.room(now_s=0)
 
 
-def test_a_flood_on_slow_workers_is_stopped_by_its_size():
-    _, backlog = simulate(4 * CAPACITY, lambda size: size / 5e6, seconds=20)
-    assert backlog < 1.2 * BURST_BYTES
-
-
 def test_writes_go_on_while_a_worker_is_missing_until_the_backlog_is_at_its_bound():
-    bound = 2 * (128 << 20)  # as docs/log.md promises for two workers
-    assert simulate(bound / 61, lambda _: 1000, reporting=(0,))[0] == 1
-    _, backlog = simulate(CAPACITY, lambda _: 1000, reporting=(0,))
-    assert bound < backlog <= bound + CAPACITY * TICK_S
+    admission = Admission(1 << 60)
+    admission.workers = {0: 2, 1: 2}
+    for second in range(256 + 1):  # MiB, as docs/log.md promises for two workers
+        for replica in (0, 1):
+            admission.note_progress(Progress(replica, 0, 0), second)
+        assert admission.is_open(0, second) and admission.room(second)
+        claim, location = Claim(0, Identity("w", second)), Location(0, second, 0, 1 << 20)
+        assert admission.delay(claim, location, False, 1, second) is None
+        admission.note_cut(second + 1, 1 << 20, second)
+    assert not admission.room(257)
 
 
 def test_a_worker_of_many_cores_may_come_back_to_a_backlog_for_each():
@@ -119,20 +59,6 @@ def test_a_worker_that_is_behind_or_silent_has_not_passed_a_position():
     admission.note_progress(Progress(1, 0, 49), now_s=5.0)
     admission.note_progress(Progress(1, 1, 70), now_s=5.0)
     assert admission.workers_at(50, now_s=5.0) == 2
-
-
-def test_stuck_workers_get_at_most_a_quarter_more_and_then_nothing():
-    admission, position, last_s = Admission(None), 1, 0.0
-    admission.workers = {0: 1}
-    admission.note_cut(position, 1_000_000, now_s=0)
-    for now_s in np.arange(3, 90, 0.1):
-        admission.note_progress(Progress(0, 0, 0), now_s)
-        assert not admission.is_open(0, now_s)
-        while admission.trickle.take(500):
-            position, last_s = position + 1, now_s
-            admission.note_cut(position, 500, now_s)
-    assert 1_240_000 < admission.backlog_bytes <= 1_250_000
-    assert 62 < last_s <= 63
 
 
 def test_a_new_sequencer_does_not_take_inherited_removals_for_additions():

@@ -1,61 +1,220 @@
-from graphtide.log.sequencer.pacing import WritePacer
+"""The real sequencer, against a model of writers and of workers that apply the log in windows."""
+
+import itertools
+import random
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+import pytest
+
+from graphtide.log.messages import Claim, Commit, Identity, Location, Progress, Verdict
+from graphtide.log.sequencer.admission import Admission
+from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.state import SequencerState, session_name
+from graphtide.metadata.membership import Member
+
+TICK_S = 0.02
+TICKS_PER_REPORT = 4
+HELD_S = 2.0
+SECONDS = 60
+WRITER = session_name(0)
+
+Cost = Callable[[float, float], float]  # of a window, by its bytes and by when it begins
 
 
-def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up():
-    pacer = WritePacer()
-    pacer.flow(True, 0.0)
-    for window in range(1, 51):  # of 0.1 s each
-        pacer.note_workers(30_000 * window, 10_000, window / 10)
-        pacer.flow(False, window / 10)
-    pacer.draw_ticket(1 << 20)
-    assert pacer.queue_s < 0.2
+def linear(bytes_per_s: float, fixed_s: float = 0.0) -> Cost:
+    return lambda size_bytes, _: fixed_s + size_bytes / bytes_per_s
 
 
-def test_a_lull_does_not_end_the_pacing_of_busy_workers():
-    pacer = WritePacer()
-    pacer.flow(True, 0.0)
-    for window in range(1, 7):  # of 1 s each
-        pacer.note_workers(5_000_000 * window, 5_000_000, window)
-        pacer.flow(False, window)
-    assert 5e6 < pacer.bytes_per_s < 6e6
+@dataclass
+class Replica:
+    cost: Cost
+    noise: float = 0.08
+    published: int = 0
+    _applying: int = 0
+    _ends_s: float = 0.0
+
+    def advance(self, totals: list[int], now_s: float, rng: random.Random) -> None:
+        if now_s >= self._ends_s:
+            self.published, self._applying = self._applying, len(totals) - 1
+            if size_bytes := totals[self._applying] - totals[self.published]:
+                cost_s = self.cost(size_bytes, now_s) * rng.lognormvariate(0, self.noise)
+                self._ends_s = now_s + cost_s - TICK_S / 2
 
 
-def test_an_outage_keeps_the_pace_for_10_s():
-    pacer, paces = WritePacer(), []
-    pacer.inherit(2_000_000, 100.0)
-    for now_s in range(101, 112):
-        pacer.draw_ticket(3_000_000)
-        pacer.note_outage(now_s)
-        paces.append(pacer.bytes_per_s)
-    assert paces == [2e6] * 9 + [0, 0]
+@dataclass
+class Run:
+    """Each position has one batch."""
+
+    saved: list[tuple[float, int, float]] = field(default_factory=list)  # when, bytes, and wait
+    refused_s: list[float] = field(default_factory=list)
+    lags_s: list[float] = field(default_factory=list)  # by tick, of the freshest replica
+
+    def rate(self, start_s: float, end_s: float = SECONDS) -> float:
+        in_span = (size for at_s, size, _ in self.saved if start_s <= at_s < end_s)
+        return sum(in_span) / (end_s - start_s)
+
+    def fresh(self, start_s: float) -> float:
+        return float(np.mean(np.array(self.lags_s[int(start_s / TICK_S) :]) < 1.9))
+
+    def longest_wait_s(self, start_s: float = 0) -> float:
+        return max(wait_s for at_s, _, wait_s in self.saved if at_s - wait_s >= start_s)
 
 
-def test_a_first_stop_hands_on_twice_the_workers_rate_so_far():
-    pacer = WritePacer()
-    for second in range(3):
-        pacer.note_workers(4_000_000 * second, 50_000_000, second)
-    assert pacer.lasting_bytes_per_s == 0
-    pacer.flow(True, 2.5)
-    assert pacer.lasting_bytes_per_s == 8_000_000
+def run(
+    offered: Callable[[float], float],
+    *replicas: Replica,
+    failover_s: float = -1,
+    is_away: Callable[[float], bool] = lambda _: False,
+    cores: int = 2,
+    is_bookmarked: bool = False,
+    seed: int = 0,
+) -> Run:
+    """Writers send `offered` bytes a second, whatever the answers."""
+    found, rng, state = Run(), random.Random(seed), SequencerState([0])
+    totals, saved_s, offsets = [0], [0.0], itertools.count()
+    held: deque[tuple[float, int]] = deque()
+    stored: dict[int, tuple[Location, float, float]] = {}  # since when it waits, and when it asks
+    for tick in range(int(SECONDS / TICK_S)):
+        now_s = tick * TICK_S
+        if tick in (0, round(failover_s / TICK_S)):
+            admission = Admission(None)
+            admission.note_serving(dict.fromkeys(range(len(replicas)), 1))
+            admission.note_members(
+                {(0, 0): Member("w", "", ("", 0), ("", 0), cores=cores)}, {(0, 0): 1}
+            )
+            leader = Leader("s", state, admission, 1e9, now_s)
+            held.extendleft((since_s, each.size_bytes) for each, since_s, _ in stored.values())
+            stored.clear()
+        for number, replica in enumerate(replicas):
+            replica.advance(totals, now_s, rng)
+            if tick % TICKS_PER_REPORT == 1 and not is_away(now_s):
+                admission.note_progress(Progress(number, 0, replica.published), now_s)
+        if now_s > 0.5 and (size_bytes := int(offered(now_s) * TICK_S)):
+            held.append((now_s, size_bytes))
+        while held and held[0][0] < now_s - HELD_S:
+            found.refused_s.append(held.popleft()[0])
+        share_bytes = admission.share_bytes(now_s) - sum(e[0].size_bytes for e in stored.values())
+        while held and not admission.is_queue_full and (not stored or held[0][1] <= share_bytes):
+            since_s, size_bytes = held.popleft()
+            location = Location(0, (offset := next(offsets)), 0, size_bytes)
+            leader.note_stored(location, now_s, [0])
+            stored[offset], share_bytes = (location, since_s, now_s), share_bytes - size_bytes
+        for offset, (location, _, asks_s) in stored.items():
+            if asks_s <= now_s:
+                claims = [Claim(0, Identity(WRITER, offset), None, is_bookmarked)]
+                leader.receive(offset, Commit(location, claims, state.clock_ms), now_s)
+        cut, answers = leader.propose(now_s)
+        leader.confirm(cut, now_s)
+        for offset, answer in answers:
+            (location, since_s, _), [outcome] = stored.pop(offset), answer.outcomes
+            if outcome.verdict is Verdict.DONE:
+                totals.append(totals[-1] + location.size_bytes)
+                saved_s.append(now_s)
+                found.saved.append((now_s, location.size_bytes, now_s - since_s))
+            elif now_s - since_s > 2 * HELD_S:
+                found.refused_s.append(since_s)
+                admission.note_withdrawn(Identity(WRITER, offset))
+            else:
+                stored[offset] = location, since_s, now_s + outcome.pause_ms / 1000
+        first = max(each.published for each in replicas) + 1
+        found.lags_s.append(now_s - saved_s[first] if first < len(saved_s) else 0.0)
+    return found
 
 
-def test_an_outage_ends_a_pace_that_the_workers_easily_kept():
-    pacer = WritePacer()
-    pacer.note_workers(0, 5000, 0.0)
-    pacer.flow(True, 5.0)  # they were paused
-    for window in range(4):
-        pacer.note_workers(5000 + 100 * window, 100, 5 + window / 4)
-        pacer.flow(False, 5 + window / 4)
-    assert pacer.bytes_per_s == 1e6
-    pacer.note_outage(7.0)
-    assert pacer.bytes_per_s == 0
+def fresh_rate(cost: Cost) -> float:
+    """The most that windows of 0.9 s apply, once warm."""
+    sizes = np.geomspace(1e3, 1e9, 3000)
+    return max(size / cost(size, 99) for size in sizes if cost(size, 99) <= 0.9)
 
 
-def test_an_outage_keeps_the_pace_of_busy_workers():
-    pacer = WritePacer()
-    pacer.flow(True, 0.0)
-    for window in range(1, 4):  # of 1 s each
-        pacer.note_workers(5_000_000 * window, 5_000_000, window)
-        pacer.flow(False, window)
-    pacer.note_outage(4.0)
-    assert 5e6 < pacer.bytes_per_s < 6e6
+COSTS: dict[str, Cost] = {
+    "narrow": linear(5e6, 0.03),
+    "wide": linear(5e5, 0.05),
+    "far slower than is guessed": linear(8e4, 0.05),
+    "far faster": linear(4e7, 0.1),
+    "with a fixed cost": linear(5e6, 0.2),
+    "coalescing": lambda size, _: (size / 4e6) ** 0.7,
+    "cold": lambda size, at_s: 0.03 + size / 5e6 * (1 + 3 * np.exp(-at_s / 3)),
+}
+
+
+@pytest.mark.parametrize("times", [2, 4])
+@pytest.mark.parametrize("name", COSTS)
+def test_an_overload_is_applied_at_nearly_the_best_rate_and_rows_stay_fresh(name, times):
+    best = fresh_rate(COSTS[name])
+    found = run(lambda at_s: best * (times if at_s < 45 else 0.6), Replica(COSTS[name]))
+    assert found.rate(10, 15) > 0.85 * best and found.rate(15, 45) > 0.85 * best
+    assert found.fresh(5.5) > 0.99
+    assert max(found.refused_s) < 47 and found.longest_wait_s(50) == 0
+
+
+@pytest.mark.parametrize(
+    ("rate", "cost", "cores"),
+    [
+        (3.8e7, linear(6e7, 0.15), 24),
+        (1.3e7, linear(2e7, 0.15), 8),
+        (5e6, lambda size, at_s: 0.15 + size / 8e6 + 0.4 * (at_s % 10 > 9.55), 4),
+    ],
+)
+def test_a_load_that_leaves_rows_fresh_is_not_held_back(rate, cost, cores):
+    found = run(lambda _: rate, Replica(cost), cores=cores)
+    assert found.fresh(0) == 1 and not found.refused_s
+    assert found.longest_wait_s() < 0.2 and found.longest_wait_s(3) == 0
+
+
+def test_nor_are_the_longest_windows_that_do():
+    found = run(lambda _: 5e6, Replica(lambda *_: 0.95, noise=0))
+    assert not found.refused_s and found.longest_wait_s(5) == 0
+
+
+def test_nor_is_a_load_that_follows_a_far_lighter_one():
+    found = run(lambda at_s: 5e6 if at_s > 20 else 5e4, Replica(linear(8e6, 0.15)))
+    assert found.longest_wait_s() < 0.2
+
+
+@pytest.mark.parametrize("rate", [1e5, 5e6])
+def test_windows_that_are_long_whatever_they_hold_are_not_starved(rate):
+    assert run(lambda _: rate, Replica(linear(5e7, 1.6))).rate(10) > 0.95 * rate
+
+
+def test_a_source_that_can_wait_makes_no_row_stale():
+    def source(at_s: float) -> float:
+        return 2e7 if at_s > 10 else 2e6
+
+    assert run(source, Replica(linear(5e6, 0.03)), is_bookmarked=True).fresh(0) == 1
+    assert run(source, Replica(linear(5e6, 0.03))).fresh(0) < 1
+
+
+@pytest.mark.parametrize("other", [linear(5e6, 0.1), linear(1e6, 0.1), lambda *_: 1e9])
+def test_the_best_replica_sets_the_pace(other):
+    best = fresh_rate(cost := linear(5e6, 0.1))
+    found = run(lambda _: 2 * best, Replica(other), Replica(cost))
+    assert found.rate(10) > 0.9 * best and found.fresh(6) > 0.99
+
+
+def test_a_new_sequencer_goes_on_at_the_same_pace():
+    best = fresh_rate(cost := linear(2e7, 0.1))
+    found = run(lambda _: 4 * best, Replica(cost), failover_s=20)
+    assert found.rate(20, 24) > 0.75 * best and found.fresh(6) > 0.99
+
+
+def test_an_outage_keeps_an_overloads_pace_for_10_s():
+    found = run(lambda _: 4e6, Replica(linear(1e6)), is_away=lambda at_s: at_s > 30)
+    assert 0.7e6 < found.rate(32, 40) < 1.1e6 and found.rate(43) > 3.9e6
+
+
+def test_an_outage_slows_no_burst_that_begins_with_it():
+    found = run(
+        lambda at_s: 5e6 if at_s > 30 else 1e4, Replica(linear(1e6)), is_away=lambda at_s: at_s > 30
+    )
+    assert not found.refused_s and found.longest_wait_s(32) == 0
+
+
+@pytest.mark.parametrize("rate", [2e3, 2e5, 2e7])
+def test_stuck_workers_get_a_few_seconds_of_writes_and_then_nothing(rate):
+    found = run(lambda _: rate, Replica(lambda *_: 1e9))
+    assert 0 < found.rate(0) * SECONDS < min(4 * rate, 3e6)
+    assert found.rate(10) == 0

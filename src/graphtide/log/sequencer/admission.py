@@ -1,7 +1,7 @@
 """Whether the log should take more writes. No I/O, and time is an argument.
 
-While some replica is whole and reporting, writes stop when even the best one lags too far, but for
-a trickle. From then on they are paced at its rate, so the backlog stays at a few seconds of work.
+While some replica is whole and reporting, writes are accepted as the best one has time for them:
+see `pacing` and `giants`.
 
 While none is whole, writes go on, so that a fault costs writers nothing, until the backlog is as
 large as the workers can replay in reasonable time. That grows with the graph, as a restart does.
@@ -20,18 +20,27 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from graphtide.log.flow_control import WriterCount
 from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
-from graphtide.log.messages import ANY_ROOM, EdgePrice, Progress, least_room
-from graphtide.log.sequencer.pacing import WritePacer
-from graphtide.log.sequencer.token_bucket import Trickle
+from graphtide.log.messages import (
+    ANY_ROOM,
+    Claim,
+    EdgePrice,
+    Identity,
+    Location,
+    Outcome,
+    Progress,
+    Verdict,
+    least_room,
+)
+from graphtide.log.sequencer.giants import GiantTurns
+from graphtide.log.sequencer.pacing import FULL_QUEUE_S, QUEUE_S, WritePacer
+from graphtide.log.sequencer.state import SequencerState
 from graphtide.protocol.updates import added_ends, count_additions, most_additions
 
-MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
-MAX_PACED_LAG_S = 4.0  # instead, while writes are paced
-MAX_LAG_AFTER_A_GIANT_S = 6.0  # instead, until the workers have caught up after a giant batch
+MAX_LAG_S = 2.5  # of a replica that keeps up
 REPORT_LIFE_S = 1.0
-BURST_BYTES = 160 << 20  # of backlog, that is allowed before the workers have shown their speed
 OUTAGE_BYTES_PER_CORE = 128 << 20  # of backlog, while no replica is whole
 OUTAGE_BYTES_PER_ARC = 2  # instead, if that is more: an update for every seven edges
 REMOVAL_BYTES_PER_CORE = 32 << 20  # beyond that, for writes that only remove
@@ -42,7 +51,6 @@ BEHIND = "the workers are behind"
 
 _KEPT_SHARE = 0.25  # of the backlog's additions: so much room is kept for small writes
 _KEEPING_LAG_S = 0.5  # with less lag than this, none is
-_PACE_SPAN_S = 3.0
 _HISTORY_CUTS = 20_000
 _MOST_NAMED = 8
 _OUTAGE = "no replica has all its workers, and the backlog is at its limit"
@@ -78,7 +86,7 @@ class Admission:
         outline: GraphOutline | None = None,
     ) -> None:
         self.pacer = WritePacer()
-        self.trickle = Trickle()
+        self.giants = GiantTurns(0)
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
@@ -102,14 +110,8 @@ class Admission:
         self._applied_bytes = 0  # by the best replica, when one was last whole
         self._applied_additions = 0  # likewise
         self._reports: defaultdict[int, dict[int, tuple[Progress, float]]] = defaultdict(dict)
-        self._applied: deque[tuple[float, int]] = deque()  # the best replica's bytes, over time
-        self._stopped_at_bytes: int | None = None  # `_size_bytes` when this stop for lag began
-        self._resumed_s = -math.inf  # when the workers last reached the beginning of a stop
-
-    @property
-    def is_trickling(self) -> bool:
-        """Whether the last `is_open` said no only for lag, so that the `trickle` is accepted."""
-        return self._stopped_at_bytes is not None
+        self._end = 0  # the log's
+        self._paced = WriterCount()  # the writers that have had to wait for the pacer
 
     @property
     def backlog_bytes(self) -> int:
@@ -140,14 +142,14 @@ class Admission:
         ]
         return tuple(nodes[:_MOST_NAMED])
 
-    def inherit(
-        self, position: int, backlog_bytes: int, room: int, now_s: float, additions: int = ANY_ROOM
-    ) -> None:
+    def inherit(self, state: SequencerState, now_s: float) -> None:
         """Go on from what the last sequencer's last cut said."""
-        if backlog_bytes:
-            additions = min(additions, most_additions(backlog_bytes))
-            self.note_cut(position, backlog_bytes, now_s, additions)
-        self._most_additions, self._measured_additions = self._additions + room, self._additions
+        additions = min(state.backlog_additions, most_additions(state.backlog_bytes))
+        self.note_cut(state.position, state.backlog_bytes, now_s, additions)
+        self._most_additions = self._additions + state.room
+        self._measured_additions = self._additions
+        self.caught_up_epochs, self.giants = state.caught_up_epochs, GiantTurns(state.position)
+        self.pacer.inherit(state.pace_bytes_per_s, state.is_overloaded, now_s)
 
     def note_serving(self, workers: dict[int, int]) -> None:
         """These replicas serve now, each with so many workers."""
@@ -176,6 +178,9 @@ class Admission:
 
     def note_cut(self, position: int, size_bytes: int, now_s: float, additions: int = 0) -> None:
         """Batches of `size_bytes` have brought the log to `position`."""
+        self._end = position
+        if not size_bytes:
+            return
         self._cuts.append(_Step(position, now_s, self._size_bytes, self._additions))
         self._additions += additions
         self._size_bytes += size_bytes
@@ -192,59 +197,68 @@ class Admission:
             return "the log is full of batches that no snapshot covers"
         return self._health.refusal
 
-    def is_open(self, stored_bytes: int, now_s: float, has_giant: bool = False) -> bool:
-        """Whether to accept writes now, each when the `pacer` gives it its turn."""
+    def is_open(self, stored_bytes: int, now_s: float) -> bool:
+        """Call it before each cut. Whether to accept writes, each unless it gets a `delay`."""
         self._note_recoveries(now_s)
-        position = self._best_position(now_s)
-        self._has_whole_replica = position is not None
-        waiting = None if position is None else self._first_after(position)
-        if waiting is not None:
-            self._applied_bytes, self._applied_additions = self._totals_before(waiting)
+        self.giants.note_workers(self.applied_position(now_s), self._end)
+        applied = {
+            replica: self._totals_before(self._first_after(position))
+            for replica, position in self._positions(now_s).items()
+        }
+        self._has_whole_replica = bool(applied)
+        if applied:
+            self._applied_bytes, self._applied_additions = max(applied.values())
         self._health.backlog_bytes = self.backlog_bytes
         self._health.log_bytes = self._log_bytes(stored_bytes)
+        self.pacer.cores = self._replica_cores or 1
+        applied_bytes = {replica: totals[0] for replica, totals in applied.items()}
+        self.pacer.note_workers(applied_bytes, self._size_bytes, now_s, self.giants.is_at_work)
         if refusal := self.why_full(stored_bytes):
             self.reason = refusal
-            self._end_stop(0.0, now_s)
             return False
-        if waiting is None:
-            self.reason = _OUTAGE
-            self.pacer.note_outage(now_s)
-            self._end_stop(self.pacer.bytes_per_s, now_s)
-            return not self._backlog_exceeds(REMOVAL_BYTES_PER_CORE)
-        self.reason = BEHIND
-        self.pacer.note_workers(self._applied_bytes, self.backlog_bytes, now_s)
-        if self._stopped_at_bytes is not None and self._applied_bytes >= self._stopped_at_bytes:
-            self._stopped_at_bytes, self._resumed_s = None, now_s
-        is_stopped = waiting < len(self._cuts) and self._is_too_far(waiting, has_giant, now_s)
-        self.pacer.flow(is_stopped, now_s)
-        if not is_stopped:
-            self._end_stop(self.pacer.bytes_per_s, now_s)
-        elif self.is_trickling:
-            self.trickle.flow_stopped(now_s)
-        else:
-            self._stopped_at_bytes = self._size_bytes
-            self.trickle.begin_stop(self.backlog_bytes, now_s)
-        return not is_stopped
+        self.reason = BEHIND if applied else _OUTAGE
+        return bool(applied) or not self._backlog_exceeds(REMOVAL_BYTES_PER_CORE)
 
-    def _end_stop(self, bytes_per_s: float, now_s: float) -> None:
-        self._stopped_at_bytes = None
-        self.trickle.flow_paced(bytes_per_s, now_s)
+    def delay(
+        self, claim: Claim, location: Location, is_giant: bool, writers: int, now_s: float
+    ) -> Outcome | None:
+        """None if the batch has its turn, and must then be given a position."""
+        if is_giant:
+            verdict, pause_s = Verdict.GIANT, self.giants.pause_s(claim.identity, now_s)
+        else:
+            verdict, pause_s = Verdict.PACED, self.pacer.pause_s(claim, location, writers)
+        if pause_s == math.inf:
+            return Outcome(Verdict.WAIT)
+        if pause_s and not is_giant:
+            self._paced.note(claim.identity.writer, now_s)
+        return Outcome(verdict, pause_ms=math.ceil(1000 * pause_s)) if pause_s else None
+
+    def note_withdrawn(self, identity: Identity) -> None:
+        self.giants.leave(identity)
+        self.pacer.leave(identity)
+
+    @property
+    def is_queue_full(self) -> bool:
+        """Whether writers should store no more, but for small record batches."""
+        return self.pacer.queue_s > FULL_QUEUE_S
+
+    def share_bytes(self, now_s: float) -> int:
+        """How much a client may have stored and not yet committed."""
+        is_scarce = self.pacer.is_overloaded or self.pacer.queue_s > QUEUE_S
+        if not (is_scarce and (writers := self._paced.count(now_s))):
+            return ANY_ROOM
+        return int(self.pacer.bytes_per_s * QUEUE_S / writers)
+
+    @property
+    def _replica_cores(self) -> int:
+        return max(self.workers.values(), default=0) * self._cores
 
     def _log_bytes(self, stored_bytes: int) -> int:
         return 0 if self.trimmed_bytes is None else stored_bytes - self.trimmed_bytes
 
-    def _is_too_far(self, waiting: int, has_giant: bool, now_s: float) -> bool:
-        oldest = self._cuts[waiting]
-        allowed_bytes = BURST_BYTES + 2 * self._recently_applied(oldest.size_bytes, now_s)
-        allowed_s = MAX_PACED_LAG_S if self.pacer.bytes_per_s else MAX_LAG_S
-        allowed_s = MAX_LAG_AFTER_A_GIANT_S if has_giant else allowed_s
-        # What trickled in is old by now. If that counted, each stop would bring about the next.
-        lag_s = now_s - max(oldest.at_s, self._resumed_s)
-        return lag_s > allowed_s or self.backlog_bytes > allowed_bytes
-
     def applied_position(self, now_s: float) -> int | None:
         """That all whole replicas which keep up have reached, or else the best, if any."""
-        reached = self._positions(now_s)
+        reached = self._positions(now_s).values()
         prompt = (each for each in reached if not self._lags(each, now_s))
         return min(prompt, default=max(reached, default=None))
 
@@ -346,10 +360,11 @@ class Admission:
         self._recoveries = {key: each for key, each in self._recoveries.items() if key in serving}
         for replica in self._reports.keys() - self.workers.keys():
             del self._reports[replica]
+        self.pacer.keep_only(self.workers)
 
     def _backlog_exceeds(self, by_bytes_per_core: int = 0) -> bool:
         """What is allowed in an outage."""
-        cores = max(self.workers.values(), default=0) * self._cores
+        cores = self._replica_cores
         most_bytes = max(OUTAGE_BYTES_PER_CORE * cores, OUTAGE_BYTES_PER_ARC * self.outline.arcs)
         return cores > 0 and self.backlog_bytes > most_bytes + by_bytes_per_core * cores
 
@@ -358,10 +373,10 @@ class Admission:
 
     def _best_position(self, now_s: float) -> int | None:
         """The position of the furthest replica whose workers all report."""
-        return max(self._positions(now_s), default=None)
+        return max(self._positions(now_s).values(), default=None)
 
-    def _positions(self, now_s: float) -> list[int]:
-        return [min(each.position for each in live) for _, live in self._whole(now_s)]
+    def _positions(self, now_s: float) -> dict[int, int]:
+        return {key: min(each.position for each in live) for key, live in self._whole(now_s)}
 
     def _whole(self, now_s: float) -> Iterator[tuple[int, list[Progress]]]:
         """The serving replicas whose workers all report, with their reports."""
@@ -373,9 +388,3 @@ class Admission:
     def _live(self, replica: int, now_s: float) -> list[Progress]:
         reports = self._reports[replica].values()
         return [progress for progress, at_s in reports if now_s - at_s < REPORT_LIFE_S]
-
-    def _recently_applied(self, applied_bytes: int, now_s: float) -> int:
-        self._applied.append((now_s, applied_bytes))
-        while self._applied[0][0] < now_s - _PACE_SPAN_S:
-            self._applied.popleft()
-        return max(0, applied_bytes - self._applied[0][1])

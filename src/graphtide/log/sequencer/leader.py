@@ -22,7 +22,6 @@ from typing import NamedTuple
 from graphtide.dataflow.ports import ROUTINE_STRIPES
 from graphtide.log.flow_control import FEW_WRITERS, LingerPolicy, WriterCount
 from graphtide.log.messages import (
-    ANY_ROOM,
     HEARTBEAT_S,
     MAX_BATCHES_PER_RECORD,
     MAX_SOURCES,
@@ -53,8 +52,6 @@ from graphtide.log.messages import (
     Withdraw,
 )
 from graphtide.log.sequencer.admission import BEHIND, Admission
-from graphtide.log.sequencer.giants import GiantTurns
-from graphtide.log.sequencer.pacing import QUEUE_S
 from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
@@ -67,8 +64,6 @@ STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large record batch
 CROWDED_WAIT_S = 2.0  # instead, among many writers, while it may be queued behind others
 SILENCE_S = 0.5  # a shard that has announced nothing for so long has no such queue
-FULL_QUEUE_S = 1.5  # of the pacer's. Writers are then told to store no more
-LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no ticket
 MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
@@ -78,7 +73,6 @@ _LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which 
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
 _STREAM_PAUSE_S = 0.04
-_LONGEST_PACED_PAUSE_S = 0.5  # a writer then asks again, since the rate may have risen
 _MOST_ASSUMED_WRITERS = 64  # after a failover. Many of the active ones may be long gone
 _NO_ADDITIONS = (0,) * MAX_BATCHES_PER_RECORD
 
@@ -97,8 +91,6 @@ class _Stored:
     additions: Sequence[int]  # by slot
     giants: Collection[int]  # slots
     latest_times: Mapping[int, int]  # of the edges that are added, by each slot that has times
-    ticket: int | None = None  # the pacer's
-    has_credit: bool = False  # from the trickle
 
 
 class _Uncommitted:
@@ -167,7 +159,6 @@ class _Draft:
     """What has been decided for the cut being made."""
 
     is_open: bool
-    is_trickling: bool  # it is not open, but takes what the trickle has credit for
     end: int
     room: int  # for additions
     latest_time_ms: int  # as in `SequencerAnswer`
@@ -238,20 +229,13 @@ class Leader:
         self._has_commits = False
         self._crowd = LingerPolicy()
         self._census = WriterCount()
-        if state.pace_bytes_per_s:  # or each waiting writer would be offered the whole trickle
+        if state.is_overloaded:  # or each writer would be offered all that may pass the queue
             self._census.assume(min(len(state.active_writers), _MOST_ASSUMED_WRITERS), now_s)
-        self._paced = WriterCount()  # the writers that have had to wait for the pacer
-        self._uncounted_s = now_s  # writers may have been waiting then, unseen
-        self._giants = GiantTurns(state.position)
         self._audited_s = now_s
         self._proposed_s = now_s - HEARTBEAT_S
         self._pause_s = 0.0
         self._proposed_additions = 0
-        admission.inherit(
-            state.position, state.backlog_bytes, state.room, now_s, state.backlog_additions
-        )
-        admission.caught_up_epochs = state.caught_up_epochs
-        admission.pacer.inherit(state.pace_bytes_per_s, now_s)
+        admission.inherit(state, now_s)
 
     def note_stored(
         self,
@@ -317,19 +301,17 @@ class Leader:
         state, usage = self._state, self._usage()
         trim_offsets = [shard.trim_offset(now_s) for shard in self._shards]
         mark_reply, mark = self._next_mark(now_s)
-        self._giants.note_workers(self._admission.applied_position(now_s), state.position)
-        is_open = self._admission.is_open(self._stored_bytes, now_s, self._giants.is_at_work)
+        admission = self._admission
+        is_open = admission.is_open(self._stored_bytes, now_s)
         self._timekeeper.note_log(state.time_ms, state.accepted_lead_ms, state.acceptances)
         why_timeless = self._timekeeper.objection(now_s)
         is_open &= not why_timeless
-        is_trickling = self._admission.is_trickling and not why_timeless
-        self._uncounted_s = now_s if is_trickling else self._uncounted_s
-        room = self._admission.room(now_s) if is_open or is_trickling else 0
+        room = admission.room(now_s) if is_open else 0
         tick_replies, time_ms, is_accepted = self._next_time(now_s)
         has_tick = bool(tick_replies)
         latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
         end = state.position + (mark is not None or has_tick)
-        draft = _Draft(is_open, is_trickling, end, room, latest_ms, state.fence)
+        draft = _Draft(is_open, end, room, latest_ms, state.fence)
         decided = self._decide_queued(draft, now_s)
         for reply in filter(None, (mark_reply, *tick_replies)):
             decided.append(_Decision(reply, [Outcome(Verdict.DONE, state.position + 1)]))
@@ -348,11 +330,11 @@ class Leader:
             withdrawn=list(draft.withdrawn),
             trim_offsets=trim_offsets,
             stored_bytes=self._stored_bytes,
-            backlog_bytes=self._admission.backlog_bytes + new_bytes,
+            backlog_bytes=admission.backlog_bytes + new_bytes,
             term_id=self._id,
             forgotten=draft.forgotten,
             sessions_from_ms=state.early_expiry_ms(),
-            room=self._admission.last_room - draft.additions,
+            room=admission.last_room - draft.additions,
             bookmarks=draft.bookmarks,
             previous_ms=state.clock_ms,
             has_size_limits=True,
@@ -362,17 +344,18 @@ class Leader:
             has_tick=has_tick,
             fence=draft.fence,
             oldest_tables=self._tables.oldest_tables,
-            pace_bytes_per_s=self._admission.pacer.lasting_bytes_per_s,
-            backlog_additions=self._admission.backlog_additions + draft.additions,
-            caught_up_epochs=self._admission.caught_up_epochs,
+            pace_bytes_per_s=admission.pacer.measured_bytes_per_s,
+            backlog_additions=admission.backlog_additions + draft.additions,
+            caught_up_epochs=admission.caught_up_epochs,
             accepted_lead_ms=self._timekeeper.accepted_lead_ms(now_s, is_accepted=is_accepted),
             acceptances=state.acceptances + is_accepted,
+            is_overloaded=admission.pacer.outlasts_faults,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s(draft.writers, len(draft.positions), now_s)
-        is_behind = (is_trickling and room > 0) or (is_open and self._is_queue_full())
-        reason = BEHIND if is_behind else self._admission.reason
+        reason = BEHIND if is_open and admission.is_queue_full else admission.reason
+        writers = self._census.count(now_s)
         answer = functools.partial(
             SequencerAnswer,
             clock_ms=cut.clock_ms,
@@ -380,26 +363,21 @@ class Leader:
             hold_s=hold_s,
             room=room - draft.additions,
             reason=why_timeless or reason,
-            crash_looping=self._admission.crash_looping,
-            writers=self._census.count(now_s),
-            is_full=self._admission.why_full(self._stored_bytes) is not None,
-            relapsing=self._admission.relapsing(now_s),
-            share_bytes=self._share_bytes(now_s),
+            crash_looping=admission.crash_looping,
+            writers=writers,
+            is_full=admission.why_full(self._stored_bytes) is not None,
+            relapsing=admission.relapsing(now_s),
+            share_bytes=admission.share_bytes(now_s),
+            spare_bytes=admission.pacer.spare_bytes(writers) if is_open else 0,
             time_ms=time_ms,
             latest_time_ms=latest_ms,
             clock_errors_ms=self._timekeeper.errors_ms,
             clock_leap_ms=self._timekeeper.leap_ms(now_s),
         )
-        answers = []
-        for reply, outcomes, enquires, sources in decided:
-            spare_bytes = self._spare_bytes(draft, enquires, now_s)
-            own = answer(
-                outcomes,
-                usage=usage if enquires else None,
-                sources=sources,
-                spare_bytes=spare_bytes,
-            )
-            answers.append((reply, own))
+        answers = [
+            (reply, answer(outcomes, usage=usage if enquires else None, sources=sources))
+            for reply, outcomes, enquires, sources in decided
+        ]
         return Proposal(cut, answers)
 
     def confirm(self, cut: OrderRecord, now_s: float) -> None:
@@ -407,29 +385,8 @@ class Leader:
         self._state.apply(cut)
         self._recent.note(cut.end, self._proposed_s)
         self._crowd.note_append(now_s - self._proposed_s, now_s)
-        if cut.placements:
-            size_bytes = sum(each.location.size_bytes for each in cut.placements)
-            self._admission.note_cut(cut.end, size_bytes, now_s, self._proposed_additions)
-
-    def _spare_bytes(self, draft: _Draft, is_waiting: bool, now_s: float) -> int:
-        if not (draft.is_open or draft.is_trickling):
-            return 0
-        trickle, writers = self._admission.trickle, self._census.count(now_s)
-        if is_waiting and draft.is_trickling:
-            return trickle.offer_bytes(writers, now_s)
-        return trickle.part_bytes(writers)
-
-    def _share_bytes(self, now_s: float) -> int:
-        if self._admission.is_trickling:
-            return self._admission.trickle.part_bytes(self._census.count(now_s))
-        if rate := self._admission.pacer.bytes_per_s:
-            # Writers that waited out a stop or a failover are not counted yet: shares begin small.
-            queue_s = min(QUEUE_S, (now_s - self._uncounted_s) / 2)
-            return int(rate * queue_s / max(1, self._paced.count(now_s)))
-        return ANY_ROOM
-
-    def _is_queue_full(self) -> bool:
-        return self._admission.pacer.queue_s > FULL_QUEUE_S
+        size_bytes = sum(each.location.size_bytes for each in cut.placements)
+        self._admission.note_cut(cut.end, size_bytes, now_s, self._proposed_additions)
 
     def _usage(self) -> SequencerUsage:
         return SequencerUsage(
@@ -523,7 +480,7 @@ class Leader:
         if isinstance(request, Withdraw):
             return [self._withdraw(identity, draft) for identity in request.identities]
         must_wait = isinstance(request, AdmissionQuery) and (
-            not draft.is_open or self._is_queue_full()
+            not draft.is_open or self._admission.is_queue_full
         )
         # What this cut adds has not been acknowledged yet, so a read index need not wait for it.
         return [Outcome(Verdict.WAIT if must_wait else Verdict.DONE, self._state.position)]
@@ -531,7 +488,7 @@ class Leader:
     def _withdraw(self, identity: Identity, draft: _Draft) -> Outcome:
         if not (outcome := self._recall(identity, draft)):
             draft.withdrawn[identity] = None
-            self._giants.leave(identity)
+            self._admission.note_withdrawn(identity)
         return outcome or Outcome(Verdict.WITHDRAWN)
 
     def _recall(self, identity: Identity, draft: _Draft) -> Outcome | None:
@@ -547,7 +504,7 @@ class Leader:
         outcomes, slots, stored = [], list[int](), self._find(commit.location)
         unclaimed = dict(enumerate(stored.additions)) if stored else {}  # additions, by slot
         is_one = stored is not None and self._is_one_new_run(commit, stored, draft)
-        is_closed = not (draft.is_open or draft.is_trickling)
+        delay, writers = self._admission.delay, self._census.count(now_s)
         for claims in [commit.claims] if is_one else ([each] for each in commit.claims):
             claim, identity = claims[0], claims[0].identity
             additions = sum([unclaimed.get(each.slot, 0) for each in claims])
@@ -556,13 +513,13 @@ class Leader:
                 or self._tables.judge(claim.tables, draft.fence)
             ):
                 outcomes += [outcome] * len(claims)
-            elif is_closed or draft.additions + additions > draft.room:
+            elif not draft.is_open or draft.additions + additions > draft.room:
                 outcomes += [Outcome(Verdict.WAIT)] * len(claims)
             elif stored is None or claim.slot not in unclaimed:
                 outcomes += [Outcome(Verdict.MISSING)] * len(claims)
             elif outcome := (
                 self._judge_times(claim, stored.latest_times.get(claim.slot), draft)
-                or self._delay(claim, stored, now_s)
+                or delay(claim, stored.location, claim.slot in stored.giants, writers, now_s)
             ):
                 outcomes += [outcome] * len(claims)
             else:
@@ -573,7 +530,7 @@ class Leader:
                 positions = draft.place([each.identity for each in claims])
                 outcomes += map(Outcome, repeat(Verdict.DONE), positions)
                 if claim.slot in stored.giants:
-                    self._giants.note_accepted(identity, draft.end)
+                    self._admission.giants.note_accepted(identity, draft.end)
         if slots:
             self._shards[commit.location.shard].take(commit.location)
             draft.placements.append(BatchPlacement(commit.location, slots))
@@ -625,32 +582,6 @@ class Leader:
             return Outcome(Verdict.AGAIN)
         is_ahead = latest_ms > draft.latest_time_ms and not claim.is_bookmarked
         return Outcome(Verdict.AHEAD) if is_ahead else None
-
-    def _delay(self, claim: Claim, stored: _Stored, now_s: float) -> Outcome | None:
-        """None if the batch has its turn."""
-        trickle = self._admission.trickle
-        if self._admission.is_trickling:
-            if claim.slot in stored.giants:
-                return Outcome(Verdict.WAIT)
-            stored.has_credit = stored.has_credit or trickle.take(stored.location.size_bytes)
-            return None if stored.has_credit else Outcome(Verdict.WAIT)
-        if claim.slot in stored.giants:
-            verdict, pause_s = Verdict.GIANT, self._giants.pause_s(claim.identity, now_s)
-        else:
-            pacer = self._admission.pacer
-            if stored.ticket is None:
-                size_bytes = stored.location.size_bytes
-                if size_bytes <= trickle.part_bytes(self._census.count(now_s)):
-                    stored.has_credit = trickle.take(size_bytes)
-                elif pacer.queue_s > LONGEST_QUEUE_S:
-                    return Outcome(Verdict.WAIT)
-                stored.ticket = pacer.draw_ticket(size_bytes)  # so that the pace counts it too
-            if stored.has_credit:
-                return None
-            verdict = Verdict.PACED
-            if pause_s := min(pacer.pause_s(stored.ticket), _LONGEST_PACED_PAUSE_S):
-                self._paced.note(claim.identity.writer, now_s)
-        return Outcome(verdict, pause_ms=math.ceil(1000 * pause_s)) if pause_s else None
 
     def _may_predate_a_refusal(self, claim: Claim) -> bool:
         """Then some caller may have been told that no attempt of this write will be applied."""

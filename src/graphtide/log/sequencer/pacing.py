@@ -1,167 +1,240 @@
-"""Accepting writes at the rate at which the workers apply them. No I/O, and time is an argument.
+"""Bounding the backlog in seconds of the workers' time. No I/O, and time is an argument.
 
-Workers report progress a window at a time. If writes were only stopped at a limit of lag, they
-would get in as bursts, seconds apart. So once that limit has been met, they go through a leaky
-bucket. Its rate is the workers' own, raised or lowered so that a window holds `WINDOW_S` of work.
+There is one rule, and it always holds: a record batch is accepted when the work ahead of it is
+less than a window's. That work is the backlog at its measured cost, less what the workers should
+have done since they last reported. So an overload is accepted evenly, at the rate at which it is
+applied, and workers that are stuck get two windows' work at most.
 
-Each record batch draws a *ticket*, which is a count of the bytes before it. So it keeps its place
-while its writer waits, and what has been stored is seldom refused.
-An overload does not end with a fault, so the pace outlives a sequencer, and a short outage.
+A load that the workers keep up with has its long windows too, and must not wait for those. So the
+rule has slack, until the load has made rows stale, or writes queue up behind a long window.
+
+What has to wait does so in order, and keeps its place for as long as its writer keeps asking.
+Small record batches pass that queue, as long as little of the backlog has come that way.
 `journal/pacing-writes.md` has the reasons.
 """
 
 import math
 from collections import deque
-from typing import NamedTuple
+from collections.abc import Mapping
+from dataclasses import dataclass
 
-WINDOW_S = 1.2  # shorter ones would spend more of their time on what every window costs
-QUEUE_S = 0.5  # of the workers' time, that all writers together may have stored and waiting
-LEAST_BYTES_PER_S = 1e6  # with less than this, it is not the bytes that the workers are slow for
+from graphtide.log.messages import Claim, Identity, Location
+from graphtide.log.sequencer.window_cost import WINDOW_S, WindowCost
+from graphtide.protocol.reads import PROMISE_S
 
-_SPAN_S = 4.0  # over which their rate is averaged
-_LEAST_GAIN, _MOST_GAIN = 0.5, 2.0  # the pace, over their rate
-_CREDIT_S = 0.1  # that builds up while nobody waits
-_CALM_S = 8.0  # without a wait, after which pacing ends
-_EASY_CALM_S = 1.0  # instead, if the workers have had little to do for `_EASY_S`
-_EASY_S = 2.0
-_EASY_WINDOW_S = WINDOW_S / 2
-_OUTAGE_S = 10.0  # for which the pace is kept while no replica is whole: the time of a restart
-_LONG_WINDOW_S = 1.0
-_RETRY_S = 30.0  # after pacing has been given up, since it did not shorten the windows
-_MOST_WINDOWS = 40
+FIRST_BYTES_PER_S = 500_000  # for each core, until windows have been timed
+QUEUE_S = 0.5  # of the workers' time, that all writers together should have stored and waiting
+FULL_QUEUE_S = 1.5  # writers are then told to store no more
+LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no place
+SLACK_S = 0.5  # more work that may be ahead of a batch, unless the workers are overloaded
+GIANT_SLACK_S = 2.2  # instead, until they have caught up after a giant batch
+PASSING_SHARE = 0.25  # of a window, that may pass the queue. For stuck workers, of their backlog
+OUTAGE_S = 10.0  # for which an overload's pace is kept while no replica is whole: a restart's time
+
+_CALM_S = 2.0  # without a wait, after which an overload is over
+_PLACE_LIFE_S = 1.0  # of silence from its writer
+_PAUSES_S = 0.02, 0.25  # the least and the most, before a writer asks again
 
 
-class _Window(NamedTuple):
-    """As the sequencer sees it: from one report of progress to the next."""
+class _Replica:
+    """Bytes count from the log's first that this sequencer knows of."""
 
-    took_s: float
-    size_bytes: int
+    def __init__(self, cost: WindowCost) -> None:
+        self.cost = cost
+        self.applied_bytes: int | None = None  # None if it has not been reporting
+        self._began_s = 0.0  # when it last moved on, or had nothing to do
+        self._is_timed = False  # whether its present window began then
+
+    def note(self, applied_bytes: int, size_bytes: int, now_s: float) -> tuple[int, float] | None:
+        """The size and the time of a window that it has just ended, if those are known."""
+        before, self.applied_bytes, window = self.applied_bytes, applied_bytes, None
+        if before is None:
+            self._began_s, self._is_timed = now_s, False
+        elif applied_bytes > before:
+            if self._is_timed and now_s > self._began_s:
+                window = applied_bytes - before, now_s - self._began_s
+            self._began_s, self._is_timed = now_s, True
+        if applied_bytes == size_bytes:
+            self._began_s, self._is_timed = now_s, True
+        return window
+
+    def most_bytes(self, slack_s: float, now_s: float) -> float:
+        """That the log may have now. If a window is far overdue, no work can be priced."""
+        ahead_s = self.cost.window_s + slack_s
+        if now_s - self._began_s > 2 * (self.cost.window_s + max(slack_s, SLACK_S)):
+            return -math.inf
+        done_s = min(now_s - self._began_s, ahead_s)
+        return (self.applied_bytes or 0) + self.cost.bytes_per_s * (ahead_s + done_s)
+
+
+@dataclass(slots=True)
+class _Place:
+    came_s: float
+    asked_s: float
+    ahead_bytes: float
+    claim: Claim  # the first
 
 
 class WritePacer:
-    """Call `note_workers` and `flow` before each cut."""
+    """Call `note_workers` before each cut, and then `pause_s` for its record batches."""
 
     def __init__(self) -> None:
-        self.bytes_per_s = 0.0  # 0 while writes are not paced
-        self._applied_bytes: int | None = None
-        self._busy_since_s = 0.0  # when the workers last moved on, or had nothing to do
-        self._windows: deque[_Window] = deque(maxlen=_MOST_WINDOWS)  # of the last `_SPAN_S` of work
-        self._long_windows: deque[_Window] = deque(maxlen=_MOST_WINDOWS)  # in a row
-        self._issued_bytes = 0
-        self._served_bytes = 0.0
-        self._flowed_s = 0.0
-        self._is_stopped = False
-        self._was_easy = False  # the last window: for the pace, it held little and left little
-        self._rate = 0.0  # the workers' own, over those windows
-        self._waited_s = self._given_up_s = -math.inf  # when that last happened
-        self._strained_s = self._reported_s = -math.inf  # likewise
+        self.cores = 1  # of a replica
+        self._cost: WindowCost | None = None  # of the replica that has most room for work
+        self._applied_bytes = 0  # by the furthest
+        self._replicas: dict[int, _Replica] = {}
+        self._size_bytes = 0  # of the log, before this cut
+        self._free_bytes = self._free_slack_bytes = math.inf  # for this cut, without and with slack
+        self._had_queue = False  # when the last window ended
+        self._places: dict[Location, _Place] = {}  # in order of arrival
+        self._withdrawn: set[Identity] = set()  # since the last cut
+        self._taken: set[Location] = set()  # by this cut
+        self._taken_bytes = 0  # likewise
+        self._ahead_bytes = 0.0  # of a newcomer
+        self._passed: deque[tuple[int, int]] = deque()  # where each lies, at least, and its size
+        self._passed_bytes = 0  # of those, which are not yet applied
+        self._overloaded_until_s = self._reported_s = self._noted_s = -math.inf
 
     @property
-    def lasting_bytes_per_s(self) -> int:
-        """The pace to go on with when the workers' reports end, or 0 for none."""
-        if self._is_stopped and not self.bytes_per_s and self._rate:
-            return int(max(self._rate * _MOST_GAIN, LEAST_BYTES_PER_S))
-        return int(self.bytes_per_s)
+    def bytes_per_s(self) -> float:
+        """That the workers can apply while their rows stay fresh."""
+        return self._cost.bytes_per_s if self._cost else FIRST_BYTES_PER_S * self.cores
 
-    def inherit(self, bytes_per_s: int, now_s: float) -> None:
-        """Go on with the last sequencer's `lasting_bytes_per_s`."""
-        if bytes_per_s:
-            self.bytes_per_s = bytes_per_s
-            self._flowed_s = self._waited_s = self._strained_s = self._reported_s = now_s
+    @property
+    def measured_bytes_per_s(self) -> int:
+        """The same, or 0 while that is a guess."""
+        return int(self._cost.bytes_per_s) if self._cost and not self._cost.is_guess else 0
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self._noted_s < self._overloaded_until_s
+
+    @property
+    def outlasts_faults(self) -> bool:
+        """Whether the workers were flooded when they were last heard. A fault does not end that."""
+        return self.is_overloaded and self._had_queue
 
     @property
     def queue_s(self) -> float:
-        """How long a new ticket would wait."""
-        return self.pause_s(self._issued_bytes)
+        """Of the workers' time, for the record batches that wait."""
+        if self._free_slack_bytes == -math.inf:
+            return math.inf
+        return max(0.0, self._ahead_bytes - max(0.0, self._free_slack_bytes)) / self.bytes_per_s
 
-    def draw_ticket(self, size_bytes: int) -> int:
-        self._issued_bytes += size_bytes
-        return self._issued_bytes - size_bytes
+    def inherit(self, bytes_per_s: int, outlasts_faults: bool, now_s: float) -> None:
+        """Go on from the last sequencer's `measured_bytes_per_s`."""
+        self._cost = WindowCost(bytes_per_s, is_guess=False) if bytes_per_s else None
+        if outlasts_faults:
+            self._free_bytes, self._overloaded_until_s, self._had_queue = 0, now_s + _CALM_S, True
+            self._reported_s = self._noted_s = now_s
 
-    def pause_s(self, ticket: int) -> float:
-        """Until the ticket's turn, at the present rate."""
-        return max(0.0, ticket - self._served_bytes) / self.bytes_per_s if self.bytes_per_s else 0.0
+    def note_workers(
+        self, applied_bytes: Mapping[int, int], size_bytes: int, now_s: float, has_giant: bool
+    ) -> None:
+        """Each whole replica has applied so much of the log's `size_bytes`."""
+        self._places = {
+            key: each
+            for key, each in self._places.items()
+            if now_s - each.asked_s < _PLACE_LIFE_S and each.claim.identity not in self._withdrawn
+        }
+        self._withdrawn.clear()
+        for number, replica in self._replicas.items():
+            replica.applied_bytes = replica.applied_bytes if number in applied_bytes else None
+        elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
+        if applied_bytes:
+            self._follow(applied_bytes, now_s, has_giant)
+        elif self.outlasts_faults and now_s - self._reported_s < OUTAGE_S:
+            left_bytes = max(self._free_bytes - self._taken_bytes, -self._window_bytes)
+            self._free_bytes = min(left_bytes + self.bytes_per_s * elapsed_s, self._window_bytes)
+            self._free_slack_bytes = self._free_bytes
+        else:
+            self._free_bytes = self._free_slack_bytes = math.inf
+            self._overloaded_until_s = -math.inf
+        if self.is_overloaded and self._has_queue:
+            self._overloaded_until_s = now_s + _CALM_S
+        self._ahead_bytes, self._taken, self._taken_bytes = 0.0, set(), 0
+        for location, place in self._places.items():
+            place.ahead_bytes = self._ahead_bytes
+            self._ahead_bytes += self._turn_bytes(location)
 
-    def note_workers(self, applied_bytes: int, backlog_bytes: int, now_s: float) -> None:
-        before, self._applied_bytes = self._applied_bytes, applied_bytes
-        self._reported_s = now_s
-        if before is not None and applied_bytes > before and now_s > self._busy_since_s:
-            window = _Window(now_s - self._busy_since_s, applied_bytes - before)
-            self._rate = self._mean_rate_with(window)
-            if self._is_in_vain_after(window):
-                self._given_up_s = now_s
-                self._end()
-            if now_s - self._waited_s < _CALM_S and now_s - self._given_up_s > _RETRY_S:
-                self._follow(self._rate, backlog_bytes)
-            self._was_easy = window.size_bytes + backlog_bytes < self.bytes_per_s * _EASY_WINDOW_S
-        if now_s - self._busy_since_s > _EASY_WINDOW_S or backlog_bytes > self._rate * WINDOW_S:
-            self._strained_s = now_s
-        if applied_bytes != before or not backlog_bytes:
-            self._busy_since_s = now_s
-        if not backlog_bytes:  # nobody waits for workers that have nothing to do
-            self._served_bytes = max(self._served_bytes, self._issued_bytes)
+    def leave(self, identity: Identity) -> None:
+        """The batch needs no place any more."""
+        self._withdrawn.add(identity)
 
-    def flow(self, is_stopped: bool, now_s: float) -> None:
-        """`is_stopped` if the workers are so far behind that no ticket is served."""
-        self._is_stopped = is_stopped
-        self._was_easy &= not is_stopped
-        calm_s = _EASY_CALM_S if now_s - self._strained_s >= _EASY_S else _CALM_S
-        if is_stopped or self.queue_s:
-            self._waited_s = now_s
-        elif now_s - self._waited_s >= calm_s:
-            self._end()
-        if not is_stopped:
-            served_bytes = self._served_bytes + self.bytes_per_s * (now_s - self._flowed_s)
-            self._served_bytes = min(
-                served_bytes, self._issued_bytes + self.bytes_per_s * _CREDIT_S
-            )
-        self._flowed_s = now_s
+    def keep_only(self, replicas: Mapping[int, object]) -> None:
+        self._replicas = {key: each for key, each in self._replicas.items() if key in replicas}
 
-    def note_outage(self, now_s: float) -> None:
-        """No replica is whole. This takes the place of `note_workers` and `flow`."""
-        self._applied_bytes, self._strained_s = None, now_s
-        self._set_pace(self.lasting_bytes_per_s)
-        # A pace that was easily kept is not the workers' limit, and no window will now raise it.
-        if self._was_easy or now_s - self._reported_s >= _OUTAGE_S:
-            self._end()
-        self.flow(False, now_s)
+    def spare_bytes(self, writers: int) -> int:
+        """What each of so many writers may send past the queue. Some is left for one more."""
+        is_stuck = self._free_slack_bytes == -math.inf
+        backlog_bytes = self._size_bytes - self._applied_bytes if is_stuck else math.inf
+        most_bytes = PASSING_SHARE * min(self._window_bytes, backlog_bytes)
+        return int(max(0, most_bytes - self._passed_bytes) / (writers + 1))
 
-    def _set_pace(self, bytes_per_s: float) -> None:
-        if not self.bytes_per_s:
-            self._served_bytes = self._issued_bytes
-        self.bytes_per_s = bytes_per_s
+    def pause_s(self, claim: Claim, location: Location, writers: int) -> float:
+        """How soon to ask again: 0 if it is accepted, and never if the queue is too long for it.
 
-    def _end(self) -> None:
-        """Pace no more, until writes have been stopped again."""
-        self.bytes_per_s, self._waited_s = 0.0, -math.inf
-
-    def _mean_rate_with(self, window: _Window) -> float:
-        windows = self._windows
-        windows.append(window)
-        span_s = sum(each.took_s for each in windows)
-        while span_s - windows[0].took_s >= _SPAN_S:
-            span_s -= windows.popleft().took_s
-        return sum(each.size_bytes for each in windows) / span_s
-
-    def _is_in_vain_after(self, window: _Window) -> bool:
-        """Some windows are long however little they hold, and the pace would fall without end.
-
-        That shows when two in a row take about as long as an earlier one of twice their size.
+        A bookmarked one comes from a source that can wait, and gets no slack.
         """
-        if window.took_s < _LONG_WINDOW_S or not self.bytes_per_s:
-            self._long_windows.clear()
-            return False
-        self._long_windows.append(window)
-        windows = list(self._long_windows)
-        most_bytes = max(each.size_bytes for each in windows[-2:])
-        least_s = min(each.took_s for each in windows[-2:])
-        return any(
-            each.size_bytes > 2 * most_bytes and 0.8 * each.took_s < least_s
-            for each in windows[:-2]
-        )
+        if location in self._taken:
+            return 0.0
+        now_s, size_bytes, place = self._noted_s, location.size_bytes, self._places.get(location)
+        ahead_bytes = max(place.ahead_bytes if place else self._ahead_bytes, self._taken_bytes)
+        free_bytes = self._free_bytes if claim.is_bookmarked else self._free_slack_bytes
+        lacking_bytes = ahead_bytes + self._turn_bytes(location) - free_bytes
+        if lacking_bytes > 0 and size_bytes <= self.spare_bytes(writers):
+            self._passed.append((self._size_bytes, size_bytes))
+            self._passed_bytes, lacking_bytes = self._passed_bytes + size_bytes, 0
+        if place is None:
+            if lacking_bytes > 0 and self.queue_s > LONGEST_QUEUE_S:
+                return math.inf
+            self._ahead_bytes += self._turn_bytes(location)
+        if lacking_bytes <= 0:
+            self._places.pop(location, None)
+            self._taken.add(location)
+            self._taken_bytes += size_bytes
+            return 0.0
+        place = self._places.setdefault(location, _Place(now_s, now_s, ahead_bytes, claim))
+        place.asked_s = now_s
+        # The next report may bring its turn far forward, so it does not sleep for long at first.
+        least_s, most_s = _PAUSES_S
+        return max(least_s, min(lacking_bytes / self.bytes_per_s, now_s - place.came_s, most_s))
 
-    def _follow(self, rate: float, backlog_bytes: int) -> None:
-        gain = math.sqrt(rate * WINDOW_S / max(1, backlog_bytes))  # half way, since rates are noisy
-        gain = min(max(_LEAST_GAIN, gain), _MOST_GAIN)
-        kept = self.bytes_per_s if gain == _MOST_GAIN else 0.0  # they had too little to do
-        self._set_pace(max(rate * gain, kept, LEAST_BYTES_PER_S))
+    def _turn_bytes(self, location: Location) -> float:
+        """That must be free for it. One that is larger than any window must get a turn too."""
+        return min(location.size_bytes, self._window_bytes / 2)
+
+    @property
+    def _has_queue(self) -> bool:
+        return not all(each.claim.is_bookmarked for each in self._places.values())
+
+    @property
+    def _window_bytes(self) -> float:
+        return self.bytes_per_s * (self._cost.window_s if self._cost else WINDOW_S)
+
+    def _follow(self, applied_bytes: Mapping[int, int], now_s: float, has_giant: bool) -> None:
+        """The replica with most room for work decides, so one that lags holds nobody up."""
+        is_full = bool(self._places) and (self.is_overloaded or not self._has_queue)  # no slack
+        ended: dict[int, float] = {}  # the times of windows, by replica
+        for number, applied in applied_bytes.items():
+            if number not in self._replicas:
+                cost = WindowCost(self.bytes_per_s, is_guess=not self.measured_bytes_per_s)
+                self._replicas[number] = _Replica(cost)
+            window = self._replicas[number].note(applied, self._size_bytes, now_s)
+            if window and not (has_giant and window[1] > WINDOW_S):  # whose cost is not in bytes
+                self._replicas[number].cost.note_window(*window, is_full)
+                ended[number] = window[1]
+        slack_s = GIANT_SLACK_S if has_giant else SLACK_S
+        number = max(applied_bytes, key=lambda key: self._replicas[key].most_bytes(slack_s, now_s))
+        best = self._replicas[number]
+        self._cost, self._applied_bytes = best.cost, max(applied_bytes.values())
+        self._free_bytes, self._reported_s = best.most_bytes(0.0, now_s) - self._size_bytes, now_s
+        if number in ended:
+            self._had_queue = self._has_queue
+            is_flooded = self._had_queue and ended[number] > best.cost.window_s
+            if is_flooded or best.cost.lag_s > PROMISE_S:
+                self._overloaded_until_s = now_s + _CALM_S
+        slack_s *= has_giant or not self.is_overloaded
+        self._free_slack_bytes = best.most_bytes(slack_s, now_s) - self._size_bytes
+        while self._passed and self._passed[0][0] < self._applied_bytes:
+            self._passed_bytes -= self._passed.popleft()[1]

@@ -130,6 +130,7 @@ class SequencerState(msgspec.Struct):
     backlog_bytes: int = 0
     room: int = ANY_ROOM
     pace_bytes_per_s: int = 0
+    is_overloaded: bool = False
     backlog_additions: int = ANY_ROOM
     cut_bytes: int = 0  # roughly how much room all cuts have taken
     marks: int = 0
@@ -254,6 +255,7 @@ class SequencerState(msgspec.Struct):
         self.position, self.clock_ms, self.time_ms = cut.end, cut.clock_ms, cut.time_ms
         self.trim_offsets, self.stored_bytes = cut.trim_offsets, cut.stored_bytes
         self.backlog_bytes, self.room, self.fence = cut.backlog_bytes, cut.room, cut.fence
+        self.is_overloaded = cut.is_overloaded
         self.pace_bytes_per_s, self.backlog_additions = cut.pace_bytes_per_s, cut.backlog_additions
         self.caught_up_epochs, self.accepted_lead_ms = cut.caught_up_epochs, cut.accepted_lead_ms
         self.acceptances = cut.acceptances
