@@ -156,7 +156,7 @@ class Copy:
 class Cluster:
     """It stands for the `Sender`, and for the sequencer's bookmarks."""
 
-    log, last_room, batch_rows = None, 10**6, 4
+    log, last_room, batch_rows, batch_bytes = None, 10**6, 4, 10**9
 
     def __init__(self, schema: Schema) -> None:
         self.schema = schema

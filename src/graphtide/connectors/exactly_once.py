@@ -14,7 +14,7 @@ import logging
 import time
 
 from graphtide.log.connection import Log
-from graphtide.log.messages import AdmissionQuery, Identity, Verdict
+from graphtide.log.messages import ANY_ROOM, AdmissionQuery, Identity, SequencerAnswer, Verdict
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
@@ -62,6 +62,7 @@ class Sender:
         self.latest_time = NO_TIME  # that the cluster is known to accept for an edge
         paced_rows = int(rows_per_s * PACED_BATCH_S) + 1 if rows_per_s else batch_rows
         self.batch_rows = min(batch_rows, paced_rows)
+        self.batch_bytes = ANY_ROOM  # as in `SequencerAnswer`, once that has been heard
         self._writer = LogWriter(log, keeps_bookmarks=True)
         self.tables = tables
         self._rows_per_s = rows_per_s
@@ -79,11 +80,17 @@ class Sender:
             self._due_s = turn_s + rows / self._rows_per_s
             await asyncio.sleep(turn_s - time.monotonic())
 
+    async def rows_in_time(self, rows: int, size_bytes: int) -> int:
+        """How many of a batch's rows the workers can apply at once, and still answer fresh."""
+        if not self.position:
+            await self._ask()
+        return max(1, min(rows, rows * self.batch_bytes // size_bytes))
+
     async def room(self) -> int:
         """How many edges or rows of features one batch may add. Waits until there is any room."""
         pauses = 0
         while True:
-            answer = await ask_until_answered(self.log, AdmissionQuery())
+            answer = await self._ask()
             if answer.room and answer.outcomes[0].verdict is Verdict.DONE:
                 return answer.room
             if (pauses := pauses + 1) % _PAUSES_PER_WARNING == 0:
@@ -93,7 +100,7 @@ class Sender:
     async def accepts_time(self, time: int) -> bool:
         """Ask before a batch is bookmarked. The clock never goes back, so a yes holds for good."""
         while time > self.latest_time:
-            answer = await ask_until_answered(self.log, AdmissionQuery())
+            answer = await self._ask()
             if answer.latest_time_ms != NO_TIME:
                 self.latest_time = max(self.latest_time, answer.latest_time_ms)
                 break
@@ -125,7 +132,13 @@ class Sender:
                 await asyncio.sleep(RETRY_PAUSE_S)
             else:
                 self.position = max(position, self.position)
+                self.batch_bytes = self._writer.last_batch_bytes
                 return
+
+    async def _ask(self) -> SequencerAnswer:
+        answer = await ask_until_answered(self.log, AdmissionQuery())
+        self.batch_bytes = answer.batch_bytes
+        return answer
 
     async def _room_below(self, additions: int) -> int | None:
         """The room, if it is too little. Removals need none, so they must not wait for any."""

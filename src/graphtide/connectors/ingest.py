@@ -36,7 +36,15 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import MAX_TYPED_ID, Schema
 from graphtide.protocol.table_names import NO_TABLES, KnownTables
 from graphtide.protocol.times import NO_TIME, too_far_ahead
-from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges, encode, most_updates
+from graphtide.protocol.updates import (
+    MAX_ID,
+    Batch,
+    Op,
+    are_edges,
+    encode,
+    encoded_size,
+    most_updates,
+)
 
 
 class Differs(InvalidInput):
@@ -249,6 +257,9 @@ class Ingester:
         """The batch after `last`. One that the workers have no room for would first be held."""
         first_row = last.first_row + last.rows
         part = await _Part.of(reading, first_row, rows, last.abandoned)
+        size_bytes = encoded_size(rows, part.batch.features.size + len(part.batch.attributes))
+        if (fewer := await self._sender.rows_in_time(rows, size_bytes)) < rows:
+            part = await _Part.of(reading, first_row, fewer, last.abandoned)
         additions = np.count_nonzero(np.isin(part.batch.op, (Op.ADD_EDGE, Op.SET_FEATURES)))
         if additions > min(SMALL_BATCH_ROWS, self._fitting_rows):
             self._fitting_rows = max(

@@ -208,7 +208,8 @@ class Stream:
         self._mark(offset, length, is_boundary)
         if is_boundary:
             self._boundary = self._latest
-            if length[0] >= self._destination.sender.batch_rows:
+            sender = self._destination.sender
+            if length[0] >= sender.batch_rows or encoded_size(*length) >= sender.batch_bytes:
                 self._send(*self._latest)
         return True
 

@@ -275,6 +275,7 @@ class SequencerAnswer(msgspec.Struct, frozen=True, array_like=True):
     clock_errors_ms: dict[str, int] = {}  # by how much each log node with a wrong clock is ahead
     spare_bytes: int = 0  # a record batch of up to this size need not wait, though others must
     clock_leap_ms: int = 0  # how far the only machine's clock is ahead, if that holds the log's
+    batch_bytes: int = ANY_ROOM  # a larger batch is more work than leaves the rows fresh
 
 
 class SequenceRun(msgspec.Struct, array_like=True, gc=False):

@@ -91,7 +91,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     node: str
     position: int
     trimmed_position: int
-    accepts_writes: bool
+    accepts_writes: bool  # as fast as they come
     usage: SequencerUsage | None = None
     room: int = ANY_ROOM  # for additions
     reason: str = ""  # what holds writes back, or else what limits the room
@@ -111,7 +111,7 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.sequencer,
         outcome.position,
         trimmed,
-        outcome.verdict is Verdict.DONE,
+        outcome.verdict is Verdict.DONE and answer.share_bytes == ANY_ROOM,
         answer.usage,
         answer.room,
         answer.reason,

@@ -103,6 +103,7 @@ class _Gate:
     def __init__(self, log: Log, window: CongestionWindow) -> None:
         self.clock = LogClock()
         self.hold_s = 0.0
+        self.batch_bytes = ANY_ROOM
         self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
         self._room = ANY_ROOM
@@ -160,7 +161,7 @@ class _Gate:
         if answer.share_bytes != self._share.limit_bytes:
             self._share.resize(answer.share_bytes)
         self._room, self._reason = answer.room, answer.reason or self._reason
-        self._spare_bytes = answer.spare_bytes
+        self._spare_bytes, self.batch_bytes = answer.spare_bytes, answer.batch_bytes
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait, self._reason_to_wait = True, self._reason
             self._is_open = False
@@ -404,6 +405,11 @@ class LogWriter:
     def last_room(self) -> int:
         """For additions, as in the sequencer's last answer."""
         return self._gate.room
+
+    @property
+    def last_batch_bytes(self) -> int:
+        """Likewise, the most that a batch should have."""
+        return self._gate.batch_bytes
 
     async def write(
         self,

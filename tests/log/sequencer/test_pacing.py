@@ -148,7 +148,7 @@ def test_an_overload_is_applied_at_nearly_the_best_rate_and_rows_stay_fresh(name
     found = run(lambda at_s: best * (times if at_s < 45 else 0.6), Replica(COSTS[name]))
     assert found.rate(10, 15) > 0.85 * best and found.rate(15, 45) > 0.85 * best
     assert found.fresh(5.5) > 0.99
-    assert max(found.refused_s) < 47 and found.longest_wait_s(50) == 0
+    assert max(found.refused_s) < 47 and found.longest_wait_s(55) == 0
 
 
 @pytest.mark.parametrize(

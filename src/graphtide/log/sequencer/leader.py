@@ -369,6 +369,7 @@ class Leader:
             relapsing=admission.relapsing(now_s),
             share_bytes=admission.share_bytes(now_s),
             spare_bytes=admission.pacer.spare_bytes(writers) if is_open else 0,
+            batch_bytes=admission.pacer.batch_bytes,
             time_ms=time_ms,
             latest_time_ms=latest_ms,
             clock_errors_ms=self._timekeeper.errors_ms,

@@ -18,7 +18,7 @@ from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from graphtide.log.messages import Claim, Identity, Location
+from graphtide.log.messages import ANY_ROOM, Claim, Identity, Location
 from graphtide.log.sequencer.window_cost import WINDOW_S, WindowCost
 from graphtide.protocol.reads import PROMISE_S
 
@@ -163,6 +163,11 @@ class WritePacer:
 
     def keep_only(self, replicas: Mapping[int, object]) -> None:
         self._replicas = {key: each for key, each in self._replicas.items() if key in replicas}
+
+    @property
+    def batch_bytes(self) -> int:
+        """That a source should put in one batch: two fit in a window."""
+        return ANY_ROOM if self._free_bytes == math.inf else int(self._window_bytes / 2)
 
     def spare_bytes(self, writers: int) -> int:
         """What each of so many writers may send past the queue. Some is left for one more."""
