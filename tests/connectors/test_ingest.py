@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import msgspec
 import pyarrow.parquet as pq
 import pytest
 
@@ -303,6 +304,28 @@ def test_a_batch_is_cut_to_the_room_that_the_workers_have(
     with applying_once(rig, updates):
         ingest_here(rig, path, 400)
     assert max(sizes) <= 40
+
+
+def test_batches_are_cut_to_what_the_workers_apply_in_time_from_the_first(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    updates, path, sizes = rig.batch(400), tmp_path / "updates.parquet", []
+    pq.write_table(as_table(updates), path)
+    write, ask = Sender.write, exactly_once.ask_until_answered
+
+    async def slow_workers(*question: object) -> object:
+        return msgspec.structs.replace(await ask(*question), batch_bytes=2000)
+
+    async def write_and_note(sender: Sender, record: bytes, *identity: object) -> None:
+        sizes.append(len(record))
+        await write(sender, record, *identity)
+
+    monkeypatch.setattr(exactly_once, "ask_until_answered", slow_workers)
+    monkeypatch.setattr(LogWriter, "last_batch_bytes", 1000)
+    monkeypatch.setattr(Sender, "write", write_and_note)
+    with applying_once(rig, updates):
+        ingest_here(rig, path, 400)
+    assert 1500 < sizes[0] < 3000 and max(sizes[1:]) < 2000
 
 
 def test_a_batch_whose_room_was_taken_after_its_bookmark_can_be_cut(

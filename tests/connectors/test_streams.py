@@ -81,6 +81,19 @@ def feed(stream: Stream, *offsets: int) -> None:
     stream.wait()
 
 
+def test_a_batch_ends_once_it_is_as_much_as_the_workers_apply_in_time(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(
+        Sender,
+        "batch_bytes",
+        property(lambda _: encoded_size(2, 0), lambda *_: None),
+        raising=False,
+    )
+    feed(scene.open(), 0, 1, 2, 3, 4)
+    assert scene.batches() == [[0, 1], [2, 3], [4]]
+
+
 def test_a_batch_that_was_applied_is_not_read_again(scene: Scene) -> None:
     with scene.dying(is_sent=True):
         feed(scene.open(), 0, 1)
