@@ -327,6 +327,7 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     accepted_lead_ms: int = 0  # what is left of a leap back that the operator has accepted
     acceptances: int = 0  # of leaps, so far
     is_overloaded: bool = False  # so the pace holds even while no replica has all its workers
+    edge_price: EdgePrice = EdgePrice()  # that goes with `room`
 
     @property
     def first_batch(self) -> int:

@@ -8,8 +8,8 @@ large as the workers can replay in reasonable time. That grows with the graph, a
 
 Additions, the updates that may grow the graph, also need room. Each worker reports how many it can
 take after some position, and all that were admitted since then count against that. While no replica
-is whole, the last report stands, and must last. So a batch then pays for each of its vertices only
-once. Removals need no room, and have some of the backlog to themselves.
+is whole, the last report stands, and must last: see `outage_charges`.
+Removals need no room, and have some of the backlog to themselves.
 """
 
 import bisect
@@ -18,13 +18,12 @@ from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
-import numpy as np
-
 from graphtide.log.flow_control import WriterCount
 from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
 from graphtide.log.messages import (
     ANY_ROOM,
+    BatchPlacement,
     Claim,
     EdgePrice,
     Identity,
@@ -35,9 +34,10 @@ from graphtide.log.messages import (
     least_room,
 )
 from graphtide.log.sequencer.giants import GiantTurns
+from graphtide.log.sequencer.outage_charges import OutageCharges
 from graphtide.log.sequencer.pacing import FULL_QUEUE_S, QUEUE_S, WritePacer
 from graphtide.log.sequencer.state import SequencerState
-from graphtide.protocol.updates import added_ends, count_additions, most_additions
+from graphtide.protocol.updates import count_additions, most_additions
 
 MAX_LAG_S = 2.5  # of a replica that keeps up
 REPORT_LIFE_S = 1.0
@@ -98,7 +98,8 @@ class Admission:
         self._size_bytes = 0
         self._additions = 0
         self._most_additions = ANY_ROOM  # that `_additions` may reach
-        self._price = EdgePrice()
+        self.price = EdgePrice()  # in the last reports
+        self._outage: OutageCharges | None = None  # once a batch has been stored in one
         self._has_whole_replica = False  # at the last `is_open`
         self._limit = "the workers were near a limit when they last reported"
         self._measured_additions = 0  # that had been applied when that limit was reported
@@ -147,7 +148,7 @@ class Admission:
         additions = min(state.backlog_additions, most_additions(state.backlog_bytes))
         self.note_cut(state.position, state.backlog_bytes, now_s, additions)
         self._most_additions = self._additions + state.room
-        self._measured_additions = self._additions
+        self._measured_additions, self.price = self._additions, state.edge_price
         self.caught_up_epochs, self.giants = state.caught_up_epochs, GiantTurns(state.position)
         self.pacer.inherit(state.pace_bytes_per_s, state.is_overloaded, now_s)
 
@@ -208,6 +209,7 @@ class Admission:
         self._has_whole_replica = bool(applied)
         if applied:
             self._applied_bytes, self._applied_additions = max(applied.values())
+            self._outage = None
         self._health.backlog_bytes = self.backlog_bytes
         self._health.log_bytes = self._log_bytes(stored_bytes)
         self.pacer.cores = self._replica_cores or 1
@@ -262,16 +264,21 @@ class Admission:
         prompt = (each for each in reached if not self._lags(each, now_s))
         return min(prompt, default=max(reached, default=None))
 
-    def charges(self, batches: Sequence[bytes]) -> list[int]:
+    def charges(self, location: Location, batches: Sequence[bytes]) -> list[int]:
         """How much of the `room` each takes. Ids are dear to count, so only an outage does."""
-        is_outage = self._price.of_edge < 1 and not self._has_whole_replica
-        return list(map(self._outage_charge if is_outage else count_additions, batches))
+        if self._has_whole_replica or self.price.of_edge == 1:
+            return list(map(count_additions, batches))
+        self._outage = self._outage or OutageCharges()
+        return self._outage.charges(location, batches, self.price)
 
-    def _outage_charge(self, batch: bytes) -> int:
-        ends = np.sort(added_ends(batch), axis=None)
-        edges, ids = len(ends) // 2, 1 + np.count_nonzero(np.diff(ends))
-        of_edges = math.ceil(self._price.of_edge * edges + self._price.of_id * ids)
-        return count_additions(batch) - max(0, edges - of_edges)
+    def note_committed(
+        self, position: int, placements: Sequence[BatchPlacement], now_s: float, additions: int
+    ) -> None:
+        """As `note_cut`, for these batches."""
+        size_bytes = sum(each.location.size_bytes for each in placements)
+        self.note_cut(position, size_bytes, now_s, additions)
+        if self._outage:
+            self._outage.note_committed(placements)
 
     def room(self, now_s: float) -> int:
         """How many additions to accept now. Call it after `is_open`, if that said yes."""
@@ -318,7 +325,7 @@ class Admission:
             )
             self._measured_additions, self._limit = self._additions_by(least.position), least.reason
             self._most_additions = self._measured_additions + least.additions
-            self._price = EdgePrice.highest([room.price for room in rooms.values()])
+            self.price = EdgePrice.highest([room.price for room in rooms.values()])
         return bool(rooms)
 
     def _note_recoveries(self, now_s: float) -> None:

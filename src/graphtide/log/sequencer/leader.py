@@ -350,6 +350,7 @@ class Leader:
             accepted_lead_ms=self._timekeeper.accepted_lead_ms(now_s, is_accepted=is_accepted),
             acceptances=state.acceptances + is_accepted,
             is_overloaded=admission.pacer.outlasts_faults,
+            edge_price=admission.price,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
@@ -386,8 +387,7 @@ class Leader:
         self._state.apply(cut)
         self._recent.note(cut.end, self._proposed_s)
         self._crowd.note_append(now_s - self._proposed_s, now_s)
-        size_bytes = sum(each.location.size_bytes for each in cut.placements)
-        self._admission.note_cut(cut.end, size_bytes, now_s, self._proposed_additions)
+        self._admission.note_committed(cut.end, cut.placements, now_s, self._proposed_additions)
 
     def _usage(self) -> SequencerUsage:
         return SequencerUsage(

@@ -18,7 +18,15 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from graphtide.log.messages import ANY_ROOM, Forget, Identity, Inherit, OrderRecord, SequenceRun
+from graphtide.log.messages import (
+    ANY_ROOM,
+    EdgePrice,
+    Forget,
+    Identity,
+    Inherit,
+    OrderRecord,
+    SequenceRun,
+)
 from graphtide.log.sequencer.tombstones import Tombstones
 from graphtide.protocol.formats import with_log_format, without_log_format
 from graphtide.protocol.schema import NO_TIME
@@ -131,6 +139,7 @@ class SequencerState(msgspec.Struct):
     room: int = ANY_ROOM
     pace_bytes_per_s: int = 0
     is_overloaded: bool = False
+    edge_price: EdgePrice = EdgePrice()
     backlog_additions: int = ANY_ROOM
     cut_bytes: int = 0  # roughly how much room all cuts have taken
     marks: int = 0
@@ -255,7 +264,7 @@ class SequencerState(msgspec.Struct):
         self.position, self.clock_ms, self.time_ms = cut.end, cut.clock_ms, cut.time_ms
         self.trim_offsets, self.stored_bytes = cut.trim_offsets, cut.stored_bytes
         self.backlog_bytes, self.room, self.fence = cut.backlog_bytes, cut.room, cut.fence
-        self.is_overloaded = cut.is_overloaded
+        self.is_overloaded, self.edge_price = cut.is_overloaded, cut.edge_price
         self.pace_bytes_per_s, self.backlog_additions = cut.pace_bytes_per_s, cut.backlog_additions
         self.caught_up_epochs, self.accepted_lead_ms = cut.caught_up_epochs, cut.accepted_lead_ms
         self.acceptances = cut.acceptances

@@ -263,7 +263,8 @@ class Sequencer:
         giants = [slot for slot, batch in enumerate(suspects) if reach(batch) > GIANT_ARCS]
         times = enumerate(map(times_in, batches))
         latest = {slot: int(each.max()) for slot, each in times if len(each)}
-        leader.note_stored(location, self._now(), admission.charges(batches), giants, latest)
+        charges = admission.charges(location, batches)
+        leader.note_stored(location, self._now(), charges, giants, latest)
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)
