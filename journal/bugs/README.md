@@ -13,7 +13,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
-- [Additions are refused early while the only replica's worker is away (fixed in part)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [Debezium's edges stopped though nothing was lost (a limit remains)](debezium_stops_though_nothing_is_lost.md).
 - [The connector's publication made the application's UPDATEs fail (fixed, but for later migrations without the event trigger)](postgres_publication_blocks_the_applications_updates.md).
 - [A harmless update without its old row stops the connector (open)](postgres_stops_at_a_harmless_update_without_its_old_row.md).
@@ -44,6 +43,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `61a93650`
 
+- [Additions were refused early while the only replica's worker was away (a limit remains)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).
 - [A file of repeat purchases was refused](repeat_purchases_are_refused.md).

@@ -1,4 +1,4 @@
-# Additions are refused early while the only replica's worker is away (fixed in part)
+# Additions were refused early while the only replica's worker was away (a limit remains)
 
 **How it shows.** A worker with a limit of 2 GiB and an all but empty graph is killed. Additions get `Overloaded` long before the documented backlog of 128 MiB a core.
 With the worker running, the same 3,000,000 additions, of 54 MB, are all taken. Nothing is lost.
@@ -15,5 +15,9 @@ An edge between ids that are paid for costs a quarter of the worst, or more if i
 
 **Cost.** Reports have two more numbers. In an outage the sequencer sorts each batch's ids.
 
-**Still open.** Ids that only different batches share are paid for in each, so small batches gain little. The file's last test is expected to fail. A sequencer that takes over during the outage has no prices, and charges in full.
-A set of all the backlog's ids would have to follow commits, removals and failovers, and would still charge for vertices that the worker already has.
+**Second fix.** Ids that only different batches shared were paid for in each, so small batches gained little. And a sequencer that took over during the outage had no prices.
+The sequencer now keeps the ids that committed batches have paid for in this outage, in a table of 32 MiB with one place for each id. What it forgets, by a collision or a failover, is only paid for again.
+Each cut has the prices. The test that was expected to fail now commits its 60 batches through a real `Leader`, and they fit.
+
+**The limit.** A vertex that the worker already has is paid for once, as if it were new. Only the absent worker could tell, and whatever is acknowledged must fit when it returns.
+Rows of features still pay in full.

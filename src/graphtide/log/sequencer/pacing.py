@@ -27,11 +27,12 @@ QUEUE_S = 0.5  # of the workers' time, that all writers together should have sto
 FULL_QUEUE_S = 1.5  # writers are then told to store no more
 LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no place
 SLACK_S = 0.5  # more work that may be ahead of a batch, unless the workers are overloaded
-GIANT_SLACK_S = 2.2  # instead, until they have caught up after a giant batch
+GIANT_SLACK_S = 3.7  # instead, until they have caught up after a giant batch
 PASSING_SHARE = 0.25  # of a window, that may pass the queue. For stuck workers, of their backlog
 OUTAGE_S = 10.0  # for which an overload's pace is kept while no replica is whole: a restart's time
 
 _CALM_S = 2.0  # without a wait, after which an overload is over
+_REPORTS_APART_S = 0.1  # so no shorter window can be timed
 _PLACE_LIFE_S = 1.0  # of silence from its writer
 _PAUSES_S = 0.02, 0.25  # the least and the most, before a writer asks again
 
@@ -51,8 +52,8 @@ class _Replica:
         if before is None:
             self._began_s, self._is_timed = now_s, False
         elif applied_bytes > before:
-            if self._is_timed and now_s > self._began_s:
-                window = applied_bytes - before, now_s - self._began_s
+            if self._is_timed:
+                window = applied_bytes - before, max(now_s - self._began_s, _REPORTS_APART_S)
             self._began_s, self._is_timed = now_s, True
         if applied_bytes == size_bytes:
             self._began_s, self._is_timed = now_s, True
@@ -239,7 +240,8 @@ class WritePacer:
             is_flooded = self._had_queue and ended[number] > best.cost.window_s
             if is_flooded or best.cost.lag_s > PROMISE_S:
                 self._overloaded_until_s = now_s + _CALM_S
-        slack_s *= has_giant or not self.is_overloaded
+        if self.is_overloaded and not has_giant:
+            slack_s = 0.0
         self._free_slack_bytes = best.most_bytes(slack_s, now_s) - self._size_bytes
         while self._passed and self._passed[0][0] < self._applied_bytes:
             self._passed_bytes -= self._passed.popleft()[1]
