@@ -12,6 +12,7 @@ import pytest
 from graphtide.log.messages import Claim, Commit, Identity, Location, Progress, Verdict
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.pacing import WritePacer
 from graphtide.log.sequencer.state import SequencerState, session_name
 from graphtide.metadata.membership import Member
 
@@ -218,3 +219,11 @@ def test_stuck_workers_get_a_few_seconds_of_writes_and_then_nothing(rate):
     found = run(lambda _: rate, Replica(lambda *_: 1e9))
     assert 0 < found.rate(0) * SECONDS < min(4 * rate, 3e6)
     assert found.rate(10) == 0
+
+
+def test_behind_a_large_batch_the_next_may_wait_and_others_are_soon_refused():
+    pacer, claim = WritePacer(), Claim(0, Identity(WRITER, 0))
+    pacer.note_workers({0: 0}, 8_000_000, 0.0, has_giant=False)
+    sizes = 1000, 100_000, 8_000_000, 7_000_000
+    pauses_s = [pacer.pause_s(claim, Location(0, size, 0, size), writers=3) for size in sizes]
+    assert pauses_s == [0, np.inf, pytest.approx(0.02), np.inf]

@@ -117,10 +117,8 @@ class WritePacer:
 
     @property
     def queue_s(self) -> float:
-        """Of the workers' time, for the record batches that wait."""
-        if self._free_slack_bytes == -math.inf:
-            return math.inf
-        return max(0.0, self._ahead_bytes - max(0.0, self._free_slack_bytes)) / self.bytes_per_s
+        """How long a newcomer would wait."""
+        return max(0.0, self._ahead_bytes - self._free_slack_bytes) / self.bytes_per_s
 
     def inherit(self, bytes_per_s: int, outlasts_faults: bool, now_s: float) -> None:
         """Go on from the last sequencer's `measured_bytes_per_s`."""
@@ -192,7 +190,9 @@ class WritePacer:
             self._passed.append((self._size_bytes, size_bytes))
             self._passed_bytes, lacking_bytes = self._passed_bytes + size_bytes, 0
         if place is None:
-            if lacking_bytes > 0 and self.queue_s > LONGEST_QUEUE_S:
+            # Large batches that follow each other must not be refused for the one before.
+            is_lone = not self._places and size_bytes > self._window_bytes
+            if lacking_bytes > 0 and self.queue_s > LONGEST_QUEUE_S and not is_lone:
                 return math.inf
             self._ahead_bytes += self._turn_bytes(location)
         if lacking_bytes <= 0:
