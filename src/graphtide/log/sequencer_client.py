@@ -99,7 +99,8 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     relapsing: tuple[str, ...] = ()  # as in `SequencerAnswer`, like the next
     clock_errors_ms: dict[str, int] = {}
     time_ms: int | None = None  # the clock by which edges expire, if the model has `keep`
-    clock_leap_ms: int = 0  # as in `SequencerAnswer`
+    clock_leap_ms: int = 0  # as in `SequencerAnswer`, like the next
+    is_full: bool = False
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -120,6 +121,7 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.clock_errors_ms,
         None if answer.time_ms == NO_TIME else answer.time_ms,
         answer.clock_leap_ms,
+        answer.is_full,
     )
 
 
