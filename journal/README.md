@@ -209,6 +209,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [earlier-fault-runs.md](earlier-fault-runs.md): the runs and independent checks up to `4293658`
 - [what-faults-found.md](what-faults-found.md): the bugs that fault runs found
 - [soak.md](soak.md): an hour with a fault every minute, and whether the machine or the engine slowed
+- [a-quick-test-run.md](a-quick-test-run.md): which tests `make test` runs, and its times
 - [testing-the-tests.md](testing-the-tests.md): planted bugs, and tests that were too weak
 - [tests-that-fail-now-and-then.md](tests-that-fail-now-and-then.md): the causes of rare failures, in the system and in its tests
 - [a-poisoned-cache.md](a-poisoned-cache.md): a test's constant in a real cluster's kernel, and freezing what kernels read

@@ -1,6 +1,6 @@
 """The online store, through real Feast, as docs/serving.md shows it.
 
-Feast has a venv of its own, which `make test` makes. Of Graphtide that has only the client.
+Feast has a venv of its own, which `make test-all` makes. Of Graphtide that has only the client.
 """
 
 import json
