@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 from graphtide.dataflow.audit import CACHED_BYTES_AT_ONCE
 from graphtide.dataflow.exchange.rounds import HELD_BYTES
+from graphtide.dataflow.serving.dump import whole_dump_bytes
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.columns import unreserved_bytes
 from graphtide.graph.footprint import Doublings, Footprint, HubPrices
@@ -51,6 +52,7 @@ class Reserve(NamedTuple):
     optional_bytes: int = 0  # of `state_bytes`: for old values, if that is only a share
     cache_bytes: int = 0  # that the caches hold, or that `state_bytes` has for them
     full_cache_bytes: int = 0  # the same, if memory were ample
+    whole_dump_bytes: int = 0  # the most that a dump could use. It is not reserved
 
 
 def reserve_for(worker: Worker) -> Reserve:
@@ -81,6 +83,7 @@ def reserve_for(worker: Worker) -> Reserve:
         optional_bytes,
         of_caches + sum(each.held_size * each.slot_bytes for each in caches),
         sum(each.full_size * each.slot_bytes for each in caches),
+        whole_dump_bytes(worker.layers[-1].rows),
     )
 
 

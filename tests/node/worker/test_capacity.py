@@ -122,9 +122,11 @@ def test_one_that_has_given_up_its_view_does_not(capacity, monkeypatch):
     assert capacity.has_outgrown_its_view
 
 
-def test_a_dump_may_take_half_of_what_is_spare_so_that_it_need_not_hurry(capacity):
-    noted(capacity, 350 - ROUTING_MIB)
-    assert capacity.dump_bytes == pytest.approx(300 * MIB, rel=0.01)
+@pytest.mark.parametrize(("whole_mib", "given_mib"), [(200, 264), (600, 480)])
+def test_a_dump_may_keep_all_its_rows_if_they_fit(capacity, whole_mib, given_mib):
+    reserve = reserve_of()._replace(whole_dump_bytes=whole_mib * MIB)
+    noted(capacity, 350 - ROUTING_MIB, reserve=reserve)
+    assert capacity.dump_bytes == pytest.approx(given_mib * MIB, rel=0.01)
 
 
 def test_the_log_says_when_the_caches_shrink_and_when_they_are_whole(capacity, monkeypatch, caplog):

@@ -38,6 +38,11 @@ _USED_AT_FIRST, _USED_BY_THE_END = 0.3, 0.6  # of its memory. The rest is for on
 _LEAST_KEPT = 0.1  # of all rows. With less memory, even an ordinary window might not fit
 
 
+def whole_dump_bytes(rows: VertexRows) -> int:
+    """With so much memory a dump can keep them all, and is never pressed. Any thread may ask."""
+    return len(rows.array) * (rows.array.strides[0] + _BYTES_FOR_A_NUMBER)
+
+
 class Gathered:
     """A sink that keeps everything in memory."""
 

@@ -56,7 +56,7 @@ _CLEAR_OF_RECENT = 0.02  # of the limit: those batches give way before the graph
 _ROUTING_FACTOR = 5  # the memory for routing and applying records, over their size
 _MOST_FOR_WINDOWS = 0.2  # of the limit
 _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
-_FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
+_GROWTH_BYTES = 64 << 20  # of the rows that a dump keeps, between a measurement and its beginning
 _SPARED_FOR_A_DUMP = 0.8  # of what is spare. Without the rest, writes would be refused meanwhile
 _FOR_OLD_ROWS = 0.99  # of the limit: a window that would go beyond it gives up the readers' view
 # Of the limit: the room that caches leave the graph when they are nearly empty, and when whole.
@@ -193,10 +193,9 @@ class Capacity:
         is_lent = reserve.optional_bytes > 0 and at < refusing_at(MEMORY)
         lent_bytes = is_lent * min(_LENT_FACTOR * spare_bytes, free_bytes - spare_bytes)
         ends[MEMORY] = prices.ends_for(spare_bytes + lent_bytes)
-        wanted_bytes = max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES)
-        least_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
-        self.dump_bytes = max(least_bytes, int(spare_bytes) // 2)  # so that it need not hurry
-        self.question_bytes = int(spare_bytes - least_bytes) // 2
+        wanted_bytes = reserve.whole_dump_bytes + _GROWTH_BYTES
+        self.dump_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
+        self.question_bytes = int(spare_bytes - self.dump_bytes) // 2
         self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
