@@ -72,9 +72,36 @@ These are two dumps during 50 s of `steady`, on one worker of 4 cores with 1.2M 
 The price is memory, which is reserved: a copy of the last layer's rows, but at most four for each owned vertex. On paper that is 114 MB for one worker of 930, and
 0.8 GB for one of 125. With half of it used, the worker finishes at once. If one window would overflow it, the worker gives the dump up.
 
+## By time, and of one type
+
+One `dump --type item` of a GAT of width 128, with 1M vertices, marked 74% of reads and got writes refused. One window spent 4.4 s in it. It had three causes:
+
+| cause | now |
+|---|---|
+| The workers folded every type, and the command threw four fifths away. | The type travels with the dump's id. |
+| The old rows got 9% of the worker's memory, far less than their 1.15 GB. A dump that could not keep them all had to get on in proportion to the rows kept, from the first one, whatever the time. The rows of hot vertices' neighbours all change at once. | A dump gets what it takes to keep them all, up to four fifths of what is spare. With less, it hurries only from 30% of that. |
+| A slice had 4,096 vertices for each core, whatever they cost, and slices went on for at least 0.1 s. | A slice has so many cells of lists. That number doubles or halves to stay near 10 ms, and slices end at the worker's deadline for chores. The disk is waited for only until then. |
+
+`verify` likewise took 5,000 vertices for each core to cost 50 ms. It now times its narrowest stripe, and chooses stripes of 0.1 s.
+
+These are single runs of that graph, with a limit of 13 GiB, on cores that other programs also used. Each cell has the marked reads, all reads, and the refused writes. The changes were not measured one by one.
+
+| worker | updates/s | a dump may keep | `dump --type item` | `dump` | `verify` | `backup` |
+|---|---|---|---|---|---|---|
+| 3 of 4 very busy cores | 2,500 | half of what is spare | 0 of 230, 0 | **258 of 610, 6** | **748 of 1,000, 29** | **222 of 418, 12** |
+| 6 of 8 cores | 2,500 | all its rows | 0 of 66, 0 | 0 of 186, 0 | 0 of 968, 0 | 0 of 298, 0 |
+| `up` on 6 cores | 5,000 | all its rows | 0 of 478, 0 | | | |
+
+In the first row the whole dump had to hurry, for 1.8 s, which is why half became four fifths. The other slow windows there spent 2 to 4 s in the layers, mostly waiting for a core, and at most 0.3 s in an audit.
+We did not find this worker's capacity, so these loads are no known share of it.
+
+**A window still folds the vertices whose lists it changes.** At 8 shares and two threads, windows of 65 ms took 20 to 40 ms more for that, over the 15 that we timed, in which the dump had no other time.
+The first of them uses the cached embeddings. Copying the old lists would put that work off, for memory without a bound. Old rows in a mapped file would end all hurrying, but folds would then wait for the disk. Neither was built.
+
 ## Limits
 
-- A worker among many that has to finish at once can still mark reads. That has not been measured.
+- A worker without the memory to keep the rows that change still hurries, and can mark reads. Otherwise it could never be dumped.
+- `verify` has at most 255 stripes, and a hub is checked in one piece. So on the largest graphs a stripe takes longer than 0.1 s.
 - One process writes the file, at about 50 MB/s. At 300M vertices that projects to 8 minutes, during
   which the workers hold their copies. Workers could write to S3 themselves, if that comes to matter.
 - Beyond eight workers it has run only with a small graph, on 34, and never across machines.
