@@ -114,6 +114,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [reads-without-the-lock.md](reads-without-the-lock.md): a kernel that receives, folds and answers
 - [one-read-path.md](one-read-path.md): that kernel takes over TLS, and the event loop's copy goes
 - [too-many-reads.md](too-many-reads.md): where reads collapsed, and why it is the client that refuses
+- [one-cpu-budget.md](one-cpu-budget.md): sharing a worker's cores between windows, reads and chores, and why cold starts were slow
 - [read-path.md](read-path.md): fewer messages for each read
 - [cheaper-clients.md](cheaper-clients.md): relays on the client's own machine, and code that is always cold
 - [scattered-reads.md](scattered-reads.md): pauses and relays, and why there is no cache

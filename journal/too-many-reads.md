@@ -64,6 +64,8 @@ word that the read has expired brings the right time, and the client asks again.
 
 ## Keeping windows fresh
 
+[One budget](one-cpu-budget.md) has since replaced the rules of this section.
+
 Read threads have a higher priority than the dataflow, so enough reads leave it a tenth of the cores. A fixed cap would waste
 cores on a quiet graph. So the reads' share falls as the lag grows: from all of each core at 0.5 s, to a third at 1 s, and a fifth
 at 1.4 s. It is whole again once the dataflow has wanted no CPU for 2 s, as when a peer is down, since holding reads back would then help nobody.
