@@ -16,7 +16,7 @@ from rich.text import Text
 
 from graphtide.cluster.status import ClusterStatus, NodeStatus
 from graphtide.metadata.summary import ModelSummary
-from graphtide.metadata.worker_status import WorkerStatus
+from graphtide.metadata.worker_status import WorkerStatus, refusal_of
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.snapshots.copies import oldest_age_s
 from graphtide.system.progress import Report
@@ -57,7 +57,7 @@ def print_status(status: ClusterStatus) -> None:
         pids = " ".join(map(str, node.pids))
         table.add_row(node.name, _state(node), pids, _doing(node, status), _cores(node))
     console = Console(highlight=False)
-    console.print(_headline(status))
+    console.print(_headline(status), soft_wrap=True)
     for warning in _warnings(status):
         console.print(warning, soft_wrap=True)
     if (age_s := oldest_age_s(status.snapshots)) is not None:
@@ -101,11 +101,15 @@ def _headline(status: ClusterStatus) -> str:
     if {node.state for node in status.nodes} == {"down"}:
         return "[red]stopped[/]; `graphtide up` starts it again"
     troubles = [f"[yellow]waiting for {status.amiss}[/]"] if status.amiss else []
+    if refusal := refusal_of(status.sequencer):
+        troubles.append(f"[yellow]{refusal}[/]")
     if status.audit_failures:
         troubles.insert(0, "[red]degraded[/]; run `graphtide verify`")
     elif status.amiss and status.skipped:
         troubles.insert(0, "[red]degraded[/]")
     health = "; ".join(troubles) or "[green]healthy[/]"
+    if short := ", ".join(each.resource for each in status.short):
+        health += f"; [yellow]short of {short}[/]"
     if shared := ", ".join(status.shared_machines):
         health += f"; [yellow]losing {shared} would stop more than one replica[/]"
     return f"position {status.position}, {health}"
@@ -119,7 +123,10 @@ def _model_lines(model: ModelSummary) -> Iterator[str]:
 
 
 def _warnings(status: ClusterStatus) -> list[Text]:
-    return [Text(f"warning: {warning}", style="yellow") for warning in status.warnings]
+    """And after them what is short, and where the windows' time goes."""
+    lines = [*(f"warning: {each}" for each in status.warnings), *map(str, status.short)]
+    costs = (Text(str(each)) for each in status.costliest_writes)
+    return [*(Text(line, style="yellow") for line in lines), *costs]
 
 
 def _totals(workers: list[WorkerStatus], rates: dict[str, Rates]) -> str:

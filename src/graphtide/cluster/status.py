@@ -26,6 +26,7 @@ from graphtide.log.stream_replicas import (
 )
 from graphtide.metadata.description import Description, read_description, require_upgraded
 from graphtide.metadata.membership import Member, read_membership
+from graphtide.metadata.shortages import Shortage, WriteCost, costliest_writes, shortages
 from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.summary import ModelSummary, summarise_model
@@ -64,6 +65,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     position: int  # the newest that any node reported; 0 if none answered
     amiss: str | None  # the first thing that the cluster lacks to serve, and to survive a fault
     warnings: list[str] = []  # as from `warnings_of`, and replicas in transition
+    short: list[Shortage] = []
+    costliest_writes: list[WriteCost] = []
     skipped: tuple[int, ...] = ()  # the positions of acknowledged batches that were not applied
     missed_removals: int = 0  # of edges that were not there, since the workers started
     too_old_edges: int = 0  # that were dropped as they were written; likewise
@@ -129,6 +132,8 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     return ClusterStatus(
         position=max(positions),
         amiss=answers.alarm or amiss or _amiss_in_saving(answers) or _amiss_in_graph(answers),
+        short=shortages(answers.sequencer, answers.workers),
+        costliest_writes=costliest_writes(answers.workers),
         skipped=answers.skipped,
         warnings=skipped_warnings(answers.skipped)
         + warnings_of(answers.sequencer, answers.workers)

@@ -40,6 +40,7 @@ from graphtide.dataflow.serving.view import MEMO_BYTES, View
 from graphtide.dataflow.split_latest import SplitLatest
 from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
+from graphtide.dataflow.write_tally import WriteTally
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.rows import VertexRows
@@ -168,6 +169,7 @@ class Worker:
         self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
+        self.tally = WriteTally(self.graph)
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
         self._due_audit: Audit | None = None
         self._audit: StripeAudit | None = None  # waits for the next agreement
@@ -341,6 +343,8 @@ class Worker:
         yield from self._run_layers(newcomers(plan.trusts))
         self.on_phase("publish")
         self.vertex_cuts.survey(self._changes)
+        if not self.recovering:  # or every vertex might seem to have changed
+            self.tally.note_window(self._changes.touched)
         self._publish()
         self._sweep()
         if passed:
@@ -431,6 +435,7 @@ class Worker:
             else:
                 self.graph.apply(*routed, self._changes)
             self.counters.records += len(routed.records)
+            self.tally.note_records(routed.records)
         self.graph.advance_clock(plan.clock, self._changes)
         self.graph.between_slices = bool  # or only the collector could free a worker
         self.counters.missed_removals = self.graph.missed_removals

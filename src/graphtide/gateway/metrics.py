@@ -25,6 +25,7 @@ from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, WorkerState, overview
 from graphtide.log.stream_replicas import REGISTRY_NAME
+from graphtide.metadata.shortages import Resource
 from graphtide.metadata.worker_faults import Cause
 from graphtide.metadata.worker_status import WorkerStatus, highest_fullness, shared_machines
 from graphtide.metadata.worker_totals import Connections, Port
@@ -158,7 +159,7 @@ def _counts(worker: WorkerStatus) -> _Counts:
 def cluster_metrics(sample: Sample, totals: ReplicaTotals) -> bytes:
     seen = overview(sample, None)
     gauges = [*_of_log(sample), *_of_replicas(sample, seen), *_of_relays(seen.relays)]
-    return _render([*gauges, *_of_files(sample), *_of_totals(sample, totals)])
+    return _render([*gauges, *_of_load(seen), *_of_files(sample), *_of_totals(sample, totals)])
 
 
 def connection_metrics(sample: Sample, own: Connections, backlog: Backlog) -> bytes:
@@ -303,6 +304,15 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     yield _family(
         GaugeMetricFamily, "workers", "Assignments.", ("replica", "phase", "state"), counts
     )
+
+
+def _of_load(seen: Overview) -> Iterator[Metric]:
+    short = {each.resource for each in seen.short}
+    series = [((resource,), resource in short) for resource in get_args(Resource)]
+    yield _family(GaugeMetricFamily, "short", "1 while there is too little.", ("resource",), series)
+    costs = [((each.writes,), each.share) for each in seen.costliest_writes]
+    about = "The costliest kinds of write, with their shares of the windows' recent CPU time."
+    yield _family(GaugeMetricFamily, "write_cost_ratio", about, ("writes",), costs)
 
 
 def _of_files(sample: Sample) -> Iterator[Metric]:

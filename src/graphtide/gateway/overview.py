@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from graphtide.gateway.monitor import Sample
+from graphtide.metadata.shortages import Shortage, WriteCost, costliest_writes, shortages
 from graphtide.metadata.skipped import skipped_warnings
 from graphtide.metadata.summary import ModelSummary, describe_model, summarise_model
 from graphtide.metadata.topology import Replica, State
@@ -88,6 +89,8 @@ class Overview(msgspec.Struct, kw_only=True):
 
     taken_s: Annotated[float, msgspec.Meta(description="On the gateway's monotonic clock.")]
     problems: list[str]
+    short: list[Shortage]
+    costliest_writes: list[WriteCost]
     position: Decimal | None
     lag_s: Annotated[
         float | None, msgspec.Meta(description="Of the worst partition, in its best replica.")
@@ -130,6 +133,8 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
     return Overview(
         taken_s=sample.taken_s,
         problems=_problems(sample, serving, log_nodes),
+        short=shortages(sample.sequencer, sample.workers),
+        costliest_writes=costliest_writes(sample.workers),
         position=str(sample.sequencer.position) if sample.sequencer else None,
         lag_s=_lag_for_readers_s(serving),
         updates_per_s=max(updates, default=0.0) if rates else None,

@@ -41,6 +41,7 @@ class Timings:
 
     window_s: float = 0.0  # in all windows, from when their end was agreed
     recent_windows_s: list[float] = field(default_factory=list)  # the last is the newest
+    write_costs_s: dict[str, float] = field(default_factory=dict)  # recent CPU time, by kind
 
 
 class WorkerStatus(msgspec.Struct, kw_only=True):
@@ -170,6 +171,13 @@ def stragglers_of(workers: Sequence[WorkerStatus]) -> dict[str, int]:
     }
 
 
+def refusal_of(sequencer: SequencerStatus | None) -> str | None:
+    """What happens to writes, unless all are accepted as they come."""
+    if sequencer and not sequencer.accepts_writes:
+        return "writes are being held back"
+    return "writes that grow the graph are refused" if sequencer and sequencer.room == 0 else None
+
+
 def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatus]) -> list[str]:
     """What keeps writes out, or soon will, or casts doubt on a worker. The gravest first."""
     found = []
@@ -180,10 +188,8 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
             for node in sequencer.relapsing
             if node not in sequencer.crash_looping
         ]
-        if not sequencer.accepts_writes:
-            found.append(f"writes are being held back: {sequencer.reason}")
-        elif sequencer.room == 0:
-            found.append(f"writes that grow the graph are refused: {sequencer.reason}")
+        if refusal := refusal_of(sequencer):
+            found.append(f"{refusal}: {sequencer.reason}")
         found += [
             f"the clock of {node} is {abs(by_ms) / 1000:,.0f} s {'fast' if by_ms > 0 else 'slow'}"
             for node, by_ms in sorted(sequencer.clock_errors_ms.items())

@@ -299,6 +299,8 @@ function show() {
   const serving = now.replicas.find((replica) => replica.state === "serving");
   const model = serving ? ` · ${serving.model_description} (${serving.model})` : "";
   byId("summary").textContent = `writes saved up to position ${whole(now.position)}${model}`;
+  const costs = now.costliest_writes.map((each) => `${each.writes}: ${Math.round(100 * each.share)}% of the windows' time`);
+  byId("costs").textContent = costs.join(" · ");
   for (const part of [showFreshness, showTiles, showWindows, showWorkers, showHubs, showLog, showTypes]) part(now);
 }
 
@@ -338,7 +340,8 @@ async function refresh() {
     showHealth("unreachable", [`The gateway does not answer (${error.message}). What follows is old.`]);
     return REPEAT_MS;
   }
-  showHealth(now.problems.length ? "degraded" : "healthy", now.problems);
+  const short = now.short.map((each) => `short of ${each.resource}: ${each.evidence}`);
+  showHealth(now.problems.length ? "degraded" : "healthy", [...now.problems, ...short]);
   if (now.taken_s === history.at(-1)?.taken_s) return REPEAT_MS;
   const isRecent = (each) => each.taken_s < now.taken_s && each.taken_s >= now.taken_s - HISTORY_S;
   history = [...history.filter(isRecent).map((each) => ({ ...each, replicas: [] })), now];

@@ -28,6 +28,7 @@ from graphtide.node.worker.chores import Chores
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.phases import PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
+from graphtide.node.worker.write_costs import WriteCosts
 
 RECENT_WINDOWS = 32
 HUBS_LISTED = 8
@@ -61,6 +62,7 @@ class Driver:
         self.is_hurried: Callable[[], bool] = lambda: False
         self.fullness: dict[str, float] = {}
         self._hubs_due_s, self._edges = 0.0, EdgeCounter(worker.graph)
+        self._write_costs = WriteCosts()
         self._least_listed = 0  # degree
         self._thread = thread
         self._has_memory = False
@@ -166,6 +168,8 @@ class Driver:
             self.edge_ends = self._edges.count()
             self._list_hubs()
             self.fullness = graph.fullness()
+            work, phases = self.worker.tally.take(), self.timer.record().totals
+            self.timings.write_costs_s = self._write_costs.end_span(work, phases)
             self._hubs_due_s = time.monotonic() + HUBS_INTERVAL_S
 
     def _list_hubs(self) -> None:
