@@ -195,4 +195,5 @@ def test_workers_that_withhold_their_rows_are_not_healthy():
 
 def test_a_failed_audit_is_degraded_even_while_rows_are_withheld():
     found = Mock(nodes=[], amiss="fresh rows", skipped=0, audit_failures=1, shared_machines=[])
+    found.sequencer, found.short = None, []
     assert "degraded[/]; run `graphtide verify`; [yellow]waiting for" in _headline(found)

@@ -26,6 +26,7 @@ each_format = pytest.mark.parametrize("current", FORMATS, ids=[each.name for eac
 OTHER_FOLDERS = {"lab", "gateway", "model"}
 OTHER_STRUCTS = {
     *("_PandasMetadata", "_Range"),
+    *("Shortage", "WriteCost"),  # only shown
     *("CompileRequest", "Signature", "Signatures"),  # of the compiler
     *("_RaftReport", "_StreamDetail", "_AccountDetail", "_Storage", "_StorageReport"),
     *("Purge", "_PurgeEntry", "_GroupSettings"),  # in NATS's own files
