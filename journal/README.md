@@ -32,6 +32,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [restarting-from-the-own-disk.md](restarting-from-the-own-disk.md): a cache of the one snapshot
 - [the-log-at-full-rate.md](the-log-at-full-rate.md): what 1.5M updates a second cost the writers, the log and the feed
 - [pacing-writes.md](pacing-writes.md): accepting writes at the workers' rate, and the log's room
+- [measuring-overload.md](measuring-overload.md): the benchmark of goodput, its figures, and what `status` says is short
 - [pacing-giants.md](pacing-giants.md): batches that reach over a million arcs take turns
 - [an-init-job-that-outlives-upgrades.md](an-init-job-that-outlives-upgrades.md): why the chart asks `status` before it runs `init`
 - [cheaper-deltas.md](cheaper-deltas.md): cheaper deltas
