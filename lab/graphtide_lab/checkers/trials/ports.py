@@ -253,7 +253,7 @@ def shakes_hands(address: Address, version: ssl.TLSVersion) -> bool:
 
 def is_fooled(token: str, folder: Path) -> bool:
     """Whether a client sends a byte to a server that has whatever key follows from `token`."""
-    program = "import sys; from graphtide.protocol import tls; t = sys.argv[1];"
+    program = "import sys; from graphtide.system import tls; t = sys.argv[1];"
     program += "sys.stdout.buffer.write(tls.private_key('admin-' + t.partition('-')[2]))"
     (TOP / "key").write_bytes(subprocess.check_output([sys.executable, "-c", program, token]))
     certificate = folder / "tokens" / "authority.pem"
