@@ -29,6 +29,21 @@ So the first quarter, 1% of the worker's limit, saves four fifths of the gathers
 - A step sheds a sixteenth of a cache, before one window. It took 100 to 200 ms in the run above.
 - Sizes go in 32 steps, and grow again with 0.5% of the limit to spare. Whole caches leave the graph 2% of the limit, as before, and the smallest leave 1%.
 
+## In a cluster
+
+The large rig's graph at 64 shares, on a worker of two cores, was offered 400,000 updates and 600,000 ids a second from its start. The figures are of the 16th to the 36th second.
+Each row is one run, on cores that other programs also used, and with the new shares of CPU time, whose part in the gain is unknown. The answers were not checked, and the old code was not run beside it.
+
+| limit, MiB | fullness | caches at the end | updates saved a second | of the first row's | ids read a second |
+|---|---|---|---|---|---|
+| 16,000 | 57% | whole | 186,879 | | 601,223 |
+| 9,750 | 92.8% | 66% | 163,792 | 88% | 597,895 |
+| 9,750 | 93.2% | 69% | 179,851 | 96% | 602,186 |
+| 9,300 | 94.1% | none | 82,581 | **44%** | 341,054 |
+
+So a slope has replaced the cliff, but from 94% on there are no caches, and the worker does under half as much. In the last run it touched 95% while the caches were shrinking.
+With the lower limits, some writes were refused for lack of room, and not only for the lag.
+
 ## Options that were not built
 
 | | why not |
