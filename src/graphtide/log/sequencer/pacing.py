@@ -45,6 +45,7 @@ class _Replica:
         self.applied_bytes: int | None = None  # None if it has not been reporting
         self._began_s = 0.0  # when it last moved on, or had nothing to do
         self._is_timed = False  # whether its present window began then
+        self._began_bytes = 0  # the log's size then, beyond which that window does not go
 
     def note(self, applied_bytes: int, size_bytes: int, now_s: float) -> tuple[int, float] | None:
         """The size and the time of a window that it has just ended, if those are known."""
@@ -57,6 +58,8 @@ class _Replica:
             self._began_s, self._is_timed = now_s, True
         if applied_bytes == size_bytes:
             self._began_s, self._is_timed = now_s, True
+        if self._began_s == now_s:
+            self._began_bytes = size_bytes
         return window
 
     def most_bytes(self, slack_s: float, now_s: float) -> float:
@@ -64,8 +67,11 @@ class _Replica:
         ahead_s = self.cost.window_s + slack_s
         if now_s - self._began_s > 2 * (self.cost.window_s + max(slack_s, SLACK_S)):
             return -math.inf
-        done_s = min(now_s - self._began_s, ahead_s)
-        return (self.applied_bytes or 0) + self.cost.bytes_per_s * (ahead_s + done_s)
+        rate = self.cost.bytes_per_s
+        done_bytes = (self.applied_bytes or 0) + rate * min(now_s - self._began_s, ahead_s)
+        if not slack_s:  # or a window that is slow would be followed by one that is large
+            done_bytes = min(done_bytes, self._began_bytes)
+        return done_bytes + rate * ahead_s
 
 
 @dataclass(slots=True)

@@ -55,7 +55,7 @@ class WindowCost:
         window_s = self.window_s
         most_bytes = _MOST_GROWTH * max(each.size_bytes for each in self._windows)
         fitted = min((window_s - self._fixed_s) / s_per_byte, most_bytes) / window_s
-        if took_s < window_s / 2:
+        if took_s < window_s / 2 and not is_full:
             fitted = max(fitted, size_bytes / took_s)
         short_s = _RESTING_S if self.is_guess or is_full else PROMISE_S / 2
         if took_s > short_s or fitted > self.bytes_per_s:
