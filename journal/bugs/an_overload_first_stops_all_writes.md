@@ -38,6 +38,8 @@ In two it waited 4.7 and 6.2 s, while the control's own syncs were late by up to
 **Cost.** The backlog of a first overload can be a quarter larger, so rows are marked for longer. The bound is in bytes, so a trickle of dear updates adds more than a quarter to the time.
 Cuts have two more numbers, and answers one. Writers that were paced stay so for up to 10 s of an outage.
 
+**Since then,** the burst, the stop and the trickle have been replaced by [one rule](../pacing-writes.md), which takes no burst. The figures below are from before that, and the test still fails.
+
 **Still open.** With syncs of 0.4 s the model's small writer waits 5.1 s around a failover, and 1.3 s without one. With 0.8 s those are 9.9 and 2.5 s. `test_nor_for_4_s_by_a_failover_on_slow_disks` is expected to fail.
 A writer gives a lost commit three times the usual latency, up to 3 s. Its enquiries are then given up too soon for a slow answer, until the silence has lasted four times as long as one.
 We tried leaving earlier enquiries open while repeating them. That gave 4.6 and 7.4 s, which still misses the limit, so it was not kept. The case of little memory has no test.

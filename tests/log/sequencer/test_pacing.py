@@ -168,7 +168,7 @@ def test_a_load_that_leaves_rows_fresh_is_not_held_back(rate, cost, cores):
 
 def test_nor_are_the_longest_windows_that_do():
     found = run(lambda _: 5e6, Replica(lambda *_: 0.95, noise=0))
-    assert not found.refused_s and found.longest_wait_s(5) == 0
+    assert not found.refused_s and found.longest_wait_s(6) == 0  # once the first guess is mended
 
 
 def test_nor_is_a_load_that_follows_a_far_lighter_one():

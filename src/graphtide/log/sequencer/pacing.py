@@ -28,7 +28,7 @@ FULL_QUEUE_S = 1.5  # writers are then told to store no more
 LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no place
 SLACK_S = 0.5  # more work that may be ahead of a batch, unless the workers are overloaded
 GIANT_SLACK_S = 3.7  # instead, until they have caught up after a giant batch
-PASSING_SHARE = 0.25  # of a window, that may pass the queue. For stuck workers, of their backlog
+PASSING_SHARE = 0.1  # of a window, that may pass the queue. For stuck workers, of their backlog
 OUTAGE_S = 10.0  # for which an overload's pace is kept while no replica is whole: a restart's time
 
 _CALM_S = 2.0  # without a wait, after which an overload is over

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from graphtide.protocol.reads import PROMISE_S
 
-WINDOW_S = 0.8  # a batch may wait for two, and for a report, within the 2 s that are promised
+WINDOW_S = 0.83  # a batch may wait for two, and for a report, within the 2 s that are promised
 LEAST_BYTES_PER_S = 20_000
 
 _RESTING_S = 0.55  # a shorter window may have been stretched by a rest, or by reads
