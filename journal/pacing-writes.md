@@ -41,7 +41,9 @@ The figures are from the model in `tests/log/sequencer/test_pacing.py`, with win
 | 0.85 | a tenth | twice, cold | 94% | 15 | 100% | 2.9 |
 | **0.83** | **a tenth** | 4 times, warm | 101% | 3 | 99.7% | 2.1 |
 | **0.83** | **a tenth** | 4 times, cold | 73% | 16 | 93.3% | 2.1 |
+| **0.83** | **a tenth** | the same, again | 74% | never | 96.1% | 3.6 |
 
+So a cold start into four times the capacity misses both 85% and 99%. The cause is not known: the worker's own code also changed between the rows.
 Runs differ by more than these settings do, so the choice among them is not proved. Refusals took 2.01 s in all. Width 16 has not been run this way.
 
 **What is left.** Where the fixed time is 0.6 s, windows of 0.8 s apply only about 70% of what those of 0.9 s would, and a load that needs the latter can be refused.
