@@ -29,7 +29,6 @@ app.command()(windows.yardstick)
 app.add_typer(bench_fleet.app, name="bench-fleet")
 app.command()(soak.soak)
 app.add_typer(chaos.app, name="chaos")
-app.command()(chaos.trials)
 app.command()(simulate.simulate)
 app.command()(summarise.summarise)
 
