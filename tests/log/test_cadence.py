@@ -19,6 +19,15 @@ def test_a_stream_to_a_busy_log_is_grouped_until_it_stops():
     assert not straggler
 
 
+def test_a_stream_stays_grouped_with_only_two_batches_in_each_record():
+    cadence, found = Cadence(), []
+    for pair_s in (1 + 0.2 * pair for pair in range(10)):
+        found += [cadence.begin(at, True) for at in (pair_s, pair_s + 0.1)]
+        for _ in range(2):
+            cadence.end(pair_s + 0.17)
+    assert all(found[7:])
+
+
 def test_a_stream_to_a_quiet_log_is_not():
     assert not any(verdicts([1 + 0.02 * tick for tick in range(50)], 0.07, busy=False))
 

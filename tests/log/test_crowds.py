@@ -30,3 +30,11 @@ def test_a_log_that_is_offered_twice_too_much_stays_busy_and_its_cuts_get_throug
     saved_bytes = saved * crowd.batch_bytes * crowd.writers / crowd.running
     assert saved_bytes / crowd.seconds > 0.75 * crowd.bytes_per_s
     assert np.percentile(outcomes.queueing_s, 99) < 0.45
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("batches_per_s", [17, 50])
+def test_holds_settle_in_a_log_that_is_just_short_of_records(batches_per_s):
+    """It takes 2,500 a second, and unstretched holds would send about as many. The clock jumps."""
+    crowd = Crowd(300, 30, batches_per_s, 750, seconds=12, record_s=400e-6, distance_s=0.01)
+    assert crowd.run().latency_s(99, from_s=4) < 0.35

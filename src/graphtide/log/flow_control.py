@@ -36,6 +36,9 @@ _SLOW_APPEND_S = 0.01
 
 _STRETCHED_HOLD_S = 0.5
 _SLOW_ANSWER_S = 0.125  # with a hold and an append, an acknowledgement then takes over 250 ms
+_MOST_EASED_WRITERS = 500  # more send too many record batches with any hold that is under 250 ms
+_USUAL_COMMIT_S = 0.08  # the wait for a cut, and its append
+_STRETCH = 3  # of the hold, for each second beyond that. With 1, writers starve in an overload
 
 CENSUS_S = 5.0  # longer than a writer rests
 _MOST_COUNTED = 10_000
@@ -43,7 +46,7 @@ _MOST_COUNTED = 10_000
 _PROMPT_S = 0.004  # a write this soon after another began or ended was prompted by it
 _MANY_IN_FLIGHT = 8
 _EVIDENCE = 4
-_EVIDENCE_LIFE_S = 0.5
+_EVIDENCE_LIFE_S = 1.0  # a stream with two batches in each record overlaps only once for each
 
 
 class LingerPolicy:
@@ -107,13 +110,18 @@ class WriterCount:
             self._count, self._writers, self._began_s = len(self._writers), set(), now_s
 
 
-def stretched_hold_s(hold_s: float, answered_in_s: float) -> float:
+def stretched_hold_s(hold_s: float, answered_in_s: float, writers: int = 0) -> float:
     """In a large crowd, every writer sends fewer and fuller records while the log is slow.
 
     Otherwise those that get through would use up its time with small ones, while the others rest.
+    Among a few hundred, the hold grows with the queue, and settles where the log just keeps up.
     """
-    is_crowded = hold_s >= MOST_HOLD_S and answered_in_s > _SLOW_ANSWER_S
-    return _STRETCHED_HOLD_S if is_crowded else hold_s
+    if hold_s < MOST_HOLD_S:
+        return hold_s
+    if writers > _MOST_EASED_WRITERS:
+        return _STRETCHED_HOLD_S if answered_in_s > _SLOW_ANSWER_S else hold_s
+    queued_s = max(0.0, answered_in_s - _USUAL_COMMIT_S)
+    return min(hold_s + _STRETCH * queued_s, _STRETCHED_HOLD_S)
 
 
 class Cadence:
@@ -147,7 +155,6 @@ MOST_QUEUEING_S = 0.3  # for the smallest windows; much more, and a standby woul
 LONGEST_REST_S = 3.0
 FEW_WRITERS = 8  # more than so many share their floors
 
-_USUAL_COMMIT_S = 0.08  # the wait for a cut, and its append
 _QUEUEING_STEP_S = 0.015
 _BRISK_BYTES = 48 << 10  # after appends of this size, rests may grow as fast as time passes
 

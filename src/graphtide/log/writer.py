@@ -155,7 +155,7 @@ class _Gate:
             self._is_open = False
             return None
         self._patience.note_answer(loop.time() - asked_s)
-        self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
+        self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s, answer.writers)
         self._window.note_sequencer(loop.time() - asked_s, answer.writers)
         self.clock.note(answer.clock_ms, asked_s, loop.time())
         if answer.share_bytes != self._share.limit_bytes:
