@@ -142,6 +142,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [congestion-collapse.md](congestion-collapse.md): a thousand clients, and a window smaller than one record
 - [starved-writers.md](starved-writers.md): why some of those clients then waited 5 s beside an idle log
 - [why-acknowledgements-failed.md](why-acknowledgements-failed.md): a log on two cores, cold memory, and deleting a gigabyte at once
+- [three-hundred-writers.md](three-hundred-writers.md): why they miss 250 ms on two cores, and holds that grow with the queue
 - [a-thousand-writers.md](a-thousand-writers.md): the message budget, record batches, and verifying a batch before it is acknowledged
 - [a-thousand-workers.md](a-thousand-workers.md): log readers, a tree of read indexes, and membership that settles once
 - [pacing-a-replay.md](pacing-a-replay.md): how log readers that were far behind stopped the log, and a fixed share for each

@@ -36,9 +36,8 @@ _SLOW_APPEND_S = 0.01
 
 _STRETCHED_HOLD_S = 0.5
 _SLOW_ANSWER_S = 0.125  # with a hold and an append, an acknowledgement then takes over 250 ms
+_STRETCH = 3  # what the hold gains for each second beyond that
 _MOST_EASED_WRITERS = 500  # more send too many record batches with any hold that is under 250 ms
-_USUAL_COMMIT_S = 0.08  # the wait for a cut, and its append
-_STRETCH = 3  # of the hold, for each second beyond that. With 1, writers starve in an overload
 
 CENSUS_S = 5.0  # longer than a writer rests
 _MOST_COUNTED = 10_000
@@ -116,12 +115,11 @@ def stretched_hold_s(hold_s: float, answered_in_s: float, writers: int = 0) -> f
     Otherwise those that get through would use up its time with small ones, while the others rest.
     Among a few hundred, the hold grows with the queue, and settles where the log just keeps up.
     """
-    if hold_s < MOST_HOLD_S:
+    if hold_s < MOST_HOLD_S or answered_in_s <= _SLOW_ANSWER_S:
         return hold_s
     if writers > _MOST_EASED_WRITERS:
-        return _STRETCHED_HOLD_S if answered_in_s > _SLOW_ANSWER_S else hold_s
-    queued_s = max(0.0, answered_in_s - _USUAL_COMMIT_S)
-    return min(hold_s + _STRETCH * queued_s, _STRETCHED_HOLD_S)
+        return _STRETCHED_HOLD_S
+    return min(hold_s + _STRETCH * (answered_in_s - _SLOW_ANSWER_S), _STRETCHED_HOLD_S)
 
 
 class Cadence:
@@ -155,6 +153,7 @@ MOST_QUEUEING_S = 0.3  # for the smallest windows; much more, and a standby woul
 LONGEST_REST_S = 3.0
 FEW_WRITERS = 8  # more than so many share their floors
 
+_USUAL_COMMIT_S = 0.08  # the wait for a cut, and its append
 _QUEUEING_STEP_S = 0.015
 _BRISK_BYTES = 48 << 10  # after appends of this size, rests may grow as fast as time passes
 
