@@ -16,6 +16,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 - [the-refused-0.5.0.md](the-refused-0.5.0.md): where its code is, what it measured, and the bugs that it shared with 0.4.0
 - [fixing-0.4.0.md](fixing-0.4.0.md), [fixing-0.6.0.md](fixing-0.6.0.md), [fixing-0.7.0.md](fixing-0.7.0.md) and [fixing-0.8.0.md](fixing-0.8.0.md): what the fixes cost, who checked each changed fault test, and the leads
+- [three-hundred-writers.md](three-hundred-writers.md): why they miss 250 ms on two cores, and holds that grow with the queue
 - [declaring-0.10.0.md](declaring-0.10.0.md): what testers found in the declared rules, the changed tests, and our doubts
 
 **One machine holds the whole graph**

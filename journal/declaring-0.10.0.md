@@ -30,7 +30,7 @@ The author of the padding fix left files of 0.9.0 as they were. They are now ref
 | files, frames and `ingest` | the files' tester | Four tests with kills, and one with the workers away, tested only the undoing and the sampling. Seven checks of what remains had been lost, and are restored. |
 | the expected failures of K2, K3, K4, K5 and K13, which now test the assumptions; the split vertex's removal | **nobody** | |
 | the testers' own changes: two restores that now give `removals`, and one piped CSV that now ends its line | **nobody** | |
-| those changed for overload | **nobody** | Their entries list them. |
+| those changed for overload | **nobody** | See [below](#overload-so-far). |
 
 Not all new tests were seen to fail on 0.9.0. Those of columns, of times far ahead and of rollouts were not run there, though many replace strict expected failures.
 
@@ -52,6 +52,40 @@ Not all new tests were seen to fail on 0.9.0. Those of columns, of times far ahe
 - Each alert finds its series in a real Prometheus that scrapes a real cluster. It was seen to fire only on made-up samples, without its `for`.
 - `plan`'s gain for `latest` is a count, and was not fitted to runs. No real Kubernetes ran.
 - `Ingester` and `Stream` still resume in two ways.
+
+## Overload so far
+
+The targets are not met. [The benchmark's entry](measuring-overload.md), [pacing](pacing-writes.md) and [300 writers](three-hundred-writers.md) have the runs, nearly all of them single, and many on a busy machine.
+Nobody has yet tried to break the budget or the new admission, and no change was timed alone.
+
+A load within the rating is no worse. `graphtide-lab bench steady`, by turns on an AMD EPYC of 32 cores, with `61a93650` first and `42baa133` second. All twelve runs held, with no wrong row.
+
+| | 0.9.0 | now |
+|---|---|---|
+| 700,000 a second for 30 s: acknowledgement p99, ms | 146, 125, 111 | 111, 112, 109 |
+| read p99, ms | 14.5, 12.6, 9.6 | 10.4, 10.3, 9.3 |
+| waited for the host, s | 63, 30, 0.2 | 5, 0.7, 0.1 |
+| 1.2M a second for 20 s: acknowledgement p99, ms | 147, 118, 123 | 131, 123, 131 |
+| read p99, ms | 11.1, 10.3, 10.2 | 10.2, 9.8, 10.7 |
+| send to visible, p99, ms | 1,165, 848, 775 | 936, 745, 848 |
+
+The highest rate that holds was not searched for, and may have fallen: windows now aim at 0.83 s, and the benchmark's capacity at width 16 went from 564,000 to 447,000 in one run.
+`celebrity`, `flash-sale`, shards and the large rig were not run.
+
+These tests changed, and only their authors have judged them.
+
+- `test_pacing.py` is rewritten around the real `Leader`, and takes over the cases of the burst, the pacer and the trickle from `test_admission.py`.
+  **Two of its new limits were loosened after they failed:** no wait from 10 s after an overload, where it was 5, and none from 6 s after a start with long windows, where it was 5.
+  **The test that the longest healthy windows are not throttled is weaker than in 0.9.0,** since it allows waits at the start. The pacer should be mended until all three are strict again.
+- K27's expected failure became a passing test. A vertex that the worker already has is still charged once in an outage.
+- The simulator's test of dropping caches now shrinks them, with the same seeds and other fractions. `test_capacity.py` expects the new fractions.
+- `test_budget.py` replaces `test_read_share.py`, and the test of the floor in ids is gone with the floor.
+- The new tests of admission and of `status` were not seen to fail without their changes.
+
+Two tests failed on crowded cores and passed on quiet ones, with no cause found: one of stragglers, and `test_a_paused_gateway_does_not_apply_a_write_that_was_refused_meanwhile[False]`, which got a 429.
+
+Left to do: the price of room at a nearly full worker; cold starts; floods of both kinds; cheap reads, of which a flood gets 15 to 29% fewer answered; a dump that lacks memory for its old rows;
+and `priority.py` and most of the worker's `pacing.py`, which the budget was meant to replace.
 
 ## The lab's trials
 
