@@ -28,9 +28,9 @@ The author of the padding fix left files of 0.9.0 as they were. They are now ref
 | `test_timekeeping.py` | the rollouts' tester | Weaker twice, and restored: 30 turns for 200, and small jumps on two machines for one. |
 | `test_clock.py`, `test_upgrading.py`, `tests/client`, `test_table_writers.py`, `test_table_rollout.py`, `test_integer_features.py` | the same | As strict or stricter, apart from tests of the guesses that are gone. |
 | files, frames and `ingest` | the files' tester | Four tests with kills, and one with the workers away, tested only the undoing and the sampling. Seven checks of what remains had been lost, and are restored. |
-| the expected failures of K2, K3, K4, K5 and K13, which now test the assumptions; the split vertex's removal | **nobody** | |
+| the expected failures of K2, K3, K4, K5 and K13, which now test the assumptions; the split vertex's removal | a reader, from the diffs | The five test the declared rules, and keep their refusals. **The removal's test is weaker:** it mocks the registry, and restarts nothing. |
 | the testers' own changes: two restores that now give `removals`, and one piped CSV that now ends its line | **nobody** | |
-| those changed for overload | **nobody** | See [below](#overload-so-far). |
+| those changed for overload | the same reader | See [below](#overload-so-far). |
 
 Not all new tests were seen to fail on 0.9.0. Those of columns, of times far ahead and of rollouts were not run there, though many replace strict expected failures.
 
@@ -72,20 +72,26 @@ A load within the rating is no worse. `graphtide-lab bench steady`, by turns on 
 The highest rate that holds was not searched for, and may have fallen: windows now aim at 0.83 s, and the benchmark's capacity at width 16 went from 564,000 to 447,000 in one run.
 `celebrity`, `flash-sale`, shards and the large rig were not run.
 
-These tests changed, and only their authors have judged them.
+These tests changed. The reader found those of outages and of shrinking caches stricter, and `test_capacity.py` as strict. What is weaker is not yet restored.
 
 - `test_pacing.py` is rewritten around the real `Leader`, and takes over the cases of the burst, the pacer and the trickle from `test_admission.py`.
   **Two of its new limits were loosened after they failed:** no wait from 10 s after an overload, where it was 5, and none from 6 s after a start with long windows, where it was 5.
   **The test that the longest healthy windows are not throttled is weaker than in 0.9.0,** since it allows waits at the start. The pacer should be mended until all three are strict again.
+  The reader found more that was lost: that test's load fell from 75 to 5 MB/s; the evenness of each second, the overloads of 1.3 and 5 times, and the second partition are gone; and the end of an easily kept pace in an outage is tested only roughly.
 - K27's expected failure became a passing test. A vertex that the worker already has is still charged once in an outage.
 - The simulator's test of dropping caches now shrinks them, with the same seeds and other fractions. `test_capacity.py` expects the new fractions.
-- `test_budget.py` replaces `test_read_share.py`, and the test of the floor in ids is gone with the floor.
+- `test_budget.py` replaces `test_read_share.py`, and the test of the floor in ids is gone with the floor. **It is weaker:** nothing tests the loop that measures CPU time, and the reads' floor is compared with the product's own constant.
 - The new tests of admission and of `status` were not seen to fail without their changes.
 
 Two tests failed on crowded cores and passed on quiet ones, with no cause found: one of stragglers, and `test_a_paused_gateway_does_not_apply_a_write_that_was_refused_meanwhile[False]`, which got a 429.
 
 Left to do: the price of room at a nearly full worker; cold starts; floods of both kinds; cheap reads, of which a flood gets 15 to 29% fewer answered; a dump that lacks memory for its old rows;
 and `priority.py` and most of the worker's `pacing.py`, which the budget was meant to replace.
+
+## The last checks
+
+`.ci/run` passed on `42baa133` in a fresh clone, in 24.5 minutes with installing: 3,651 quick tests in 91 s, then 6,725 in 16 minutes and 14 that judge time in 3. Only the README and the journal changed after it.
+`make demo` was right. The 13 scripts of wrong answers and outside faults pass, and so do those of dear reads and of dumps. That of a nearly full worker was not run. `src/` has 102,925 lines.
 
 ## The lab's trials
 
