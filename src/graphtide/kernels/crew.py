@@ -31,15 +31,16 @@ from graphtide.kernels.entrance import (
 )
 from graphtide.kernels.lanes import address_of, aligned_zeros
 from graphtide.kernels.parcels import Parcel, unwrap
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Float64s, Int64s
 
 # The board is the job, and then these, in lines of the cache by who writes them.
 _VACANCIES, _TICKETS, _IS_DISMISSED = (OWN + MOST_ARGUMENTS + each for each in range(3))
 _CALLS, _SLEEPERS = _VACANCIES + 8, _VACANCIES + 9
 _UNFINISHED, _IS_AWAITED = _VACANCIES + 16, _VACANCIES + 17
-_WANTED, _UNTAKEN = _VACANCIES + 24, _VACANCIES + 25
-_PATIENCE = _VACANCIES + 26  # a timespec
-_RESULTS = _VACANCIES + 32  # by vacancy
+_WANTED, _UNTAKEN, _CALLER = _VACANCIES + 24, _VACANCIES + 25, _VACANCIES + 29
+_PATIENCE, _RESULTS_AT = _VACANCIES + 26, _VACANCIES + 28  # the first is a timespec
+_STAMPS = _VACANCIES + 32  # a line for each thread: two timespecs
+_LINE = 8  # and after those lines come the results, by vacancy
 
 _LOOKS = 1000  # about 0.3 ms, which spans the Python between two kernels of a window
 _IDLE_NS = 200_000_000  # after which a helper leaves, so that a pool needs no closing
@@ -48,15 +49,17 @@ _FUTEX = 202 if platform.machine() == "x86_64" else 98
 _WAIT, _WAKE = 128, 129
 
 _call, _syscall, _yield = c_call(None), c_call("syscall"), c_call("sched_yield")
+_clock_gettime, _MONOTONIC = c_call("clock_gettime"), 1
 
 
 class Crew:
     """The helpers of a pool of `cores`. One thread at a time may `prepare` and use the job."""
 
     def __init__(self, cores: int) -> None:
-        words = _RESULTS + cores * RESULT_WORDS
+        self._results_at = _STAMPS + cores * _LINE
+        words = self._results_at + cores * RESULT_WORDS
         self._board, self._cores = aligned_zeros((1, words), np.int64)[0], cores
-        self._board[_PATIENCE + 1] = _IDLE_NS
+        self._board[[_PATIENCE + 1, _RESULTS_AT]] = _IDLE_NS, self._results_at
         self._parcel = Parcel(self._board)
         parts = (*_doors(self._parcel.pointer_type), self._parcel)
         self._board[[OPEN, CLOSE, CREW]] = [each.address for each in parts]
@@ -65,9 +68,10 @@ class Crew:
         self.wait_for_a_ticket(0)
         self.admit()
 
-    def prepare(self, helpers: int, tables: Sequence[int]) -> None:
+    def prepare(self, caller: int, helpers: int, tables: Sequence[int]) -> None:
         """Before a kernel is called with the `job`. See `OWN` for the tables."""
-        self._board[OWN : OWN + len(tables)], self._board[_WANTED] = tables, helpers
+        self._board[OWN : OWN + len(tables)] = tables
+        self._board[_CALLER], self._board[_WANTED] = caller, helpers
 
     def results(self, like: Any) -> list[Any]:
         """After that call, given what it returned: what the helpers' calls did."""
@@ -75,8 +79,13 @@ class Crew:
         if like is None:
             return [None] * (stop - first)
         kind = _layout(tuple(map(type, like))) if isinstance(like, tuple) else type(like)
-        offset, stride = 8 * (_RESULTS + first * RESULT_WORDS), 8 * RESULT_WORDS
+        offset, stride = 8 * (self._results_at + first * RESULT_WORDS), 8 * RESULT_WORDS
         return list(np.ndarray(stop - first, kind, self._board, offset, stride).tolist())
+
+    def last_turns_s(self) -> Float64s:
+        """For each thread, when it last joined a job and left it, by `time.monotonic`."""
+        lines = self._board[_STAMPS : self._results_at].reshape(self._cores, _LINE)
+        return lines[:, 0:4:2] + lines[:, 1:4:2] * 1e-9
 
     def give_a_ticket(self) -> None:
         _announce(self._board, _TICKETS, 1, 1)
@@ -116,8 +125,14 @@ def _announce(board: Int64s, cell: int, amount: int, helpers: int) -> None:
     _wake(board, helpers)
 
 
+@inline
+def _stamp(board: Int64s, thread: int, has_left: bool) -> None:
+    _clock_gettime(_MONOTONIC, address_of(board, _STAMPS + thread * _LINE + 2 * has_left))
+
+
 def _open(crew: Any) -> int:
     board = unwrap(crew)
+    _stamp(board, board[_CALLER], False)
     swap(board, _UNFINISHED, board[_WANTED])
     swap(board, _VACANCIES, board[_WANTED])
     _wake(board, min(board[_WANTED], _WOKEN_BY_EACH))
@@ -126,6 +141,7 @@ def _open(crew: Any) -> int:
 
 def _close(crew: Any) -> int:
     board, looks = unwrap(crew), 0
+    _stamp(board, board[_CALLER], True)
     board[_UNTAKEN] = max(0, swap(board, _VACANCIES, 0))
     unfinished = fetch_add(board, _UNFINISHED, -board[_UNTAKEN]) - board[_UNTAKEN]
     while unfinished:
@@ -147,7 +163,10 @@ def _join(board: Int64s, thread: int) -> bool:
     if vacancy < 0:
         return False
     _wake(board, min(vacancy, _WOKEN_BY_EACH))
-    _call(board[HELP], board[FRAME], thread, address_of(board, _RESULTS + vacancy * RESULT_WORDS))
+    result = address_of(board, board[_RESULTS_AT] + vacancy * RESULT_WORDS)
+    _stamp(board, thread, False)
+    _call(board[HELP], board[FRAME], thread, result)
+    _stamp(board, thread, True)
     if fetch_add(board, _UNFINISHED, -1) == 1 and peek(board, _IS_AWAITED):
         _syscall(_FUTEX, address_of(board, _UNFINISHED), _WAKE, 1, 0)
     return True

@@ -27,7 +27,7 @@ from numba.extending import intrinsic, lower_builtin, models, register_model
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.parcels import Parcel
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Float64s, Int64s
 
 T = TypeVar("T")
 Task = Callable[[int], T]  # is given a number below `Pool.cores` that no other running task has
@@ -118,11 +118,15 @@ class Pool:
             assert hasattr(kernel, "py_func"), "only a kernel has an entrance"
             self._muster(threads - 1)
             tables = [each.table() if isinstance(each, PerThread) else 0 for each in arguments]
-            crew.prepare(threads - 1, tables)
+            crew.prepare(thread, threads - 1, tables)
             first = kernel(Work(*work, crew.job), *own)
             return [first, *crew.results(first)]
         finally:
             self._sharing.release()
+
+    def last_turns_s(self) -> Float64s:
+        """For each thread, when it last began and ended its part of a call that was shared."""
+        return self._crew.last_turns_s() if self._crew else np.zeros((1, 2))
 
     def map(self, count: int, grain: int, function: Callable[[slice], T]) -> list[T]:
         """Call a function on each slice of `grain` items. It is for NumPy, on large arrays."""

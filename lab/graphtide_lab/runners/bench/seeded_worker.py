@@ -19,6 +19,7 @@ from graphtide.dataflow.worker import Start
 from graphtide.node.worker import process
 from graphtide.node.worker.restore import fetch_start
 from graphtide.system.files import write_private
+from graphtide_lab.runners.bench.timeline import recording_if_asked
 from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.marketplace import Marketplace
 
@@ -46,7 +47,7 @@ def _work(graph: GeneratedGraph) -> None:
         start = await fetch_start(*arguments)
         return Start(0, graph.fill) if getattr(start, "position", None) == 0 else start
 
-    with patch.object(process, "fetch_start", generated_or_fetched):
+    with patch.object(process, "fetch_start", generated_or_fetched), recording_if_asked():
         process.main()
 
 

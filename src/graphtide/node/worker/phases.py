@@ -34,8 +34,8 @@ class PhaseTimer:
         self._run_queues = threads.RunQueues()
         self._record = PhaseRecord()
         self._phases: dict[str, PhaseTime] = {}
-        self._began = self._read_clocks()
-        self._steal_read_s, self._stolen_s = self._began.wall_s, threads.stolen_s()
+        self.began = self._read_clocks()  # the current phase
+        self._steal_read_s, self._stolen_s = self.began.wall_s, threads.stolen_s()
 
     @property
     def phase(self) -> str:
@@ -43,7 +43,7 @@ class PhaseTimer:
 
     def record(self) -> PhaseRecord:
         """Any thread may call it."""
-        current_s = time.monotonic() - self._began.wall_s
+        current_s = time.monotonic() - self.began.wall_s
         totals = dict(self._record.totals)
         return msgspec.structs.replace(self._record, totals=totals, current_s=current_s)
 
@@ -51,8 +51,8 @@ class PhaseTimer:
         """End the current phase. One that comes again in a window is added to."""
         now, ended = self._read_clocks(), self._record.current
         for times in self._phases, self._record.totals:
-            times.setdefault(ended, PhaseTime()).add_between(self._began, now)
-        self._began, self._record.current = now, phase
+            times.setdefault(ended, PhaseTime()).add_between(self.began, now)
+        self.began, self._record.current = now, phase
 
     def end_window(self, position: int, next_phase: str = REST) -> None:
         """Keep the window if it stands out, and log it if it was unusually slow."""
@@ -80,10 +80,10 @@ class PhaseTimer:
         )
 
     def _newly_stolen_s(self) -> float:
-        if self._began.wall_s - self._steal_read_s < STEAL_INTERVAL_S:
+        if self.began.wall_s - self._steal_read_s < STEAL_INTERVAL_S:
             return 0.0
         before = self._stolen_s
-        self._steal_read_s, self._stolen_s = self._began.wall_s, threads.stolen_s()
+        self._steal_read_s, self._stolen_s = self.began.wall_s, threads.stolen_s()
         return max(0.0, self._stolen_s - before)  # it falls if the process loses a CPU
 
 
