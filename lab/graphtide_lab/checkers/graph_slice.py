@@ -52,7 +52,7 @@ class VertexSet:
         return likely[is_there], places[is_there]
 
 
-def is_listing(numbers: Int32s) -> Bools:
+def is_listing(numbers: Int32s | Int64s) -> Bools:
     return np.asarray(numbers % LISTING_STRIDE == 0)
 
 

@@ -3,15 +3,35 @@
 Each time, it finds every vertex's latest arcs from scratch, by one pass over all the edges.
 """
 
+from collections.abc import Collection
+
 import numpy as np
 
-from graphtide.protocol.arrays import Float64s, Int32s, Int64s
-from graphtide_lab.checkers.edge_table import KIND_COUNT, Outgoing
+from graphtide.protocol.arrays import Bools, Bytes, Float64s, Int32s, Int64s
+from graphtide_lab.checkers.edge_table import KIND_COUNT, EdgeTable, Outgoing
 from graphtide_lab.checkers.large_oracle import Incoming, LargeOracle
-from graphtide_lab.compiled import compiled, is_turn
+from graphtide_lab.compiled import Threads, compiled, is_turn
 
 _TIME_SHIFT = 32
 _NO_ARC = -(2**63)
+
+
+class LatestArcs:
+    """Each vertex's `latest` arcs among those of some kinds. `by_id` has the numbers, by id."""
+
+    def __init__(
+        self, edges: EdgeTable, threads: Threads, by_id: Int64s, kinds: Collection[int], latest: int
+    ) -> None:
+        self._by_id, self._arcs = by_id, np.full((len(by_id), latest), _NO_ARC)
+        chosen = np.isin(np.arange(KIND_COUNT), list(kinds))
+        ranks = np.argsort(by_id)
+        threads.run(_find_latest, edges.outgoing, edges.times, ranks, chosen, self._arcs)
+
+    def into(self, vertices: Int32s | Int64s) -> tuple[Int64s, Bytes, Bools]:
+        """Senders and kinds, [n, latest], and which places have an arc. Those come first."""
+        arcs = self._arcs[vertices]
+        ranks, kinds = np.divmod(arcs & 2**_TIME_SHIFT - 1, KIND_COUNT)
+        return self._by_id[ranks], kinds.astype(np.uint8), arcs != _NO_ARC
 
 
 class LatestOracle(LargeOracle):
@@ -24,15 +44,14 @@ class LatestOracle(LargeOracle):
     def embeddings(self, numbers: Int32s) -> Float64s:
         """The embeddings, [n, output width], of these vertices."""
         count, (first, second) = len(self._by_id), self._model.layers
-        arcs, edges = np.full((count, self._latest), _NO_ARC), self._edges
-        self._threads.run(_find_latest, edges.outgoing, edges.times, np.argsort(self._by_id), arcs)
+        arcs = LatestArcs(self._edges, self._threads, self._by_id, range(KIND_COUNT), self._latest)
         none = Incoming(np.zeros(count + 1, np.int64), np.zeros(0, np.int32))
-        senders = Outgoing(np.zeros(arcs.shape, np.int32), np.zeros(count, np.int32))
+        senders = Outgoing(np.zeros((count, self._latest), np.int32), np.zeros(count, np.int32))
 
         def list_senders(vertices: Int32s) -> Int32s:
-            found = self._by_id[(arcs[vertices] & 2**_TIME_SHIFT - 1) // KIND_COUNT]
+            found, _, is_arc = arcs.into(vertices)
             senders.table[vertices] = found * KIND_COUNT
-            senders.counts[vertices] = (arcs[vertices] != _NO_ARC).sum(axis=1)
+            senders.counts[vertices] = is_arc.sum(axis=1)
             return np.union1d(vertices, found).astype(np.int32)
 
         list_senders(near := list_senders(numbers))
@@ -45,7 +64,13 @@ class LatestOracle(LargeOracle):
 
 @compiled
 def _find_latest(
-    thread: int, threads: int, outgoing: Outgoing, times: Int32s, ranks: Int64s, arcs: Int64s
+    thread: int,
+    threads: int,
+    outgoing: Outgoing,
+    times: Int32s,
+    ranks: Int64s,
+    is_chosen: Bools,
+    arcs: Int64s,
 ) -> None:
     """An arc is one number: its time, its sender's rank by id, and its kind. Rows fall."""
     table, counts = outgoing
@@ -54,7 +79,7 @@ def _find_latest(
             dst, kind = divmod(np.int64(table[src, place]), KIND_COUNT)
             time = np.int64(times[src, place]) << _TIME_SHIFT
             for sender, receiver in ((src, dst), (dst, src)):
-                if is_turn(receiver, thread, threads):  # type: ignore[arg-type]
+                if is_chosen[kind] and is_turn(receiver, thread, threads):  # type: ignore[arg-type]
                     _insert(arcs[receiver], time | ranks[sender] * KIND_COUNT + kind)
 
 

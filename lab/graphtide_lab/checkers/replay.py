@@ -21,7 +21,7 @@ from graphtide.model.files import read_program
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s
 from graphtide_lab.checkers.chain_reference import TOLERANCE
 from graphtide_lab.checkers.freshness import acknowledged_before, saved
-from graphtide_lab.checkers.large_oracle import LargeOracle
+from graphtide_lab.checkers.large_oracle import LargeGraph, LargeOracle
 from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
 from graphtide_lab.checkers.sliced_oracle import SlicedOracle
@@ -121,7 +121,7 @@ class Replay:
         writes = iter(self._left[:count][["writer", "batch"]].tolist())
         self._left, due = self._left[count:], islice(self._batches, count)
         while some := list(islice(due, _BATCHES_AT_ONCE)):
-            if isinstance(self._oracle, LargeOracle) and self._scenario.market.has_times:
+            if isinstance(self._oracle, LargeGraph) and self._scenario.market.has_times:
                 ticks = [self._ticks[writer][batch] for writer, batch in islice(writes, len(some))]
                 times = TICK_MS * np.array(ticks, np.int32).repeat([len(each.op) for each in some])
                 self._oracle.apply(concatenate(some), times)
@@ -134,12 +134,12 @@ class Replay:
         A move of the clock that was retried may have taken effect before the position that it was
         told. But it came after every write that had been acknowledged when it began.
         """
-        assert isinstance(self._oracle, LargeOracle)
+        assert isinstance(self._oracle, LargeGraph)
         times = (1000 * self._moves["due"]).round().astype(np.int64)
         have_happened = np.isin(times, rows.clocks) & (self._moved_after < position)
         have_happened |= self._moves["position"] <= position
         if have_happened.any():
-            self._oracle.expire(times[have_happened].max() - self._scenario.market.history_ms)
+            self._oracle.expire(times[have_happened].max() - self._scenario.within_ms)
 
 
 @contextmanager
@@ -172,6 +172,11 @@ def quiet_vertices(scenario: Scenario) -> Int32s:
     """What to read and check once the writes have ended. No update has named some of them."""
     if not is_sampled(scenario):
         return np.arange(scenario.numbers, dtype=np.int32)
+    return sampled_vertices(scenario)
+
+
+def sampled_vertices(scenario: Scenario) -> Int32s:
+    """The landmarks, followers of theirs, and others."""
     others = followers_and_others(scenario, scenario.random(Purpose.SAMPLES), SAMPLED_ROWS - 2)
     unnamed = np.array([scenario.numbers - 2, scenario.numbers - 1], np.int32)
     return np.concatenate([every_landmark(scenario), others, unnamed])
@@ -180,24 +185,18 @@ def quiet_vertices(scenario: Scenario) -> Int32s:
 def loaded_oracle(scenario: Scenario, model_bytes: bytes) -> AnyOracle:
     """At position 0, with room for the vertices of this run and of those before it."""
     market, numbers = scenario.market, scenario.numbers
-    if market.has_times:
-        timed = (
-            LatestOracle(model_bytes, market.ids(np.arange(numbers)), scenario.latest)
-            if scenario.latest
-            else LargeOracle(model_bytes, numbers, has_times=True)
-        )
-        for changes in _base_graph(scenario):
-            timed.apply(changes, market.times(Edges(changes.src, changes.dst, changes.kind)))
-        return timed
-    if is_sampled(scenario):
+    if is_sampled(scenario) and not market.has_times:
         return SlicedOracle(Team(0, {}), model_bytes, market, numbers)
-    oracle: AnyOracle
+    oracle: LargeOracle | SamplingOracle
     if scenario.model_file:
         oracle = SamplingOracle(read_program(model_bytes), market, numbers)
+    elif scenario.latest:
+        oracle = LatestOracle(model_bytes, market.ids(np.arange(numbers)), scenario.latest)
     else:
-        oracle = LargeOracle(model_bytes, numbers)
+        oracle = LargeOracle(model_bytes, numbers, market.has_times)
     for changes in _base_graph(scenario):
-        oracle.apply(changes)
+        edges = Edges(changes.src, changes.dst, changes.kind)
+        oracle.apply(changes, market.times(edges) if market.has_times else None)
     return oracle
 
 

@@ -14,16 +14,68 @@ import numpy as np
 
 from graphtide.model import program as ops
 from graphtide.model.checking import shapes_of
-from graphtide.protocol.arrays import Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 from graphtide.pyg.reference import ReferenceGraph, ReferenceRows, evaluator, inputs_of
-from graphtide_lab.checkers.edge_table import KIND_COUNT
+from graphtide_lab.checkers.edge_table import KIND_COUNT, Outgoing
+from graphtide_lab.checkers.graph_slice import is_listing
 from graphtide_lab.checkers.large_oracle import Incoming, LargeGraph
+from graphtide_lab.checkers.latest_oracle import LatestArcs
 from graphtide_lab.checkers.oracle import Reference
 from graphtide_lab.workloads.marketplace import Edges, Marketplace
 
 AT_ONCE = 100_000  # vertices and edges, unless one vertex has more edges
 
-_NO_EDGES = Edges(np.zeros(0, np.int32), np.zeros(0, np.int32), np.zeros(0, np.uint8))
+
+class _Arcs(NamedTuple):
+    receivers: Int64s
+    senders: Int64s
+    kinds: Bytes
+
+    @property
+    def edges(self) -> tuple[Edges, Bools]:
+        """An edge for each arc, and whether it counts at its listing and at its buyer."""
+        is_along, ends = is_listing(self.receivers), (self.senders, self.receivers)
+        edges = Edges(np.where(is_along, *ends), np.where(~is_along, *ends), self.kinds)
+        return edges, np.column_stack([is_along, ~is_along])
+
+
+_NO_ARCS = _Arcs(*np.zeros((3, 0), np.int64))
+
+
+class _Counting(NamedTuple):
+    """The arcs that count: all of the kinds that have no limit, and the latest of the others."""
+
+    outgoing: Outgoing
+    incoming: Incoming | None  # unless every kind has a limit
+    unlimited_kinds: list[int]
+    latest: list[LatestArcs]
+
+    def most(self, vertices: Int64s) -> Int64s:
+        """A bound on each one's."""
+        limited: Int64s = sum(
+            (each.into(vertices)[2].sum(axis=1) for each in self.latest), 0 * vertices
+        )
+        if self.incoming is None:
+            return limited
+        arriving: Int64s = np.diff(self.incoming.offsets)[vertices]
+        return limited + self.outgoing.counts[vertices] + arriving
+
+    def into(self, vertices: Int64s) -> _Arcs:
+        parts = [self._unlimited_into(vertices, self.incoming)] if self.incoming else []
+        for senders, kinds, is_arc in (each.into(vertices) for each in self.latest):
+            parts.append(_Arcs(vertices.repeat(is_arc.sum(axis=1)), senders[is_arc], kinds[is_arc]))
+        return _Arcs._make(map(np.concatenate, zip(*parts, strict=True)))
+
+    def _unlimited_into(self, vertices: Int64s, incoming: Incoming) -> _Arcs:
+        table, counts = self.outgoing
+        leaving = table[vertices][np.arange(table.shape[1]) < counts[vertices, None]]
+        starts, lengths = incoming.offsets[vertices], incoming.offsets[vertices + 1]
+        lengths -= starts
+        places = np.arange(lengths.sum()) + (starts - lengths.cumsum() + lengths).repeat(lengths)
+        senders, kinds = np.divmod(np.append(leaving, incoming.sources[places]), KIND_COUNT)
+        receivers = np.append(vertices.repeat(counts[vertices]), vertices.repeat(lengths))
+        chosen = np.isin(kinds, self.unlimited_kinds)
+        return _Arcs(receivers[chosen], senders[chosen], kinds[chosen].astype(np.uint8))
 
 
 class _Known(NamedTuple):
@@ -42,7 +94,7 @@ class SamplingOracle(LargeGraph):
     """The marketplace says which type a vertex has, and which attributes an edge."""
 
     def __init__(self, program: ops.Program, market: Marketplace, numbers: int) -> None:
-        super().__init__(numbers, market.width)
+        super().__init__(numbers, market.width, market.has_times)
         self._program = program
         self._evaluator = evaluator(program)
         self._market = market
@@ -63,20 +115,32 @@ class SamplingOracle(LargeGraph):
         return Reference(embeddings, tolerances)
 
     def _compute(self, outputs: list[int], numbers: Int32s) -> dict[int, _Known]:
-        operations, incoming = self._program.operations, self._incoming()
+        operations, counting = self._program.operations, self._counting()
         last_use = {value: at for at, each in enumerate(operations) for value in inputs_of(each)}
         known: dict[int, _Known] = {}
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            for at, vertices in enumerate(self._needed(outputs, numbers, incoming)):
-                groups = self._groups(vertices, incoming if _gathers(operations[at]) else None)
-                parts = list(pool.map(partial(self._evaluate, at, known, incoming), groups))
+            for at, vertices in enumerate(self._needed(outputs, numbers, counting)):
+                groups = self._groups(vertices, counting if _gathers(operations[at]) else None)
+                parts = list(pool.map(partial(self._evaluate, at, known, counting), groups))
                 _, rows, largest = zip(*parts, strict=True)
                 value = ReferenceRows(parts[0].type, np.concatenate(rows), np.concatenate(largest))
                 known[at] = _Known(vertices, value)
                 known = {v: known[v] for v in known if v in outputs or last_use.get(v, 0) > at}
         return known
 
-    def _needed(self, outputs: list[int], numbers: Int32s, incoming: Incoming) -> Iterator[Int64s]:
+    def _counting(self) -> _Counting:
+        """With types, each kind has a limit of its own. Without, all share one."""
+        limits = [rule.latest for rule in self._program.keep]
+        every = range(KIND_COUNT)
+        rivals = [[kind] for kind in every] if self._program.edge_types else [list(every)]
+        limited = [(kinds, most) for kinds, most in zip(rivals, limits, strict=False) if most]
+        unlimited = [kind for kind in every if all(kind not in kinds for kinds, _ in limited)]
+        by_id = np.argsort(self._market.ids(np.arange(len(self._types))))
+        latest = [LatestArcs(self._edges, self._threads, by_id, *each) for each in limited]
+        incoming = self._incoming() if unlimited else None
+        return _Counting(self._edges.outgoing, incoming, unlimited, latest)
+
+    def _needed(self, outputs: list[int], numbers: Int32s, counting: _Counting) -> Iterator[Int64s]:
         """The vertices that each operation must be done for. There is always one."""
         operations = self._program.operations
         is_needed = np.zeros((len(operations), len(self._types)), np.bool_)
@@ -85,39 +149,23 @@ class SamplingOracle(LargeGraph):
             is_needed[at] &= self._types == self._shapes[at].type
             reach, inputs = is_needed[at].copy(), list(inputs_of(operations[at]))
             if inputs and _gathers(operations[at]):
-                for group in self._groups(np.flatnonzero(reach), incoming):
-                    edges = self._edges_of(group, incoming)
-                    reach[edges.buyers] = reach[edges.listings] = True
+                for group in self._groups(np.flatnonzero(reach), counting):
+                    reach[counting.into(group).senders] = True
             is_needed[inputs] |= reach
         return (np.flatnonzero(each) if each.any() else np.zeros(1, np.int64) for each in is_needed)
 
-    def _groups(self, vertices: Int64s, incoming: Incoming | None) -> list[Int64s]:
+    def _groups(self, vertices: Int64s, counting: _Counting | None) -> list[Int64s]:
         sizes = np.ones(len(vertices), np.int64)
-        if incoming:
-            sizes += self._edges.outgoing.counts[vertices] + np.diff(incoming.offsets)[vertices]
+        if counting:
+            sizes += counting.most(vertices)
         return np.split(vertices, np.flatnonzero(np.diff(sizes.cumsum() // AT_ONCE)) + 1)
 
-    def _edges_of(self, vertices: Int64s, incoming: Incoming) -> Edges:
-        """Each copy of an edge that has an end among the vertices, once."""
-        table, counts = self._edges.outgoing
-        leaving = table[vertices][np.arange(table.shape[1]) < counts[vertices, None]]
-        starts, lengths = incoming.offsets[vertices], incoming.offsets[vertices + 1]
-        lengths -= starts
-        places = np.arange(lengths.sum()) + (starts - lengths.cumsum() + lengths).repeat(lengths)
-        arriving = incoming.sources[places]
-        is_new = ~np.isin(arriving // KIND_COUNT, vertices)
-        return Edges(
-            np.append(vertices.repeat(counts[vertices]), arriving[is_new] // KIND_COUNT),
-            np.append(leaving // KIND_COUNT, vertices.repeat(lengths)[is_new]),
-            np.append(leaving, arriving[is_new]) % KIND_COUNT,
-        )
-
     def _evaluate(
-        self, at: int, known: dict[int, _Known], incoming: Incoming, group: Int64s
+        self, at: int, known: dict[int, _Known], counting: _Counting, group: Int64s
     ) -> ReferenceRows:
         """On a graph of only the group and its neighbours, in which each vertex has every type."""
         operation = self._program.operations[at]
-        edges = self._edges_of(group, incoming) if _gathers(operation) else _NO_EDGES
+        edges, counted = (counting.into(group) if _gathers(operation) else _NO_ARCS).edges
         ends = np.concatenate([group, edges.buyers, edges.listings])
         vertices, places = np.unique(ends, return_inverse=True)
         width = self._market.width * isinstance(operation, ops.InputFeatures)
@@ -125,6 +173,7 @@ class SamplingOracle(LargeGraph):
             [self._features[vertices, :width].astype(np.float64)] * len(self._program.outputs),
             np.column_stack([*places[len(group) :].reshape(2, -1), edges.kinds]),
             self._market.attributes(edges).astype(np.float64),
+            counted,
         )
         inputs = {value: known[value].at(vertices) for value in inputs_of(operation)}
         return _Known(vertices, self._evaluator(graph, at, inputs)).at(group)

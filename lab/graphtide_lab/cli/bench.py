@@ -1,9 +1,13 @@
 """The commands that put a marketplace through a cluster of their own: bench, rated and demo."""
 
+import atexit
+import os
 import re
 import secrets
+import shutil
 import subprocess
 import sys
+import tempfile
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NoReturn
@@ -12,7 +16,7 @@ import msgspec
 import typer
 
 from graphtide.cli import parsing
-from graphtide_lab.workloads.choices import Blow, Handicap, RigSize, Victim, Workload
+from graphtide_lab.workloads.choices import Blow, Handicap, NamedModel, RigSize, Victim, Workload
 
 if TYPE_CHECKING:
     from graphtide_lab.faults.timed import Fault
@@ -47,13 +51,18 @@ Seconds = Annotated[int, typer.Option(min=3, help="How long to measure for.")]
 Seed = Annotated[int | None, typer.Option(min=0, max=2**62, help="By default, a new one.")]
 Replicas = Annotated[int, typer.Option(min=1, help="Copies of the dataflow.")]
 Width = Annotated[int, typer.Option(min=1, help="Of the features and of both layers.")]
-ModelFile = Annotated[
-    Path | None,
+ModelChoice = Annotated[
+    str | None,
     typer.Option(
-        help="A model file to serve instead of the stand-in. It decides the width.",
-        exists=True,
-        dir_okay=False,
+        metavar="FILE|NAME",
+        help="To serve instead of the stand-in. It decides the width. "
+        f"These are exported from PyG, with weights from the seed: {', '.join(NamedModel)}.",
     ),
+]
+Tripled = Annotated[bool, typer.Option("--tripled", help="Triple a named model's weights.")]
+PopularEdits = Annotated[
+    float,
+    typer.Option(min=0, max=1, help="This part of new features goes to listings drawn by degree."),
 ]
 Within = Annotated[
     bool, typer.Option("--within", help="Remove no edge, and let as many expire as arrive.")
@@ -94,7 +103,9 @@ def bench(
     # in a new cluster. Turn it on to rate one that encrypts. See journal/security.md.
     tls: Annotated[bool, typer.Option("--tls", help="Encrypt the cluster's traffic.")] = False,
     width: Width = 16,
-    model: ModelFile = None,
+    model: ModelChoice = None,
+    tripled: Tripled = False,
+    popular_edits: PopularEdits = 0,
     latest: Latest = None,
     within: Within = False,
     assuming: Annotated[
@@ -193,7 +204,8 @@ def bench(
         raise typer.BadParameter("--assuming is for the stand-in on whole copies")
     if within and is_large:
         raise typer.BadParameter("--within is for the standard rig")
-    scenario = replace(serving(scenario, model, latest, within), assumed_per_second=assuming)
+    scenario = serving(scenario, model_file(model, tripled, scenario.market.seed), latest, within)
+    scenario = replace(scenario, assumed_per_second=assuming, popular_edits=popular_edits)
     scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
         famous = 1 if celebrities is None else celebrities
@@ -219,30 +231,36 @@ def rated(
     guess: Annotated[str, typer.Option(help=f"The rate to try first. {RATE_HELP}")] = "10x",
     seconds: Seconds = 60,
     width: Width = 16,
-    model: ModelFile = None,
+    model: ModelChoice = None,
+    tripled: Tripled = False,
+    popular_edits: PopularEdits = 0,
+    on: Annotated[
+        list[Workload] | None, typer.Option(help="A workload that must hold (default: all four).")
+    ] = None,
     scale: Scale = 1.0,
     cpus: Cpus = None,
     json: JsonFile = None,
 ) -> None:
     """Search for the highest rate of updates that holds on every workload."""
-    from graphtide_lab.runners.bench.rated import find_rated_load
+    from graphtide_lab.runners.bench.rated import RATED_WORKLOADS, find_rated_load
     from graphtide_lab.runners.bench.rig import plan_rig
     from graphtide_lab.workloads.scenario import SHARE_UPDATES_PER_SECOND
 
     trials: list[Outcome] = []
+    served = model_file(model, tripled, secrets.randbits(32))
 
     def holds(workload: Workload, rate: float) -> bool:
         scenario = scenario_of(
             workload, shares, workers, f"{rate:.0f}", "1x", seconds, None, width, scale
         )
-        scenario = serving(scenario, model)
+        scenario = replace(serving(scenario, served), popular_edits=popular_edits)
         trials.extend(_run([scenario], plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)))
         if not trials[-1].is_right:
             raise typer.Exit(WRONG)
         return trials[-1].holds
 
     base = shares * SHARE_UPDATES_PER_SECOND
-    rate, worst = find_rated_load(holds, _per_second(guess, base), lowest=base)
+    rate, worst = find_rated_load(holds, _per_second(guess, base), base, on or RATED_WORKLOADS)
     per_core = round(rate / len(trials[-1].rig.server_cpus))
     typer.echo(f"Rated load: {rate:,.0f} updates/s, {per_core:,} for each core, set by {worst}.")
     summary = {"updates_per_second": rate, "per_core": per_core, "worst": worst, "trials": trials}
@@ -323,6 +341,25 @@ def _on_the_large_rig(scenario: "Scenario", celebrities: int, slowdown: float) -
     return scenario
 
 
+def model_file(model: str | None, is_tripled: bool, seed: int) -> Path | None:
+    """A named model's lasts as long as this process, which is spared PyTorch's threads."""
+    if model not in list(NamedModel):
+        if is_tripled:
+            raise typer.BadParameter(f"--tripled needs a --model of {', '.join(NamedModel)}")
+        if model and not Path(model).is_file():
+            raise typer.BadParameter(
+                f"{model} is neither a file nor one of {', '.join(NamedModel)}"
+            )
+        return Path(model) if model else None
+    folder = tempfile.mkdtemp(prefix="graphtide-model-")
+    atexit.register(shutil.rmtree, folder)
+    exporter = [sys.executable, "-m", "graphtide_lab.workloads.model_families", folder]
+    options = [f"--only={model}", f"--seed={seed}", *["--tripled"] * is_tripled]
+    tidy = os.environ | {"TMPDIR": folder}  # PyG leaves files there
+    subprocess.run(exporter + options, env=tidy, check=True, stdout=subprocess.DEVNULL)
+    return next(Path(folder).glob("*.safetensors"))
+
+
 def serving(
     scenario: "Scenario", model: Path | None, latest: int | None = None, within: bool = False
 ) -> "Scenario":
@@ -341,6 +378,10 @@ def serving(
     schema = load_model(model.read_bytes()).schema
     if not all(schema.type_widths):
         raise typer.BadParameter("the model must give every type an embedding")
+    within_ms, *others = {rule.within_ms for rule in schema.keep} or {0}
+    if others or (within_ms and scenario.workload is not Workload.STEADY):
+        raise typer.BadParameter("a model's `within` is for steady, and the same for every type")
+    scenario = scenario.expiring(within_ms) if within_ms else scenario
     return replace(scenario, market=fitted_to(scenario.market, schema), model_file=str(model))
 
 

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from graphtide_lab.cli import bench
-from graphtide_lab.workloads.choices import Workload
+from graphtide_lab.workloads.choices import RigSize, Workload
 
 Cores = Annotated[int | None, typer.Option(min=1, help="By default, all that it may run on.")]
 
@@ -18,6 +18,14 @@ _FUNCTIONS_LISTED = 24
 
 def windows(
     workload: Annotated[Workload, typer.Argument()] = Workload.STEADY,
+    size: Annotated[
+        RigSize | None,
+        typer.Option(
+            "--rig",
+            help="Whose traffic: `standard` has all the base reads, and `large` an eighth "
+            "(default: standard with --model, and large without).",
+        ),
+    ] = None,
     shares: bench.Shares = 8,
     cores: Cores = None,
     rate: Annotated[str, typer.Option(help=f"Updates. {bench.RATE_HELP}")] = "1x",
@@ -34,7 +42,9 @@ def windows(
     ] = 0,
     seed: bench.Seed = None,
     width: bench.Width = 16,
-    model: bench.ModelFile = None,
+    model: bench.ModelChoice = None,
+    tripled: bench.Tripled = False,
+    popular_edits: bench.PopularEdits = 0,
     latest: bench.Latest = None,
     within: bench.Within = False,
     scale: bench.Scale = 1.0,
@@ -53,16 +63,23 @@ def windows(
     if workload is Workload.OVERLOAD:
         raise typer.BadParameter("an overload needs a cluster: use `bench`, or raise --rate")
     window = round(window * TICKS_PER_SECOND) / TICKS_PER_SECOND
+    is_large = size is RigSize.LARGE if size else model is None
+    if takeover and not is_large:
+        raise typer.BadParameter("--takeover needs --rig large")
+    reads = f"{1 / COPIES if is_large else 1}x"
     scenario = replace(
-        bench.scenario_of(workload, shares, 1, rate, f"{1 / COPIES}x", count, seed, width, scale),
+        bench.scenario_of(workload, shares, 1, rate, reads, count, seed, width, scale),
         seconds=count * window,
         warm_up_seconds=warm_up * window,
         celebrity_changes_at=((warm_up + count - 0.99) * window,) * celebrities,
-        is_large=True,
+        is_large=is_large,
+        popular_edits=popular_edits,
     )
-    scenario, console = bench.serving(scenario, model, latest, within), Console(highlight=False)
+    served = bench.model_file(model, tripled, scenario.market.seed)
+    scenario, console = bench.serving(scenario, served, latest, within), Console(highlight=False)
     console.print(
-        f"{workload}: {shares} shares, {scenario.updates_per_second:,.0f} updates/s, in {count} "
+        f"{workload}: {shares} shares, {scenario.updates_per_second:,.0f} updates/s and "
+        f"{scenario.reads_per_second:,.0f} ids/s, in {count} "
         f"windows of {window:g} s; seed {scenario.market.seed}"
     )
     profiler = cProfile.Profile() if profile else None

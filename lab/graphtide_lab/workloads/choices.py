@@ -11,6 +11,16 @@ class Workload(StrEnum):
     OVERLOAD = "overload"
 
 
+class NamedModel(StrEnum):
+    """The sizes that users train, as PyG builds them. `model_families` exports them."""
+
+    SAGE = "sage-128"
+    SAGE_LATEST = "sage-128-latest"
+    GAT_LATEST = "gat-128-latest"
+    GCN = "gcn-64"
+    GAT = "gat-64"
+
+
 class RigSize(StrEnum):
     STANDARD = "standard"
     LARGE = "large"

@@ -279,9 +279,8 @@ def fitted_to(market: Marketplace, schema: Schema) -> Marketplace:
             "three types of edge from buyer to listing, with equally many attributes"
         )
     names = tuple(each.name for each in schema.edge_types)
-    return replace(
-        market, width=schema.width, attribute_width=schema.attribute_width, edge_types=names
-    )
+    market = replace(market, width=schema.width, attribute_width=schema.attribute_width)
+    return replace(market, edge_types=names, has_times=schema.has_times)
 
 
 def draw_buyers(random: np.random.Generator, population: int, count: int) -> Int32s:

@@ -1,10 +1,11 @@
 """Export an untrained PyG model of each family, for `graphtide-lab bench --model` to serve.
 
-python -m graphtide_lab.workloads.model_families FOLDER
+python -m graphtide_lab.workloads.model_families FOLDER [--only NAME] [--tripled] [--seed N]
 """
 
 import argparse
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import torch
@@ -14,10 +15,12 @@ from torch_geometric.data import Data, HeteroData
 from torch_geometric.transforms import ToUndirected
 
 import graphtide
+from graphtide_lab.workloads.choices import NamedModel
 from graphtide_lab.workloads.marketplace import VERTEX_TYPES
 
 KINDS = ("follows", "purchases", "views")
 VERTICES = 50
+LATEST = 20
 
 
 class NormedSage(torch.nn.Module):
@@ -64,7 +67,6 @@ def typed(width: int) -> HeteroData:
 def families() -> Iterator[tuple[str, torch.nn.Module, Data | HeteroData]]:
     market = typed(64)
     yield "typed-sage-64", nn.to_hetero(NormedSage(64), market.metadata()), market
-    yield "gat-64", nn.GAT(64, 64, 2, heads=4), plain(64)
     yield "weighted-gcn-16", nn.GCN(16, 16, 2), plain(16, edge_weight=torch.rand(VERTICES))
     yield "normed-sage-64", NormedSage(64), plain(64)
     yield "gatv2-64", nn.GAT(64, 64, 2, v2=True, heads=4), plain(64)
@@ -77,14 +79,32 @@ def families() -> Iterator[tuple[str, torch.nn.Module, Data | HeteroData]]:
     yield "transformer-16", Stack(*layers), with_features
 
 
+def export_named(name: NamedModel, folder: Path, seed: int, is_tripled: bool) -> None:
+    """Trained weights are often about three times as large as new ones."""
+    torch.manual_seed(seed)
+    family, width, *latest = name.split("-")
+    build = {"sage": nn.GraphSAGE, "gat": partial(nn.GAT, heads=4), "gcn": nn.GCN}[family]
+    model = build(int(width), int(width), 2)
+    for parameter in model.parameters() if is_tripled else ():
+        parameter.data *= 3
+    path = folder / f"{name}{'-tripled' * is_tripled}.safetensors"
+    keep = graphtide.Keep(latest=LATEST) if latest else None
+    graphtide.export(model, path, example=plain(int(width)), keep=keep)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    folder = parser.parse_args().folder
-    folder.mkdir(parents=True, exist_ok=True)
-    torch.manual_seed(0)
-    for name, model, example in families():
-        graphtide.export(model, folder / f"{name}.safetensors", example=example)
+    parser.add_argument("--only", type=NamedModel, choices=list(NamedModel))
+    parser.add_argument("--tripled", action="store_true", help="the named models' weights")
+    parser.add_argument("--seed", type=int, default=0)
+    given = parser.parse_args()
+    given.folder.mkdir(parents=True, exist_ok=True)
+    for named in [given.only] if given.only else NamedModel:
+        export_named(named, given.folder, given.seed, given.tripled)
+    torch.manual_seed(given.seed)
+    for name, model, example in () if given.only else families():
+        graphtide.export(model, given.folder / f"{name}.safetensors", example=example)
 
 
 if __name__ == "__main__":

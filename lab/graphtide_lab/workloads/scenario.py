@@ -61,9 +61,9 @@ class Scenario:
     partitioner: Partitioner = UNKEYED  # the cluster's, by which sales and probes are aimed
     model_file: str | None = None  # to serve in place of the stand-in
     latest: int | None = None  # the stand-in's. The market must then have times
-    # Likewise. Edges expire when they are as old as the market's history, and none is removed. The
-    # clock is manual, and the first writer moves it.
-    expires: bool = False
+    # If edges expire at some age, none is removed. The first writer moves a manual clock.
+    within_ms: int = 0
+    popular_edits: float = 0.0  # the part of all new features that go to listings drawn by degree
     # The large rig's traffic: fewer writers, reads within an eighth of the ids, a purge that needs
     # no search, and giants' features from writers of their own.
     is_large: bool = False
@@ -74,6 +74,10 @@ class Scenario:
     # The rates of each second, in place of all those above. To reach several times a worker's
     # capacity with few cores, requests are large. The graph is made from its seed, and sampled.
     flood: tuple[Rates, ...] = ()
+
+    @property
+    def expires(self) -> bool:
+        return self.within_ms > 0
 
     @property
     def is_lean(self) -> bool:
@@ -115,16 +119,17 @@ class Scenario:
         """The contents of the model's file."""
         if self.model_file:
             return Path(self.model_file).read_bytes()
-        within = timedelta(milliseconds=self.market.history_ms) if self.expires else None
+        within = timedelta(milliseconds=self.within_ms) if self.expires else None
         keep = Keep(within, self.latest) if self.market.has_times else None
         return stand_in(self.market.width, keep=keep)
 
-    def expiring(self) -> "Scenario":
-        """With the `within` at which as many edges expire as arrive."""
+    def expiring(self, within_ms: int = 0) -> "Scenario":
+        """By default, with the `within` at which as many edges expire as arrive."""
         arriving = (1 - FEATURE_FRACTION) * self.updates_per_second
-        history_ms = min(round(1000 * self.market.edge_count / arriving), self.market.history_ms)
+        balanced_ms = round(1000 * self.market.edge_count / arriving)
+        history_ms = min(within_ms or balanced_ms, self.market.history_ms)
         market = replace(self.market, has_times=True, history_ms=history_ms)
-        return replace(self, market=market, expires=True)
+        return replace(self, market=market, within_ms=within_ms or history_ms)
 
     def moves_clock(self, writer: int, tick: int) -> bool:
         """Whether the writer then advances it to the tick's time."""

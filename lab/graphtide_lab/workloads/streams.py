@@ -90,7 +90,12 @@ class Stream:
     def _changing(self, tick: int, size: int, writers: int, random: np.random.Generator) -> Int32s:
         """The vertices that get new features in so many writers' batches of this size."""
         count = writers * int(size * FEATURE_FRACTION + random.random())
-        return random.integers(self._scenario.population(tick), size=count, dtype=np.int32)
+        vertices = random.integers(self._scenario.population(tick), size=count, dtype=np.int32)
+        if self._scenario.popular_edits:
+            popular = random.binomial(count, self._scenario.popular_edits)
+            edges = random.integers(self._market.edge_count, size=popular)
+            vertices[:popular] = self._market.numbered_edges(edges).listings
+        return vertices
 
     def _new_features(self, vertices: Int32s, random: np.random.Generator) -> Changes:
         features = random.standard_normal((len(vertices), self._market.width), np.float32)

@@ -4,9 +4,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from graphtide import InvalidInput, Op
 from graphtide.model.checking import schema_of
+from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.updates import check
 from graphtide.tables.graph_files import find_pieces, read_piece
 from graphtide_lab.checkers import sampling_oracle
@@ -25,13 +27,20 @@ MARKET = Marketplace(shares=1, seed=3, scale=0.002)
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "build", [marketplace_sage, FAMILIES["weighted gcn"], FAMILIES["gat with attributes"]]
+    ("build", "limits"),
+    [
+        (marketplace_sage, ()),
+        (FAMILIES["weighted gcn"], ()),
+        (FAMILIES["gat with attributes"], ()),
+        (marketplace_sage, (2, 0, 5)),
+        (FAMILIES["gat with attributes"], (3,)),
+    ],
 )
 def test_a_few_rows_computed_in_pieces_are_those_of_the_whole_graph_as_it_was_written(
-    build, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    build, limits, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(sampling_oracle, "AT_ONCE", 2_000)
-    program = build()
+    program = replace(build(), keep=tuple(KeepRule(latest=each) for each in limits))
     schema = schema_of(program, 1e4)
     market = fitted_to(MARKET, schema)
     scenario = Scenario(Workload.PURGE, market, 1, 3_000, 0, 1, warm_up_seconds=0)
@@ -41,11 +50,11 @@ def test_a_few_rows_computed_in_pieces_are_those_of_the_whole_graph_as_it_was_wr
         for batch in read_piece(piece, schema):
             plain.apply(batch)
     loaded = np.arange(market.vertices, dtype=np.int32)
-    sampling.apply(vertex_changes(Op.SET_FEATURES, loaded, market.features(0)))
-    sampling.apply(edge_changes(Op.ADD_EDGE, market.edges(0)))
-    for changes in map(open_stream(scenario, 0).batch, range(scenario.ticks)):
-        plain.apply(check(changes.as_updates(market), schema))
-        sampling.apply(changes)
+    sampling.apply(vertex_changes(Op.SET_FEATURES, loaded, market.features(0)), 0 * loaded)
+    sampling.apply(edge_changes(Op.ADD_EDGE, edges := market.edges(0)), market.times(edges))
+    for tick, changes in enumerate(map(open_stream(scenario, 0).batch, range(scenario.ticks))):
+        plain.apply(check(changes.as_updates(market, tick), schema))
+        sampling.apply(changes, np.full(len(changes.op), tick, np.int32))
     for numbers in ([7], [594, 594], [6, 0, 1, scenario.numbers - 1, 300]):
         found = sampling.reference(np.int32(numbers))
         expected = plain.reference(market.ids(np.int32(numbers)))

@@ -78,6 +78,16 @@ def test_a_small_large_rig_is_right_and_reports_its_giants_and_snapshots(tmp_pat
     assert found["dataflow"]["mean_window"]["layer 1"]["gathered_rows"] > 0
 
 
+def test_a_model_is_exported_by_its_name_and_timed_with_all_the_base_reads(tmp_path):
+    pytest.importorskip("torch_geometric")
+    options = "--tripled --popular-edits 0.05 --shares 1 --scale 0.02 --warm-up 2 --windows 3"
+    code, outcome = lab(tmp_path, f"windows --model sage-128-latest {options} --cores 2")
+    assert (code, outcome["checked"]["wrong"]) == (0, 0)
+    assert outcome["checked"]["rows"] >= 100
+    assert outcome["scenario"]["reads_per_second"] == 40_000
+    assert outcome["cpu_with_reads_ms"] > min(each["cpu_ms"] for each in outcome["windows"])
+
+
 def test_windows_are_timed_in_one_process_and_their_answers_checked(tmp_path):
     code, outcome = lab(
         tmp_path, "windows purge --shares 2 --scale 0.02 --warm-up 2 --windows 3 --cores 2"

@@ -11,6 +11,7 @@ from graphtide_lab.workloads.changes import concatenate
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.marketplace import Marketplace
+from graphtide_lab.workloads.numbering import LISTING_STRIDE
 from graphtide_lab.workloads.purges import PURGED_CELEBRITY, PURGED_SELLER
 from graphtide_lab.workloads.scenario import SALE_TICKS, Scenario
 from graphtide_lab.workloads.writers import open_stream
@@ -250,3 +251,15 @@ def test_no_ordinary_writer_of_the_large_rig_sets_a_celebritys_features():
 def test_a_sweep_that_would_run_out_of_edges_is_refused():
     with pytest.raises(InvalidInput, match="edges for a purge of 65 s"):
         open_stream(large(scenario_of(Workload.PURGE, seconds=100)), 0)
+
+
+def test_popular_edits_go_to_listings_by_their_degree():
+    def edits_of_the_top(share):
+        changes = concatenate(batches(replace(scenario_of(Workload.STEADY), popular_edits=share)))
+        edited = changes.src[changes.op == Op.SET_FEATURES]
+        return np.isin(edited, top).mean()
+
+    top = np.arange(100, dtype=np.int32) * LISTING_STRIDE
+    of_all_edges = MARKET.degrees(top).sum() / MARKET.edge_count
+    assert edits_of_the_top(0) < 0.02
+    assert edits_of_the_top(0.5) == pytest.approx(of_all_edges / 2, abs=0.03)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from statistics import median
 from typing import TYPE_CHECKING
 
@@ -104,9 +105,11 @@ def describe(scenario: Scenario, rig: Rig) -> str:
 
 
 def describe_load(scenario: Scenario) -> str:
-    market, model = scenario.market, f", {scenario.model_file}" if scenario.model_file else ""
+    market, model = scenario.market, ""
+    model += f", {Path(scenario.model_file).stem}" if scenario.model_file else ""
     model += f", latest {scenario.latest}" if scenario.latest else ""
-    model += f", within {scenario.market.history_ms / 1000:,.0f} s" if scenario.expires else ""
+    model += f", within {scenario.within_ms / 1000:,.0f} s" if scenario.expires else ""
+    model += f", {scenario.popular_edits:.0%} popular edits" if scenario.popular_edits else ""
     return (
         f"{scenario.workload}: {market.vertices:,} vertices, {market.edge_count:,} edges, "
         f"width {market.width}{model}; {scenario.updates_per_second:,.0f} updates/s and "
@@ -134,12 +137,14 @@ def print_windows(outcome: "WindowsOutcome", console: Console) -> None:
     figures = [
         ("windows, ms", " ".join(f"{each.ms:,.1f}" for each in windows)),
         ("median window", f"{outcome.median_ms:,.1f} ms, on {outcome.cores} cores"),
-        ("  by phase", "     ms  rows gathered"),
+        ("  by phase", "     ms  CPU, ms  rows gathered"),
         *(
-            (f"  {name}", f"{each.ms:7.1f} {each.gathered_rows:14,.0f}")
+            (f"  {name}", f"{each.ms:7.1f} {each.cpu_ms:8.1f} {each.gathered_rows:14,.0f}")
             for name, each in outcome.median_phases.items()
         ),
         ("  CPU", f"{median(each.cpu_ms for each in windows):,.1f} ms"),
+        ("  CPU of its reads", f"{median(each.reads.cpu_ms for each in windows):,.1f} ms"),
+        ("  CPU with its reads", f"{outcome.cpu_with_reads_ms:,.1f} ms, the mean"),
         *((f"  {n}", f"{median(each.counted[n] for each in windows):,.0f}") for n in counted),
         ("cached, by layer", " and ".join(f"{count:,}" for count in windows[-1].cached)),
         ("a read, for each id", f"{outcome.read_ns:,.0f} ns"),

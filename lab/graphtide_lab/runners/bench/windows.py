@@ -1,6 +1,6 @@
 """A worker's windows alone: one process, with no log, no sockets and no clients.
 
-Every window holds the same span of the large rig's stream, so runs can be compared with each other
+Every window holds the same span of a rig's stream, so runs can be compared with each other
 and with the yardstick. The batches are made between windows, and that is not timed. After each
 window come the reads of its span, from which the worker learns what to cache.
 """
@@ -31,7 +31,7 @@ from graphtide.model.weights import Model
 from graphtide.node.tuning import keep_freed_memory, share_interpreter_promptly
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.updates import Batch, check
-from graphtide_lab.checkers.replay import Checked, quiet_vertices, replaying
+from graphtide_lab.checkers.replay import Checked, replaying, sampled_vertices
 from graphtide_lab.runners.bench.figures import MIB
 from graphtide_lab.runners.bench.records import MOVED_CLOCK, WRITE, Rows, Table
 from graphtide_lab.runners.bench.run import Watcher
@@ -50,6 +50,7 @@ _CHUNKS_AHEAD = 4
 
 class Phase(msgspec.Struct):
     ms: float = 0.0
+    cpu_ms: float = 0.0
     gathered_rows: float = 0
 
 
@@ -58,6 +59,7 @@ class Reads(msgspec.Struct):
 
     ns: float = 0  # for each id
     p99_ms: float = 0  # of the requests
+    cpu_ms: float = 0  # of them all
 
 
 class Window(msgspec.Struct):
@@ -75,6 +77,7 @@ class WindowsOutcome(msgspec.Struct):
     scenario: Scenario
     cores: int
     median_ms: float
+    cpu_with_reads_ms: float  # the mean, of a window and the reads of its span
     median_phases: dict[str, Phase]
     windows: list[Window]
     load_seconds: float
@@ -177,6 +180,7 @@ def run_windows(
         scenario=scenario,
         cores=cores,
         median_ms=statistics.median(window.ms for window in timed.windows),
+        cpu_with_reads_ms=statistics.mean(it.cpu_ms + it.reads.cpu_ms for it in timed.windows),
         median_phases={
             name: Phase(*np.median(list(map(msgspec.structs.astuple, each)), axis=0).tolist())
             for name, each in phases.items()
@@ -225,17 +229,18 @@ def _time_worker(
         window.reads = _timed_reads(worker, requests, (first + step) / TICKS_PER_SECOND)
         windows += [window] * is_timed
     peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
-    numbers = quiet_vertices(scenario)
+    numbers = sampled_vertices(scenario)
     position, embeddings = worker.read(scenario.market.ids(numbers))
     answers = Rows(numbers, np.full(len(numbers), position), embeddings)
     return _Timed(load_seconds, windows, peak_bytes, answers)
 
 
 def _timed_window(worker: Worker, log: _Log) -> Window:
-    marks: list[tuple[str, float, int]] = []
+    marks: list[tuple[str, float, float, int]] = []
 
     def mark(phase: str) -> None:
-        marks.append((phase, 1e3 * time.perf_counter(), worker.counters.gathered_rows))
+        clocks = 1e3 * time.perf_counter(), 1e3 * time.process_time()
+        marks.append((phase, *clocks, worker.counters.gathered_rows))
 
     before, cpu_s, worker.on_phase = asdict(worker.counters), time.process_time(), mark
     while worker.published != log.offer().position:
@@ -243,9 +248,10 @@ def _timed_window(worker: Worker, log: _Log) -> Window:
     mark("")
     cpu_ms, after = 1e3 * (time.process_time() - cpu_s), asdict(worker.counters)
     phases: dict[str, Phase] = {}
-    for (name, began, gathered), (_, ended, gathered_after) in pairwise(marks):
+    for (name, began, cpu, gathered), (_, ended, cpu_after, gathered_after) in pairwise(marks):
         phase = phases.setdefault(name, Phase())
         phase.ms += ended - began
+        phase.cpu_ms += cpu_after - cpu
         phase.gathered_rows += gathered_after - gathered
     counted = {name: int(after[name] - before[name]) for name in COUNTED}
     cached = [len(layer.cache.members) for layer in worker.layers]
@@ -253,7 +259,7 @@ def _timed_window(worker: Worker, log: _Log) -> Window:
 
 
 def _requests(scenario: Scenario, takes_over: bool) -> Iterator[Request]:
-    parties = quiet_vertices(scenario)
+    parties = sampled_vertices(scenario)
     own = chain.from_iterable(shopper_requests(scenario, 0, 1, lambda: parties))
     if not takes_over:
         return own
@@ -263,14 +269,17 @@ def _requests(scenario: Scenario, takes_over: bool) -> Iterator[Request]:
 
 
 def _timed_reads(worker: Worker, requests: Iterator[Request], until_s: float) -> Reads:
-    seconds, ids = [], 0
+    due, seconds = [], []
     for request in requests:
+        due.append(request)
+        if request.due >= until_s:
+            break
+    cpu_s, ids = time.process_time(), sum(len(request.ids) for request in due)
+    for request in due:
         began = time.perf_counter()
         worker.read(request.ids)
         seconds.append(time.perf_counter() - began)
-        ids += len(request.ids)
-        if request.due >= until_s:
-            break
     if ids == 0:
         return Reads()
-    return Reads(round(1e9 * sum(seconds) / ids), round(1e3 * float(np.quantile(seconds, 0.99)), 2))
+    cpu_ms, p99_ms = 1e3 * (time.process_time() - cpu_s), 1e3 * float(np.quantile(seconds, 0.99))
+    return Reads(round(1e9 * sum(seconds) / ids), round(p99_ms, 2), round(cpu_ms, 2))
