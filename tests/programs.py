@@ -97,6 +97,20 @@ def sage(aggregators=("mean", "max"), relation=BOTH, message="row", width=WIDTH,
     return s.plain(s.sage(relation, x, x, 4, aggregators, message), int(message == "weighted"))
 
 
+def means(widths=(32, 32, 32), relations=(BOTH,), scale=1.0, is_encoded=False):
+    """Wide enough to be patched. If it `is_encoded`, it has skips too."""
+    s = Sketch()
+    x = s.features(widths[0])
+    x = s.apply(s.linear(x, widths[0]), "gelu") if is_encoded else x
+    for number, width in enumerate(widths[1:], 2):
+        y = s.linear(x, width, scale)
+        for relation in relations:
+            y = s.combine(y, "add", s.linear(s.aggregate(relation, x, "mean"), width, scale))
+        y = s.apply(y, "relu") if number < len(widths) else y
+        x = s.combine(y, "add", x) if is_encoded else y
+    return s.plain(x)
+
+
 def skips(hidden=8):
     """An encoder, LayerNorm, residual skips, JumpingKnowledge and a log-softmax head."""
     s = Sketch()
@@ -215,6 +229,18 @@ def typed_sage(message="row", hidden=8):
     return s.typed((s.linear(buyer, 3), listing, None), _edge_types(int(message == "weighted")))
 
 
+def typed_means(hidden=32):
+    """Three types, of which one gathers nothing, and one has a narrower pre-activation."""
+    s = Sketch()
+    features = (s.features(w, type) for type, (_, w) in enumerate(VERTEX_TYPES))
+    buyer, listing, seller = (s.apply(s.linear(x, hidden), "tanh") for x in features)
+    for _ in range(2):
+        of_buyer = s.sage(_BOUGHT, listing, buyer, hidden), s.sage(_FRIENDS, buyer, buyer, hidden)
+        of_listing = s.sage(_BUYERS, buyer, listing, 20), s.sage(_SELLERS, seller, listing, 20)
+        buyer, listing = (s.apply(s.combine(a, "add", b), "relu") for a, b in (of_buyer, of_listing))
+    return s.typed((buyer, listing, None), _edge_types(0))
+
+
 def typed_attention():
     """As in HGT, one softmax spans all the relations that reach a type."""
     s = Sketch()
@@ -252,6 +278,7 @@ FAMILIES: dict[str, Callable[[], Program]] = {
     "sage": sage,
     "directed sage": partial(sage, ("sum", "min"), FORWARD),
     "wide inputs": partial(sage, ("mean",), width=96),
+    "patched": means,
     "std": partial(sage, ("mean", "std", "var")),
     "skips": skips,
     "functions": functions,

@@ -84,6 +84,10 @@ def compile_kernels(model: Model | None = None) -> None:
     sum_of_edges(workers[0].graph.adjacency, words, PackingSpace.empty(0))
     _remove_a_busy_vertex(model)
     _load_a_graph(model)
+    if any(model.splits):  # only a whole copy patches
+        worker, feed = Worker(model, 0, 1, None, pool=_EagerPool()), OneAtATime(batches[:2])
+        for _ in batches[:2]:
+            run_together([worker.window(feed)])
 
 
 def _load_a_graph(model: Model) -> None:
@@ -133,7 +137,8 @@ def compile_replay(model: Model) -> None:
 def compile_for(model: Model) -> None:
     """After `compile_kernels()`: compile what a model unlike the stand-in needs besides."""
     has_float64 = any(weights.aggregation.row_type != np.float32 for weights in model.layers)
-    if has_float64 or model.encoder or model.schema.attribute_width or model.schema.has_times:
+    has_payload = model.schema.attribute_width or model.schema.has_times
+    if has_float64 or model.encoder or has_payload or any(model.splits):
         compile_kernels(model)
 
 

@@ -552,7 +552,7 @@ class Worker:
                     self._release_beside_reads(some, self._view)
                 self.publication.replace_table(self.graph.lookup.table)
             for layer in self.layers:
-                layer.rows.reset(some)
+                layer.release(some)
 
     def _release_beside_reads(self, idle: Int64s, view: View) -> None:
         assert self.published is not None

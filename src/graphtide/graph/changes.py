@@ -22,6 +22,7 @@ class Changes:
         self.touched: Int64s = none  # the vertices whose lists changed
         self.rehashed: Int64s = none  # those of them that became hubs, or whose table was resized
         # If any vertex is cached: the changes to the lists of those and of hubs, and maybe more.
+        # If the graph `keeps_arcs`: all changes to the arcs that count.
         self.arcs: list[Arcs] | None = []
         self.arc_count = 0
         self._into_hubs: list[Arcs] | None = [NO_ARCS]

@@ -154,6 +154,7 @@ class Partition:
         self.watchers: list[Callable[[Int64s], None]] = []
         self.recorders: list[Recorder] = []
         self.cached: set[NumberSet] = set()  # of each layer that has cached any vertex
+        self.keeps_arcs = False  # whether some layer wants `Changes.arcs` of every vertex
         self.on_new_owned: Callable[[Int64s], object] = len  # is told their numbers
         self._sought = np.empty((self.pool.cores, 2 * RECORDS_AT_ONCE), np.int64)
         self.between_slices: Callable[[], object] = bool  # of many removals. It may `withdraw`
@@ -442,8 +443,6 @@ class Partition:
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
         self.sweep_for(self.lists.emptied - emptied)
-        if self.cached:
-            self._keep_for_caches(arcs, changes)
         self._note_counted(self.latest.follow(arcs) if self.latest else arcs, changes)
 
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
@@ -538,6 +537,8 @@ class Partition:
         self._unswept = min(len(self.ids), self._unswept + _SWEPT_FOR_A_CHANGE * changes)
 
     def _note_counted(self, arcs: Arcs, changes: Changes) -> None:
+        if self.cached or self.keeps_arcs:
+            self._keep_arcs(arcs, changes)
         changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
 
     def _stored_degrees(self, slots: Int64s | slice) -> Int64s:
@@ -613,10 +614,11 @@ class Partition:
         self.set_features(featured, features)
         self._change_edges(records, ends, changes, is_symmetric)
 
-    def _keep_for_caches(self, arcs: Arcs, changes: Changes) -> None:
+    def _keep_arcs(self, arcs: Arcs, changes: Changes) -> None:
         """An ordinary window's arcs are few enough to keep without sifting them."""
         unsifted = 2 * ARCS_IN_A_SLICE * self.pool.cores // self.lists.arc_size
-        if changes.arcs is not None and changes.arc_count + len(arcs.copies) > unsifted:
+        are_many = changes.arc_count + len(arcs.copies) > unsifted
+        if changes.arcs is not None and are_many and not self.keeps_arcs:
             sets = (self.hubs.owned_set, *self.cached)
             arcs = arcs.select(np.any([each.has(arcs.vertices) for each in sets], axis=0))
         changes.keep_arcs(arcs, unsifted + self.most_arcs_kept)

@@ -90,6 +90,10 @@ class _Assembler:
         if isinstance(node, Affine):
             for first in range(0, width, LANES):
                 self._add_products(node, first, target + first)
+            if node.step:
+                bias = np.pad(node.bias, (0, -width % LANES)).reshape(-1, LANES)
+                at = self._keep(np.vstack([np.full(LANES, node.step), bias]))
+                self.instructions.append(Instruction(Code.ROUND, target, target, width, at))
         elif isinstance(node, Combine):
             shapes, code = self._graph.shapes, Code[node.function.upper()]
             narrow, wide = sorted((node.left, node.right), key=lambda each: shapes[each].width)
@@ -108,7 +112,7 @@ class _Assembler:
     def _add_products(self, affine: Affine, first: int, target: int) -> None:
         """For `LANES` of its columns, from `first` on."""
         stop, bias = min(first + LANES, len(affine.bias)), np.zeros((1, LANES))
-        bias[0, : stop - first] = affine.bias[first:stop]
+        bias[0, : stop - first] = 0 if affine.step else affine.bias[first:stop]
         blocks = [each for each in affine.blocks if each.at < stop and each.writes.stop > first]
         products = [
             self._product(rows_of(each, max(first, each.at), stop), first) for each in blocks

@@ -27,6 +27,7 @@ class Cost(NamedTuple):
     layers: tuple[LayerCost, ...]
     feature_bytes: int  # that the owner holds beside its rows, if there is an encoder
     is_capped: bool = False  # `latest` limits every type of edge, so no vertex gathers many rows
+    patched_bytes: int = 0  # of the pre-activations that a whole copy keeps for a vertex
 
     @property
     def mirror_bytes(self) -> int:
@@ -43,6 +44,8 @@ class Cost(NamedTuple):
             f"{self.vertex_bytes / STAND_IN_BYTES:.1f} times as many as in GraphSAGE of width 16.",
             f"When it changes, its layers send {sent} bytes to each worker that has a neighbour.",
         ]
+        if self.patched_bytes:
+            lines[0] += f" A whole copy keeps {self.patched_bytes:,} more, to patch them."
         if len(self.layers) > 2 and not self.is_capped:
             lines.append(
                 f"It takes {len(self.layers)} rounds of messages, so where the graph has hubs, "
@@ -57,7 +60,8 @@ def cost_of(model: Model) -> Cost:
     """It is counted from the model's layers, and nothing is run."""
     feature_bytes = 4 * model.schema.width if model.encoder else 0
     is_capped = model.schema.has_times and all(rule.latest for rule in model.schema.keep)
-    return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped)
+    patched_bytes = sum(8 * each.linear.output_width for each in model.splits if each)
+    return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped, patched_bytes)
 
 
 def _layer_cost(weights: Weights) -> LayerCost:

@@ -1,16 +1,17 @@
 """From a program to layers that all have one form, which `graphtide.model.weights` gives.
 
-    checking -> simplifying -> scheduling -> precision -> assembling
+    checking -> simplifying -> scheduling -> precision -> assembling -> splitting
 
 Whatever is done to one vertex's values joins the update of some layer, or else the encoder. So GCN
 divides a row by the root of its vertex's degree before it is sent, and a change of degree travels
 like any other change of a row. Its first layer sends nothing, and only counts.
 """
 
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from graphtide.kernels.lanes import LANES, padded
 from graphtide.model.assembling import assemble
@@ -20,6 +21,7 @@ from graphtide.model.precision import Precision, choose_precision
 from graphtide.model.program import InputFeatures, Program, Value
 from graphtide.model.scheduling import Stage, schedule
 from graphtide.model.simplifying import ShapedProgram, simplify
+from graphtide.model.splitting import SplitUpdate, preactivations_of, split_update
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.errors import InvalidInput
 
@@ -39,18 +41,38 @@ def lower(program: Program, feature_limit: float) -> Model:
     """Raises `InvalidInput` if the program makes no sense, or could not be kept exact."""
     graph = simplify(program, shapes_of(program))
     stages = schedule(graph)
-    precisions = choose_precision(graph, stages, feature_limit)
+    precisions = choose_precision(graph, stages, feature_limit, [{}] * len(stages))
     layouts = [_lay_out(graph, stage) for stage in stages]
+    encoder = _encoder(program, graph, layouts[0], precisions[0])
+    room = 4 * max(feature_widths(program)) * bool(encoder)
+    for layout, precision in zip(layouts, precisions, strict=True):
+        room += layout.width * np.dtype(precision.row_type).itemsize
+    if any(patched := _preactivations(graph, stages, room)):
+        precisions = choose_precision(graph, stages, feature_limit, patched)
+    for values, precision in zip(patched, precisions, strict=True):
+        for value in values:
+            graph.nodes[value] = structs.replace(graph.nodes[value], step=precision.inner_step)
     results = [[] if output is None else [output] for output in graph.outputs]
     output_widths = tuple(sum(graph.shapes[each].width for each in some) for some in results)
     following = [*layouts[1:], _Layout(results, {}, 0, padded(max(output_widths)))]
     steps = [*(precision.step for precision in precisions[1:]), 0.0]
-    layers = tuple(
-        _layer(graph, *each, feature_limit)
-        for each in zip(stages, precisions, layouts, following, steps, strict=True)
-    )
-    encoder = _encoder(program, graph, layouts[0], precisions[0])
-    return Model(layers, schema_of(program, feature_limit), output_widths, encoder, program.name)
+    parts = zip(stages, precisions, layouts, following, steps, strict=True)
+    layers, splits = zip(*(_layer(graph, *each, feature_limit) for each in parts), strict=True)
+    schema = schema_of(program, feature_limit)
+    return Model(layers, schema, output_widths, encoder, program.name, splits)
+
+
+def _preactivations(
+    graph: ShapedProgram, stages: list[Stage], room: int
+) -> list[dict[Value, float]]:
+    """Those to keep, by layer: the earliest that fit in so many bytes for a vertex."""
+    chosen: list[dict[Value, float]] = []
+    for stage, following in pairwise(stages):
+        found = preactivations_of(graph, stage, following)
+        size = 8 * padded(max((graph.shapes[each].width for each in found), default=0))
+        chosen.append(found if size <= room else {})
+        room -= size * (size <= room)
+    return [*chosen, {}]
 
 
 def _lay_out(graph: ShapedProgram, stage: Stage) -> _Layout:
@@ -73,7 +95,7 @@ def _layer(
     following: _Layout,
     output_step: float,
     limit: float,
-) -> Weights:
+) -> tuple[Weights, SplitUpdate | None]:
     plan, identity = stage.plan, precision.row_type(precision.floor)
     aggregation = plan.build(layout.columns, identity, precision.scales, precision.largest, limit)
     own = range(plan.staged_width, plan.staged_width + layout.width)
@@ -84,7 +106,8 @@ def _layer(
         raise InvalidInput(
             f"a layer of the model needs over {_WIDEST_STAGED:,} numbers for a vertex"
         )
-    return Weights(aggregation, update, layout.sent_width)
+    split = split_update(graph, stage, given, following.values, update)
+    return Weights(aggregation, update, layout.sent_width), split
 
 
 def _encoder(

@@ -5,7 +5,7 @@ widths follow from the worst case (`graphtide.model.bounds`).
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +30,7 @@ _FINEST_SCALE = 2.0**480
 # adds less than the second, unless that would take another limb.
 _FIXED_POINT_ERROR, _PREFERRED_ERROR = 4e-7, 1e-7
 _ERROR_BEFORE_A_CUTOFF = 1e-13
+_INNER_SHARE = 7 / 8  # of a layer's part of that, for rounding its pre-activations
 _LARGEST_TOP_LIMB = 2.0**50
 _MOST_LIMBS = 24
 
@@ -39,7 +40,7 @@ class Precision(NamedTuple):
 
     Hidden rows of float32 are rounded to multiples of `step`, so that they are shorter to send.
     It is 0 for all others. No message is larger than `largest`, and no number that is read is below
-    `floor`.
+    `floor`. The layer's pre-activations are rounded to multiples of `inner_step`, unless it is 0.
     """
 
     row_type: type[np.float32] | type[np.float64]
@@ -47,12 +48,19 @@ class Precision(NamedTuple):
     step: float
     largest: float
     floor: float
+    inner_step: float = 0.0
 
 
 def choose_precision(
-    graph: ShapedProgram, stages: Sequence[Stage], limit: float
+    graph: ShapedProgram,
+    stages: Sequence[Stage],
+    limit: float,
+    preactivations: Sequence[Mapping[Value, float]],
 ) -> list[Precision]:
-    """For each layer, the cheapest precision that is exact enough and holds any input."""
+    """For each layer, the cheapest precision that is exact enough and holds any input.
+
+    Each has some `preactivations` to round, with the finest steps that would be worth it.
+    """
     with np.errstate(over="ignore", invalid="ignore"):  # what overflows is refused
         if not (_gain_of_weights(graph) <= _FLOAT64_GAIN and limit <= _LARGEST_FLOAT32):
             raise InvalidInput("the model's weights or features are too large to keep it exact")
@@ -62,12 +70,25 @@ def choose_precision(
         allowed = (_FIXED_POINT_ERROR + (_FLOAT32_GAIN * _FINE_STEP - gain * step) / 2) / len(
             stages
         )
-        return [
-            _precision(graph, bounds, stage, allowed, is_float32)._replace(
-                step=step if number and is_float32 else 0.0
-            )
-            for number, (stage, is_float32) in enumerate(zip(stages, are_float32, strict=True))
-        ]
+        chosen: list[Precision] = []
+        for stage, is_float32, finest in zip(stages, are_float32, preactivations, strict=True):
+            inner_step, error = _inner_step(graph, bounds, finest, _INNER_SHARE * allowed)
+            precision = _precision(graph, bounds, stage, allowed - error, is_float32)
+            its_step = step if chosen and is_float32 else 0.0
+            chosen.append(precision._replace(step=its_step, inner_step=inner_step))
+        return chosen
+
+
+def _inner_step(
+    graph: ShapedProgram, bounds: Bounds, finest: Mapping[Value, float], allowed: float
+) -> tuple[float, float]:
+    """And what it adds to an embedding's error. No value may rely on their having one sign."""
+    has_both_signs = all(min(-bounds.spans[v].low, bounds.spans[v].high) >= 1 for v in finest)
+    if not finest or not has_both_signs or _reaches_a_cutoff(graph, [*finest]):
+        return 0.0, 0.0
+    gain = max(1.0, bounds.spread(dict.fromkeys(finest, 1.0)))
+    step = 2.0 ** -_bits(gain / (2 * allowed)) if gain < _FLOAT64_GAIN else 0.0
+    return (step, gain * step / 2) if step >= max(finest.values()) else (0.0, 0.0)
 
 
 def _gain_of_weights(graph: ShapedProgram) -> float:

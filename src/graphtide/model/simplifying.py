@@ -56,10 +56,11 @@ class Block(Struct, frozen=True):
 
 
 class Affine(Struct, frozen=True):
-    """The bias, plus each block."""
+    """The bias, plus the sum of the blocks, which is rounded to multiples of `step` if any."""
 
     bias: Float64s
     blocks: tuple[Block, ...]
+    step: float = 0.0  # only once the precision has been chosen
 
 
 Gather = Aggregate | Attend

@@ -32,6 +32,7 @@ from graphtide.kernels.lanes import (
     maximum,
     minimum,
     multiply_add,
+    rounded,
     size_of,
     splat,
     splat_like,
@@ -52,7 +53,7 @@ _TOGETHER = 4 if binding.get_host_cpu_features().get("avx512f") else 2
 
 
 class Code(IntEnum):
-    """What an instruction does. From `RELU` on, they are named as in `graphtide.model.program`."""
+    """What an instruction does. Functions are named as in `graphtide.model.program`."""
 
     DENSE = 0  # `LANES` columns of a matrix product, given a bias and `width` rows of weights
     DIAGONAL = 1  # the same for one row of weights, lane by lane
@@ -75,6 +76,7 @@ class Code(IntEnum):
     RMS_NORM = 18
     SOFTMAX = 19
     LOG_SOFTMAX = 20
+    ROUND = 21  # to multiples of its first row of parameters, and then add the others
 
 
 class Instruction(NamedTuple):
@@ -188,6 +190,8 @@ def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, membe
             _dense(does, parameters, rows, members)
         elif does.code == Code.DIAGONAL:
             _diagonal(does, parameters, rows, members)
+        elif does.code == Code.ROUND:
+            _round(does, parameters, rows, members)
         elif does.code <= Code.RELU:
             _combine(does, rows, members)
         elif does.code <= Code.POWER:
@@ -232,6 +236,16 @@ def _diagonal(does: Instruction, parameters: Float64s, rows: Float64s, members: 
         lanes = where(weights == splat(0.0), weights, load(rows, row, does.source))
         total = multiply_add(lanes, weights, _start(does, parameters, rows, row))
         store(rows, row, does.target, total)
+
+
+@inline
+def _round(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
+    step = parameters[does.at, 0]
+    for row in members:
+        for column in range(0, does.width, LANES):
+            steps = rounded(load(rows, row, does.source + column) * splat(1 / step))
+            bias = load(parameters, does.at + 1, column)
+            store(rows, row, does.target + column, multiply_add(steps, splat(step), bias))
 
 
 @inline

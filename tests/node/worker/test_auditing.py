@@ -42,6 +42,15 @@ def test_a_worker_compares_its_digest_once_whether_or_not_the_log_brings_it_back
     assert watch.disagreements == 1
 
 
+def test_digests_are_not_compared_with_those_of_a_release_whose_bits_differ() -> None:
+    log, replica = Mock(), Mock(workers=1, model="abc", layout=Mock(tables=""))
+    watch = AuditWatch(log, replica, Assignment(0, 0), deque(), [])
+    watch._announce(report(111))
+    subject = log.publish.call_args.args[0]
+    assert subject.startswith("workers.digests.1.abc")
+    assert subject != "workers.digests.1.abc.0"  # where 0.9.0 announces and listens
+
+
 def test_a_dispute_ends_only_when_later_audits_have_covered_its_stripe() -> None:
     def is_open_after(position: int, stripe: int, stripes: int, is_upheld: bool = True) -> bool:
         disputes.note(AuditReport(position, stripe, stripes, 0, 0, 0), is_upheld)

@@ -64,6 +64,8 @@ def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
         for priced in (prices.MEMORY_BYTES, prices.RECEIVED_BYTES, prices.CPU_SECONDS)
     )
     memory += prices.IDLE_BYTES + works[0].arcs * prices.TIME_BYTES * demand.has_times
+    if demand.model and workers == 1:
+        memory += works[0].vertices * demand.model.patched_bytes
     cores *= max(1.0, memory / prices.FITTED_BYTES) ** prices.SIZE_EXPONENT
     cores += prices.UPKEEP_CORES * machine.cores + received * prices.NETWORK_SECONDS
     busy = max(cores, prices.LEAST_CORES) / machine.speed

@@ -70,6 +70,7 @@ class CacheTuning(NamedTuple):
     least_length: int = 16  # what computing an output costs, so a shorter list cannot gain
     delta_cost: int = 4
     long_length: int = 256  # there is always room for as many as have longer lists
+    begins_full: bool = True
 
     def for_layer(self, layers: int, is_last: bool) -> "CacheTuning":
         """With the share of one of so many."""
@@ -183,6 +184,7 @@ class Cache:
     def admit(self, inputs: LayerInputs) -> Int64s:
         """After a window's deltas: take in the best nominees, and scan them. Returns the slots."""
         is_first = not inputs.versions.is_published and len(self.members) == 0
+        is_first &= self.tuning.begins_full
         self._waited += 1
         if is_first:
             nominees, most_arcs = self._longest_lists(), self._graph.arc_count
@@ -253,7 +255,7 @@ class Cache:
         """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
         graph, savings = self._graph, np.empty_like(nominees)
         evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots
-        arguments = (*evidence, self.tuning[1:], nominees, savings)
+        arguments = (*evidence, self.tuning[1:4], nominees, savings)
         graph.pool.share(len(nominees), _NOMINEES_AT_ONCE, _appraise, *arguments)
         return savings
 

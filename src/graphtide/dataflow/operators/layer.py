@@ -4,7 +4,7 @@ In a window, a layer does message passing in three steps:
 
 1. Exchange the input rows that changed with the workers that mirror them.
 2. Update the incremental aggregators of hubs and cached vertices, and compute their outputs.
-3. Find the other vertices that a change reaches, which are computed from scratch.
+3. Find the other vertices that a change reaches, which are patched or computed from scratch.
 
 They overlap. Most of step 3 is *deferred* to the next layer's step 1, where each slice is sent as
 soon as it has been computed. And step 2 applies the deltas of the rows that have arrived while it
@@ -32,8 +32,10 @@ from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.hubs import Density, HubGroup, HubUpdate
 from graphtide.dataflow.operators.partials import Partials
+from graphtide.dataflow.operators.patches import Preactivations
 from graphtide.dataflow.operators.reach import Reach
 from graphtide.dataflow.recovery import RecoveryLevel
+from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.cached import CachedVertices
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
@@ -41,6 +43,7 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.rows import VertexRows
 from graphtide.graph.views import SPLIT
 from graphtide.kernels.threads import PerThread, Work
+from graphtide.model.splitting import SplitUpdate
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Floats, Int64s
 
@@ -63,6 +66,7 @@ class Layer:
     def __init__(
         self,
         weights: Weights,
+        split: SplitUpdate | None,
         grid: Grid,
         graph: Partition,
         upstream: "Layer | None",
@@ -85,6 +89,10 @@ class Layer:
         )
         aggregation = weights.aggregation
         self.hubs = HubAggregates(aggregation, graph, self._scratch, counters)
+        self.preactivations = None
+        if split and graph.workers == 1:  # among peers, most numbers are mirrors'
+            self.preactivations = Preactivations(split, weights, graph, output_type)
+            caching = caching._replace(begins_full=aggregation.relations > 1)
         self.cache = self._empty_cache(caching)
         self.density = Density(aggregation, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)
@@ -93,6 +101,7 @@ class Layer:
         self._reach = Reach(graph, aggregation)
         self.changed_slots: list[Int64s] | None = None  # of hubs; whoever wants them sets a list
         self._deferred: Int64s | None = _NONE  # whose outputs are still to be computed; or all
+        self._arcs: list[Arcs] | None = None  # of the window, if those are to be patched
         self._are_all_owned = False  # of those. Then their flags need not be fetched
         self._flooded = _NONE  # hubs whose neighbours' outputs all change in this window
         self._unconfirmed = [_NONE]  # those whose input rows were due in the last exchange
@@ -115,10 +124,18 @@ class Layer:
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
         self.cache.members.extend()
+        if self.preactivations:
+            self.preactivations.extend_to(len(self._graph.ids))
         if self.outputs:
             self.outputs.extend_to(len(self._graph.ids))
         else:
             self.hub_outputs.extend_to(len(self._graph.hub_slots.vertices))
+
+    def release(self, numbers: Int64s) -> None:
+        """They have been freed, and may go to other vertices."""
+        self.rows.reset(numbers)
+        if self.preactivations:
+            self.preactivations.forget(numbers)
 
     def shrink_cache(self) -> None:
         """Between windows. It is to be published, and can then give its memory back."""
@@ -166,8 +183,14 @@ class Layer:
 
     def compute(self, vertices: Int64s) -> None:
         """Compute the outputs of those of these vertices that are owned and keep no aggregates."""
+        assert self.outputs is not None
+        if (kept := self.preactivations) and kept.can_follow(self.inputs):
+            self._count(*kept.fold(self.inputs, self._folding, vertices, self.outputs.versions))
+            return
         pool, arguments = self._graph.pool, self._recomputing(vertices, self._scratch)
         self._count(*pool.share(len(vertices), _VERTICES_AT_ONCE, scan.recompute, *arguments))
+        if kept:
+            kept.forget(vertices)
 
     def compute_hubs(self, slots: Int64s) -> None:
         """Compute these hubs' outputs from their totals, and all owned split vertices'."""
@@ -195,7 +218,7 @@ class Layer:
         elif may_stream and len(deferred) > self.multicast.rows_in_a_slice:
             return deferred
         else:
-            self.compute(deferred)
+            self.compute(self._patch(deferred))
         return _NONE
 
     def compute_on(self, thread: int, vertices: Int64s) -> None:
@@ -224,18 +247,25 @@ class Layer:
             return deferred.compress(~are_cached)
         return deferred
 
-    def _recomputing(self, vertices: Int64s, scratch: object) -> tuple[Any, ...]:
-        assert self.outputs is not None
+    def _patch(self, reached: Int64s) -> Int64s:
+        """Returns those that are still to be computed."""
+        kept, arcs, self._arcs = self.preactivations, self._arcs, None
+        if not (kept and self.outputs and arcs is not None and kept.can_follow(self.inputs)):
+            return reached
+        count, left = kept.patch(self.inputs, self._folding, arcs, reached, self.outputs.versions)
+        self._counters.outputs += count
+        return left
+
+    @property
+    def _folding(self) -> scan.Folding:
         graph, cache = self._graph, self.cache
         flags = graph.flags[:0] if self._are_all_owned else graph.flags
         caching = cache.members.keepers.members, cache.nominees, self._counters.windows
-        return (
-            self.inputs,
-            scan.Folding(flags, graph.ids, *caching),
-            vertices,
-            scratch,
-            self.outputs.versions,
-        )
+        return scan.Folding(flags, graph.ids, *caching)
+
+    def _recomputing(self, vertices: Int64s, scratch: object) -> tuple[Any, ...]:
+        assert self.outputs is not None
+        return self.inputs, self._folding, vertices, scratch, self.outputs.versions
 
     def _count(self, *results: tuple[int, int]) -> None:
         for outputs, arcs in results:
@@ -339,6 +369,8 @@ class Layer:
         own = (self._weights, self.rows.versions.rows, graph.ids, vertices)
         arguments = (finishing.Due(*own, totals, slots, rows), self._scratch)
         share = partial(graph.pool.share, len(slots), _VERTICES_AT_ONCE)
+        if self.preactivations:
+            self.preactivations.forget(vertices[slots])
         if self.outputs:
             share(finishing.write_hidden_rows, *arguments, self.outputs.versions)
         elif embeddings:
@@ -351,7 +383,7 @@ class Layer:
         self._deferred, self._flooded, self._are_all_owned = None, _NONE, False
         if not is_incremental:
             return
-        most = _MOSTLY * graph.vertex_count
+        self._arcs, most = changes.arcs, _MOSTLY * graph.vertex_count
         if len(changed) <= most or np.count_nonzero(changed) <= most:
             self._deferred = self._reach.find(changed, None if has_peers else changes.touched)
             self._are_all_owned = not has_peers
@@ -379,7 +411,7 @@ def build_layers(
     layers: list[Layer] = []
     outputs = [*map(graph.new_rows, blanks), None]
     owned, parts = (HubGroup(graph, counters, are_parts=each) for each in (False, True))
-    for weights, rows in zip(model.layers, outputs, strict=True):
+    for weights, split, rows in zip(model.layers, model.splits, outputs, strict=True):
         upstream = layers[-1] if layers else None
         shared = (
             counters,
@@ -387,5 +419,5 @@ def build_layers(
             (owned, parts),
             caching.for_layer(len(outputs), not rows),
         )
-        layers.append(Layer(weights, grid, graph, upstream, rows, *shared))
+        layers.append(Layer(weights, split, grid, graph, upstream, rows, *shared))
     return layers

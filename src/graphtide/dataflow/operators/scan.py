@@ -156,6 +156,19 @@ def collect(
 
 
 @inline
+def collect_lists(aggregation: Aggregation, lists: Adjacency, count: int, scratch: Scratch) -> None:
+    """Fill the buffer with the short lists of the first `count` of `scratch.vertices`."""
+    vertices = scratch.vertices[:count]
+    for vertex in vertices:
+        prefetch(lists.heads, vertex)
+    for vertex in vertices:
+        prefetch_block(lists, _short_list(lists, vertex), 1 << lists.short_order)
+    for member in range(count):
+        block = _short_list(lists, vertices[member])
+        collect(aggregation, lists, block, range(length_of(block)), scratch, member)
+
+
+@inline
 def entries_of(aggregation: Aggregation, scratch: Scratch, members: range) -> range:
     """Where these members' entries are in the buffer."""
     ends, relations = scratch.ends, aggregation.relations
@@ -243,7 +256,7 @@ def stage(
 
 
 @inline
-def _type_at(weights: Weights, ids: Int64s, vertex: int) -> int:
+def type_at(weights: Weights, ids: Int64s, vertex: int) -> int:
     """A plain graph's ids are not looked at, which would be a cache miss."""
     return type_of(weights.update, ids[vertex]) if len(weights.update.routines) > 1 else 0
 
@@ -268,15 +281,9 @@ def _stage_lists(
     aggregation: Aggregation, inputs: LayerInputs, count: int, scratch: Scratch, as_published: bool
 ) -> None:
     (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
-    for vertex in vertices:
-        prefetch(lists.heads, vertex)
     for vertex in vertices[:_OWN_ROWS_AHEAD]:
         prefetch_row(versions.rows, vertex)
-    for vertex in vertices:
-        prefetch_block(lists, _short_list(lists, vertex), 1 << lists.short_order)
-    for member in range(count):
-        block = _short_list(lists, vertices[member])
-        collect(aggregation, lists, block, range(length_of(block)), scratch, member)
+    collect_lists(aggregation, lists, count, scratch)
     span = entries_of(aggregation, scratch, range(count))
     if as_published and has_undo(versions):
         for i in range(min(RUN, span.stop)):
@@ -304,6 +311,27 @@ def _stage_lists(
                 break
 
 
+@inline
+def choose_group(
+    weights: Weights, folding: Folding, vertices: Int64s, places: range, scratch: Scratch
+) -> tuple[int, int]:
+    """Make members of the first that are owned and keep no aggregates.
+
+    Returns how many they are, and the place at which to go on.
+    """
+    flags, keepers, count, i = folding.flags, folding.keepers, 0, places.start
+    while i < places.stop and count < GROUP:
+        later = vertices[min(i + GROUP, len(vertices) - 1)]
+        prefetch(flags, min(later, len(flags)))
+        prefetch_member(keepers, later)
+        scratch.vertices[count] = vertices[i]
+        scratch.group.types[count] = type_at(weights, folding.ids, vertices[i])
+        is_owned = len(flags) == 0 or flags[vertices[i]] == OWNED
+        count += is_owned & (not is_member(keepers, vertices[i]))
+        i += 1
+    return count, i
+
+
 @kernel
 def recompute(
     work: Work,
@@ -317,28 +345,18 @@ def recompute(
 
     Returns how many those were, and how many entries they had.
     """
-    flags, ids, keepers, nominees, edition = folding
     computed = scanned = 0
     for some in claims(work):
         i = some.start
         while i < some.stop:
-            count = 0
-            while i < some.stop and count < GROUP:
-                later = vertices[min(i + GROUP, len(vertices) - 1)]
-                prefetch(flags, min(later, len(flags)))
-                prefetch_member(keepers, later)
-                scratch.vertices[count] = vertices[i]
-                scratch.group.types[count] = _type_at(inputs.weights, ids, vertices[i])
-                is_owned = len(flags) == 0 or flags[vertices[i]] == OWNED
-                count += is_owned & (not is_member(keepers, vertices[i]))
-                i += 1
+            count, i = choose_group(inputs.weights, folding, vertices, range(i, some.stop), scratch)
             compute_group(inputs, count, scratch, False)
             for vertex in scratch.vertices[:count]:
                 prefetch_row(outputs.rows, vertex)
                 prefetch(outputs.slots, vertex)
             for member in range(count):
                 write_row(outputs, work.thread, scratch.vertices[member], scratch.outputs, member)
-            nominate(nominees, inputs.lists, scratch.vertices[:count], edition)
+            nominate(folding.nominees, inputs.lists, scratch.vertices[:count], folding.edition)
             computed += count
             scanned += scratch.ends[count * inputs.weights.aggregation.relations]
     return computed, scanned
@@ -376,7 +394,7 @@ def compute_hubs(
     """Set `scratch.outputs` for up to `GROUP` vertices, from these rows of `totals`."""
     aggregation, update, group = weights.aggregation, weights.update, scratch.group
     for i in range(len(rows)):
-        group.types[i] = _type_at(weights, ids, vertices[i])
+        group.types[i] = type_at(weights, ids, vertices[i])
     if is_one_line(aggregation):
         _stage_totals(as_one_line(aggregation), update, own_rows, totals, rows, vertices, group)
     else:

@@ -22,6 +22,7 @@ from graphtide.dataflow.ports import AuditReport
 from graphtide.log.connection import Log, Message
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Replica
+from graphtide.protocol.formats import PEER_FORMAT
 
 CHECK_INTERVAL_S = 0.5
 POSITIONS_KEPT = 64
@@ -116,9 +117,9 @@ class AuditWatch:
         self._log = log
         self._assignment = assignment
         self._reports = reports
-        # Only replicas of one size, model and tables have the same digests.
+        # Only replicas of one size, model, tables and arithmetic have the same digests.
         tables = f"-{replica.layout.tables}" if replica.layout.tables else ""
-        alike = f"{replica.workers}.{replica.model}{tables}"
+        alike = f"{replica.workers}.{replica.model}{tables}-{PEER_FORMAT}"
         self._subject = f"workers.digests.{alike}.{assignment.partition}"
         self._digests = Digests()
         self._outlets = outlets
