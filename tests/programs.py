@@ -237,7 +237,10 @@ def typed_means(hidden=32):
     for _ in range(2):
         of_buyer = s.sage(_BOUGHT, listing, buyer, hidden), s.sage(_FRIENDS, buyer, buyer, hidden)
         of_listing = s.sage(_BUYERS, buyer, listing, 20), s.sage(_SELLERS, seller, listing, 20)
-        buyer, listing = (s.apply(s.combine(a, "add", b), "relu") for a, b in (of_buyer, of_listing))
+        buyer, listing = (
+            s.apply(s.combine(a, "add", b), "relu") for a, b in (of_buyer, of_listing)
+        )
+        seller = s.apply(s.linear(seller, hidden), "tanh")
     return s.typed((buyer, listing, None), _edge_types(0))
 
 

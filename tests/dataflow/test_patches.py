@@ -29,6 +29,7 @@ PATCHED = {
     "relations": means(relations=RELATIONS),
     "encoder and skips": means(is_encoded=True),
     "three layers": means((32, 32, 32, 32), scale=2.0),
+    "narrower outputs": means((64, 32, 32)),
     "narrowed inputs": means((100, 40, 40)),
     "types": typed_means(),
     "latest": msgspec.structs.replace(means(), keep=(KeepRule(0, 4),)),

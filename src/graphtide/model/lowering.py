@@ -20,8 +20,8 @@ from graphtide.model.encoder import Encoder
 from graphtide.model.precision import Precision, choose_precision
 from graphtide.model.program import InputFeatures, Program, Value
 from graphtide.model.scheduling import Stage, schedule
-from graphtide.model.simplifying import ShapedProgram, simplify
-from graphtide.model.splitting import SplitUpdate, preactivations_of, split_update
+from graphtide.model.simplifying import Affine, ShapedProgram, simplify
+from graphtide.model.splitting import SplitUpdate, finest_steps, preactivations_of, split_update
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.errors import InvalidInput
 
@@ -48,10 +48,10 @@ def lower(program: Program, feature_limit: float) -> Model:
     for layout, precision in zip(layouts, precisions, strict=True):
         room += layout.width * np.dtype(precision.row_type).itemsize
     if any(patched := _preactivations(graph, stages, room)):
-        precisions = choose_precision(graph, stages, feature_limit, patched)
-    for values, precision in zip(patched, precisions, strict=True):
-        for value in values:
-            graph.nodes[value] = structs.replace(graph.nodes[value], step=precision.inner_step)
+        precisions = choose_precision(graph, stages, feature_limit, [*map(finest_steps, patched)])
+    for maps, precision in zip(patched, precisions, strict=True):
+        for value in maps if precision.inner_step else ():
+            graph.nodes[value] = structs.replace(maps[value], step=precision.inner_step)
     results = [[] if output is None else [output] for output in graph.outputs]
     output_widths = tuple(sum(graph.shapes[each].width for each in some) for some in results)
     following = [*layouts[1:], _Layout(results, {}, 0, padded(max(output_widths)))]
@@ -64,9 +64,9 @@ def lower(program: Program, feature_limit: float) -> Model:
 
 def _preactivations(
     graph: ShapedProgram, stages: list[Stage], room: int
-) -> list[dict[Value, float]]:
+) -> list[dict[Value, Affine]]:
     """Those to keep, by layer: the earliest that fit in so many bytes for a vertex."""
-    chosen: list[dict[Value, float]] = []
+    chosen: list[dict[Value, Affine]] = []
     for stage, following in pairwise(stages):
         found = preactivations_of(graph, stage, following)
         size = 8 * padded(max((graph.shapes[each].width for each in found), default=0))

@@ -240,7 +240,7 @@ def _fuse(graph: ShapedProgram, *, only_copies: bool = False) -> ShapedProgram:
             is_free = not inner.blocks or (_only_copies(inner) and not is_sent)
             if is_free or (len(readers[value]) == 1 and not only_copies):
                 sums = any(_is_linear(new.nodes[each]) for each in inputs_of(inner))
-                fused = _substitute(fused, new.new_of[value], inner, sums)
+                fused = substitute(fused, new.new_of[value], inner, sums)
         new.replace_next(fused, shape)
     return new.finish(graph.outputs)
 
@@ -251,7 +251,7 @@ def _only_copies(affine: Affine) -> bool:
     return are_copied and sum(len(each.weight) for each in affine.blocks) == len(affine.bias)
 
 
-def _substitute(outer: Affine, value: Value, inner: Affine, has_sums: bool) -> Affine:
+def substitute(outer: Affine, value: Value, inner: Affine, has_sums: bool) -> Affine:
     """`outer` as it is if the result would be dearer than both, unless that may narrow a sum."""
     reading = [block for block in outer.blocks if block.input == value]
     if len(reading) * len(inner.blocks) > len(outer.bias) + len(inner.bias):

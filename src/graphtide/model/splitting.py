@@ -18,7 +18,7 @@ from graphtide.model.assembling import assemble
 from graphtide.model.bounds import row_sums
 from graphtide.model.program import Aggregate, Value
 from graphtide.model.scheduling import Stage, needed_for
-from graphtide.model.simplifying import Affine, ShapedProgram, inputs_of
+from graphtide.model.simplifying import Affine, ShapedProgram, inputs_of, substitute
 from graphtide.model.update import UpdateProgram
 from graphtide.protocol.arrays import Float64s, Int32s
 
@@ -42,8 +42,8 @@ class SplitUpdate(NamedTuple):
     map_error: float  # in `linear` or `images`
 
 
-def preactivations_of(graph: ShapedProgram, stage: Stage, following: Stage) -> dict[Value, float]:
-    """One for each type that gathers, and the finest step that is of use; or none at all."""
+def preactivations_of(graph: ShapedProgram, stage: Stage, following: Stage) -> dict[Value, Affine]:
+    """One for each type that gathers, as a map of the staged row; or none at all."""
     readers, gathers = graph.readers(), [graph.nodes[each] for each in stage.gathers]
     means = [
         each
@@ -54,6 +54,10 @@ def preactivations_of(graph: ShapedProgram, stage: Stage, following: Stage) -> d
         return {}
     found = {each for gather in stage.gathers for each in readers[gather]}
     maps = {each: node for each in found if each and isinstance(node := graph.nodes[each], Affine)}
+    for value, affine in maps.items():
+        for each in sorted({*inputs_of(affine)} - {*stage.row}):
+            if isinstance(inner := graph.nodes[each], Affine):
+                maps[value] = substitute(maps[value], each, inner, False)
     if (
         len({graph.shapes[each].type for each in maps}) < len(found)
         or np.sum([tags_of(each.relation) for each in means], axis=0).max() > 1
@@ -61,6 +65,11 @@ def preactivations_of(graph: ShapedProgram, stage: Stage, following: Stage) -> d
         or any({*inputs_of(each)} - {*stage.gathers, *stage.row} for each in maps.values())
     ):
         return {}
+    return maps
+
+
+def finest_steps(maps: Mapping[Value, Affine]) -> dict[Value, float]:
+    """With a finer one, too many patches would be in doubt."""
     doubt = 4 * _USUAL_SIZE * _errors([*maps.values()])[1] / _USUAL_DOUBT
     return {value: doubt * len(node.bias) for value, node in maps.items()}
 

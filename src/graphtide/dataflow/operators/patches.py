@@ -144,9 +144,13 @@ class Preactivations:
         pool, count = self._graph.pool, int(inputs.versions.cursors[0, 0])
         self._images.extend_to(count)
         self._sizes.extend_to(count)
-        joined = Arcs.join(NO_ARCS, *(each._replace(attributes=NO_ARCS.attributes) for each in arcs))
+        joined = Arcs.join(
+            NO_ARCS, *(each._replace(attributes=NO_ARCS.attributes) for each in arcs)
+        )
         order = np.sort(joined.vertices << NUMBER_SHIFT | np.arange(len(joined.vertices)))
-        window = _Window(self._senders.members, self._images.array, self._sizes.array, joined, order)
+        window = _Window(
+            self._senders.members, self._images.array, self._sizes.array, joined, order
+        )
         given, are_left = self._given(inputs, folding), np.zeros(len(vertices), np.bool_)
         pool.share(count, GROUP, _find_images, *given, window)
         arguments = (*given, self._scratch, vertices, outputs, window, are_left)
@@ -289,7 +293,8 @@ def _fold(
             for column in range(0, split.linear.own_column + split.linear.input_width, LANES):
                 largest = maximum(absolute(load(staged, member, column)), largest)
             for column in range(0, width, LANES):
-                store(kept.values, vertex, column, value := load(scratch.outputs, member, column))
+                value = load(scratch.outputs, member, column)
+                store(kept.values, vertex, column, value)
                 _stage_rounded(split, space, filled, column, value)
             size = largest_lane(largest) * _UPWARDS
             is_of_use = 8 * width * split.map_error * size < split.step
@@ -362,14 +367,20 @@ def _stage_change(
     for at in range(space.arcs[member, 0], space.arcs[member, 1]):
         place = window.order[at] & _PLACE_MASK
         key, copies = window.arcs.keys[place], window.arcs.copies[place]
-        if copies and (relation := aggregation.relation_of[key & TAG_MASK]) >= 0:
+        relation = aggregation.relation_of[key & TAG_MASK] if copies else -1
+        if relation >= 0:
             space.added[relation] += copies
             row = published_address(versions, key >> TAG_BITS)
             row += aggregation.offset_of[key & TAG_MASK]
             factor, largest = copies / max(1, counts[relation]), splat(0.0)
             for column in range(0, aggregation.width, LANES):
-                term, cell = _summand(aggregation, row, column), relation * aggregation.width + column
-                store(staged, into, cell, multiply_add(term, splat(factor), load(staged, into, cell)))
+                term, cell = (
+                    _summand(aggregation, row, column),
+                    relation * aggregation.width + column,
+                )
+                store(
+                    staged, into, cell, multiply_add(term, splat(factor), load(staged, into, cell))
+                )
                 largest = maximum(absolute(term), largest)
             figures[_CHANGE] += abs(factor) * largest_lane(largest)
     for relation in range(aggregation.relations if aggregation.relations > 1 else 0):
