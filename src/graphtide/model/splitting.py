@@ -118,7 +118,8 @@ def _images(
     by_type: list[list[Value]] = [[] for _ in graph.outputs]
     starts = []
     for gather in stage.gathers:
-        assert isinstance(mean := nodes[gather], Aggregate) and mean.input is not None
+        mean = nodes[gather]
+        assert isinstance(mean, Aggregate) and mean.input is not None
         blocks = [block for each in maps for block in each.blocks if block.input == gather]
         of_sender = by_type[shapes[mean.input].type]
         starts.append(tags_of(mean.relation) * len(of_sender) * width)

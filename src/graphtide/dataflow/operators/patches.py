@@ -454,7 +454,7 @@ def _patch_one(
         store(kept.values, vertex, column, value)
         farthest = maximum(_stage_rounded(split, space, into, column, value), farthest)
     # Whatever was added went through the map once. Each term rounds sums of at most `extent`.
-    size, added = np.float64(kept.bounds[vertex, _SIZE]), figures[_CHANGE] + figures[_OWN_CHANGE]
+    size, added = 1.0 * kept.bounds[vertex, _SIZE], figures[_CHANGE] + figures[_OWN_CHANGE]
     extent, count = ratio * size + added, len(terms) + space.arcs[member, 1] - space.arcs[member, 0]
     error = ratio * kept.bounds[vertex, _ERROR] + split.map_error * added
     error = (error + split.sum_error * (2 * count + 4) * extent) * _UPWARDS
