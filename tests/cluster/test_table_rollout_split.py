@@ -48,7 +48,7 @@ def test_a_split_vertex_without_features_gets_its_row_if_it_has_an_edge_anywhere
             graphs[index].apply(*routed)
             await before.save_first(index, partial(Streamed, graphs[index], 0))
         description = Description(schema=schema, storage=stores.storage, partitioner=PARTITIONER)
-        tables = NewTables(log, cluster.token, description)
+        tables = NewTables(log, cluster.token, description, ())
         await tables.read(rows)
         await tables.save(Layout(0, 2), Layout(1, 2), lambda *_: None)
         tables.close()

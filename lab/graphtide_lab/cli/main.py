@@ -32,6 +32,7 @@ app.add_typer(chaos.app, name="chaos")
 app.command()(chaos.trials)
 app.command()(simulate.simulate)
 app.command()(summarise.summarise)
+app.command()(summarise.timeline)
 
 
 def main() -> None:

@@ -2,7 +2,9 @@
 
 import csv
 import json
+import math
 import sys
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -25,3 +27,19 @@ def summarise(
     writer = csv.DictWriter(sys.stdout, list(rows[0]), lineterminator="\n")
     writer.writeheader()
     writer.writerows(rows)
+
+
+def timeline(
+    file: Annotated[Path, typer.Argument(exists=True, help="What GRAPHTIDE_LAB_TIMELINE named.")],
+    since: Annotated[float, typer.Option(help="Seconds after the first write.")] = 0,
+    seconds: Annotated[float, typer.Option(help="How many to take from there.")] = math.inf,
+) -> None:
+    """Print where the large rig's worker spent its time, and each phase's long tail."""
+    from graphtide_lab.runners.bench.time_table import time_table
+    from graphtide_lab.runners.bench.timeline import read_timeline
+
+    pairs = pairwise(read_timeline(file))
+    windows = [each for before, each in pairs if each.position > before.position]
+    first_s = windows[0].phases[-1].ended_s + since
+    taken = [each for each in windows if 0 <= each.phases[0].began_s - first_s < seconds]
+    print(*time_table(taken), sep="\n")

@@ -33,7 +33,11 @@ from graphtide.metadata.topology import (
     read_model,
     read_topology,
 )
-from graphtide.model.files import stored_conventions, unmigrated_conventions
+from graphtide.model.files import (
+    stored_conventions,
+    stored_program,
+    unmigrated_conventions,
+)
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.conventions import merged, of_features, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
@@ -120,11 +124,12 @@ async def _attempt_patiently(
             replica = (await read_topology(Registry(log))).serving[0]
             description = await read_description(Registry(log))
             loaded = await read_loaded(Registry(log))
-            (draft / MODEL).write_bytes(await read_model(Registry(log), replica.model))
+            (draft / MODEL).write_bytes(model := await read_model(Registry(log), replica.model))
+        tables = (await asyncio.to_thread(stored_program, model)).category_tables
         schema = replica.layout.schema_of(description.schema)
         schema = await asyncio.to_thread(_schema_of_files, schema, draft)
         write = partial(write_batch, draft, schema=schema, list_id=list_id)
-        with capturing(log, description, replica.layout, draft, patience_s) as capture:
+        with capturing(log, description, replica.layout, tables, draft, patience_s) as capture:
             try:
                 position, clock, listed = await capture.copy(
                     token,

@@ -10,7 +10,7 @@ import os
 import secrets
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -42,6 +42,7 @@ from graphtide.log.sequencer.state import SequencerState
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout, watch_topology
+from graphtide.model.program import CategoryTable
 from graphtide.protocol.arrays import Int64s
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
@@ -126,6 +127,7 @@ class Capture(NamedTuple):
     spill: Spill  # of the log since the oldest snapshot
     folder: Path  # for the copies of the snapshots
     patience_s: float  # in which the log or a store gives nothing
+    category_tables: Sequence[CategoryTable]  # of the layout's models
 
     async def copy(
         self,
@@ -192,7 +194,8 @@ class Capture(NamedTuple):
         image = codec.decode(InFile(self._copy_of(partition)), listed)
         shape = (self.layout.workers, partition, self.description.partitioner)
         schema = self.layout.schema_of(self.description.schema)
-        empty = partial(Partition, schema, *shape, pool=Pool(_threads()))
+        tables = self.category_tables
+        empty = partial(Partition, schema, *shape, pool=Pool(_threads()), category_tables=tables)
         return Captured(image, self.spill, partition, empty, clock, self.folder)
 
     async def _watch_layout(self) -> None:
@@ -253,7 +256,12 @@ def _threads() -> int:
 
 @contextmanager
 def capturing(
-    log: Log, description: Description, layout: Layout, scratch: Path, patience_s: float
+    log: Log,
+    description: Description,
+    layout: Layout,
+    category_tables: Sequence[CategoryTable],
+    scratch: Path,
+    patience_s: float,
 ) -> Iterator[Capture]:
     """Its files are kept within `scratch`, and deleted afterwards."""
     with (
@@ -261,4 +269,4 @@ def capturing(
         tempfile.TemporaryFile(dir=scratch) as file,
     ):
         spill = Spill(file, layout.workers, Widths.of(description.schema), description.partitioner)
-        yield Capture(log, description, layout, spill, Path(folder), patience_s)
+        yield Capture(log, description, layout, spill, Path(folder), patience_s, category_tables)

@@ -60,6 +60,7 @@ from graphtide.snapshots.stores.blobs import StorageError
 
 if TYPE_CHECKING:
     from graphtide.cluster.table_rollout import NewTables
+from graphtide.protocol.compatibility import require_x_alone
 
 FAREWELL_S = 5.0  # for which retiring replicas still answer clients that have not heard
 
@@ -270,6 +271,7 @@ class _Replacement:
         return had_not_ended and has_its_rows and serving.model == model_name(model)
 
     async def _design(self, wish: Wish, topology: Topology) -> Design:
+        from graphtide.cluster.table_files import require_same_lookups
         from graphtide.cluster.table_rollout import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
@@ -294,18 +296,20 @@ class _Replacement:
             for content in (wish.model, stored)
         ]
         require_same_graph(model.schema, as_read_by(old.schema, schema))
+        require_x_alone(model.schema, schema)
         # The description names the tables that were loaded, which a rollout may have replaced.
         loaded = schema.conventions if topology.serving[0].number == 0 else ()
         held = merged(loaded, old.schema.conventions)
-        tables = self._tables or NewTables(self._log, self._token, description)
+        tables = self._tables or NewTables(self._log, self._token, description, old.category_tables)
         needed = model.schema.conventions
         if wish.graph is None:
             require_same_tables(needed, held, _OTHER_TABLES)
+            require_same_lookups(model.category_tables, old.category_tables)
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
         elif self._tables is None and not self._is_repeat(wish.model, topology):
             categories = read_program(stored).categories, read_program(wish.model).categories
-            given = wish.graph, model.schema, held, categories
+            given = wish.graph, model.schema, held, categories, model.category_tables
             await tables.read(
                 partial(
                     TableRows, *given, is_checked=wish.is_checked, adds_vertices=wish.adds_vertices

@@ -4,11 +4,12 @@ A table is trained with the weights, but its rows are the last columns of its ve
 The model's file has only their digest.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
 
+from graphtide.model.program import CategoryTable
 from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.compatibility import require_same_tables
 from graphtide.protocol.conventions import (
@@ -20,6 +21,7 @@ from graphtide.protocol.conventions import (
     table_widths,
     topic,
 )
+from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.tables.graph_files import FilePiece, conventions_of, read_piece
 
@@ -35,13 +37,9 @@ def tables_by_type(schema: Schema) -> dict[int, list[int]]:
     return {number: widths for number, widths in found if widths}
 
 
-def feature_width(schema: Schema, type: int) -> int:
-    return schema.vertex_types[type].width if schema.is_typed else schema.width
-
-
 def trained_columns(model: Schema, type: int) -> Bools:
     """Which of a type's columns are of trained tables."""
-    width = feature_width(model, type)
+    width = model.feature_widths[type]
     return np.arange(width) >= width - sum(tables_by_type(model).get(type, []))
 
 
@@ -61,6 +59,19 @@ def require_own_rows(model: Schema, pieces: list[FilePiece], of_backup: Conventi
             require_same_tables(needed, found, _REMEDY)
 
 
+def require_same_lookups(new: Sequence[CategoryTable], old: Sequence[CategoryTable]) -> None:
+    """For replicas that share snapshots. The tables' digest has only the rows that were in use."""
+
+    def listed(tables: Sequence[CategoryTable]) -> list[tuple[object, ...]]:
+        return [(x.type, x.start, x.by, x.first, x.rows.tobytes()) for x in tables]
+
+    if old and listed(new) != listed(old):
+        raise InvalidInput(
+            "the model gives some categories other rows than the one that serves. "
+            "Give --graph, with the folder that save_graph wrote for it"
+        )
+
+
 def _only(about: str, record: Conventions) -> Conventions:
     return tuple(each for each in of_tables(record) if each[0] == about)
 
@@ -68,7 +79,7 @@ def _only(about: str, record: Conventions) -> Conventions:
 def _tables(model: Schema, pieces: list[FilePiece]) -> Iterator[Float32s]:
     """All the rows of each table of one type, in turn."""
     widths = tables_by_type(model).get(pieces[0].type, [])
-    width = feature_width(model, pieces[0].type)
+    width = model.feature_widths[pieces[0].type]
     for first, stop in pairwise(accumulate(widths, initial=width - sum(widths))):
         for piece in pieces:
             for batch in read_piece(piece, model):

@@ -36,6 +36,7 @@ from graphtide.cluster.unstored_categories import UnstoredCategories
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
 from graphtide.graph.index import Index
+from graphtide.graph.kept_features import with_category_rows
 from graphtide.graph.records import featured_ids
 from graphtide.graph.snapshot.contents import SnapshotEdges, SnapshotFeatures, pieces_of
 from graphtide.graph.snapshot.pieces import Summary
@@ -50,8 +51,8 @@ from graphtide.log.sequencer_client import ask_until_answered, newest_position
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout
-from graphtide.model.program import Categories
-from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.model.program import Categories, CategoryTable
+from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.compatibility import OLD_COLUMNS
 from graphtide.protocol.conventions import (
     Conventions,
@@ -65,6 +66,7 @@ from graphtide.protocol.conventions import (
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.updates import Batch, Op
+from graphtide.protocol.x_alone import written
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.system.files import draft_folder
@@ -96,6 +98,7 @@ class TableRows:
     """The rows that a folder has for a model's tables. Raises `InvalidInput` if they are not its.
 
     `held` says which tables the graph has now. `categories` are the serving model's and the new's.
+    The new one's `category_tables` give every vertex its rows of those, whatever the folder has.
     Unless it `adds_vertices`, only a vertex that has features or an edge gets a row.
     """
 
@@ -105,6 +108,7 @@ class TableRows:
         model: Schema,
         held: Conventions,
         categories: tuple[Sequence[Categories], Sequence[Categories]] = ((), ()),
+        category_tables: Sequence[CategoryTable] = (),
         *,
         is_checked: bool = True,
         adds_vertices: bool = False,
@@ -129,6 +133,10 @@ class TableRows:
         if is_checked:
             _require_all_vertices(folder, pieces)
         self._columns = {type: trained_columns(model, type) for type in names}
+        self._category_tables = category_tables
+        self._of_folder = {type: columns.copy() for type, columns in self._columns.items()}
+        for table in category_tables:
+            self._of_folder[table.type][table.start : table.stop] = False
         for type, columns in self._columns.items():
             first = len(columns) - sum(table_widths(held, names[type]))
             is_known = parts_of(held, names[type]) and type not in self._unsure
@@ -140,6 +148,7 @@ class TableRows:
             type: [
                 ChosenRows(each, partial(self._features_of, type))
                 for each in lookups_of(model.conventions, names[type])
+                if self._of_folder[type][each.start]
             ]
             for type in with_x
         }
@@ -186,7 +195,7 @@ class TableRows:
             places, are_given = places_in(new.ids, part.ids)
             self._require_whole_x(part)
             others = part.select(~are_given, widths)
-            if self._are_retrained and len(left := self._with_rows(*others)):
+            if self._are_retrained and len(left := self._with_rows(*others, self._of_folder)):
                 raise InvalidInput(
                     f"{self._name(left[0])} has a row of the old table, and {self._folder} has no "
                     "new one for it. Train with every such vertex, or remove it, or set its row to "
@@ -200,6 +209,9 @@ class TableRows:
                     if not are_added:  # which have no category yet
                         self._choose(type, part.ids[due], stored[own_starts[due]], rows)
                     stored[np.ix_(own_starts[due], table)] = rows[:, table] + np.float32(0)
+                if self._category_tables and not are_added:
+                    rows = (stored := widths.by_start(features, type))[own_starts[some]]
+                    stored[own_starts[some]] = with_category_rows(self._category_tables, type, rows)
             is_held[places[are_given]] = True
             return SnapshotFeatures(part.ids, features)
 
@@ -229,9 +241,9 @@ class TableRows:
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
-        features = batch.features.reshape(-1, self._widths.unit)
-        written = self._with_rows(batch.src[batch.op == Op.SET_FEATURES], features)
-        return self._name(written[0]) if len(written) else None
+        features = written(batch.features).reshape(-1, self._widths.unit)
+        found = self._with_rows(batch.src[batch.op == Op.SET_FEATURES], features, self._columns)
+        return self._name(found[0]) if len(found) else None
 
     def _choose(self, type: int, ids: Int64s, stored: Float32s, given: Float32s) -> None:
         for unstored in self._unstored.get(type, ()):
@@ -258,7 +270,7 @@ class TableRows:
 
     def _require_described(self, type: int, categories: Iterable[Categories]) -> None:
         """The new model's file must say what chooses each row: x, a category or an identity."""
-        is_unknown = self._columns[type].copy()
+        is_unknown = self._of_folder[type].copy()
         for each in categories:
             is_unknown[each.start : each.stop] = False
         for rows in self._chosen.get(type, ()):
@@ -275,12 +287,12 @@ class TableRows:
             for batch in self._files.read(piece) if piece.type == type else ():
                 yield batch.features.reshape(-1, len(self._columns[type]))
 
-    def _with_rows(self, ids: Int64s, features: Float32s) -> Int64s:
-        """Those whose columns of a table are not all zeros."""
+    def _with_rows(self, ids: Int64s, features: Float32s, columns: dict[int, Bools]) -> Int64s:
+        """Those that have anything but zeros in these columns of their types."""
         has_row, starts = np.zeros(len(ids), np.bool_), self._widths.starts(ids)
         for type, some in self._widths.group(ids):
             rows = self._widths.by_start(features, type)
-            has_row[some] = rows[np.ix_(starts[some], self._columns[type])].any(axis=1)
+            has_row[some] = rows[np.ix_(starts[some], columns[type])].any(axis=1)
         return ids[has_row]
 
     def _require_whole_x(self, part: SnapshotFeatures) -> None:
@@ -343,7 +355,10 @@ class NewTables:
     Without `read`, the graph is copied as it is.
     """
 
-    def __init__(self, log: Log, token: str, description: Description) -> None:
+    def __init__(
+        self, log: Log, token: str, description: Description, old_tables: Sequence[CategoryTable]
+    ) -> None:
+        self._old_tables = old_tables  # by which the replicas that serve apply writes of x alone
         self._log, self._token, self._description = log, token, description
         self.source = "no folder"  # as in `Topology`
         self._rows: TableRows | None = None
@@ -371,7 +386,9 @@ class NewTables:
             with (
                 draft_folder(scratch) as folder,
                 tempfile.TemporaryFile(dir=folder) as file,
-                capturing(self._log, description, old, folder, _PATIENCE_S) as capture,
+                capturing(
+                    self._log, description, old, self._old_tables, folder, _PATIENCE_S
+                ) as capture,
             ):
                 tell("reading the new tables", 0)
                 widths = Widths.of(description.schema)

@@ -31,6 +31,7 @@ from graphtide.protocol.updates import (
     require_little_padding,
     type_tables,
 )
+from graphtide.protocol.x_alone import KEPT, width_advice
 
 Row = dict[str, Any]
 Length = tuple[int, int]  # updates, and the numbers in all their features and attributes
@@ -74,7 +75,7 @@ class BatchBuilder:
         self._is_bare = not schema.is_typed and not schema.attribute_width
         self._max_id = MAX_TYPED_ID if schema.is_typed else MAX_ID
         tables = type_tables(schema)
-        self._feature_widths = tables.feature_widths.tolist()
+        self._feature_widths, self._x_widths = schema.feature_widths, tables.x_widths.tolist()
         ends = (tables.src_types << TYPE_SHIFT, tables.dst_types << TYPE_SHIFT)
         self._by_kind = np.column_stack(
             [*ends, tables.attribute_widths, tables.is_weighted]
@@ -128,7 +129,14 @@ class BatchBuilder:
         """None stands for zeros."""
         number = self._type(type_name)
         width = self._feature_widths[number]
-        rounded = self._rounded("feature", [0.0] * width if values is None else values, width)
+        values = [0.0] * width if values is None else values
+        if len(values) not in (width, self._x_widths[number]):
+            advice = width_advice(self.schema, number)
+            raise InvalidInput(
+                f"there are {len(values)} features, not {width} as the model takes{advice}"
+            )
+        rounded = self._rounded("feature", values, len(values))
+        rounded.frombytes(KEPT.tobytes() * (width - len(values)))
         vertex = _integer("id", vertex, self._max_id) | number << TYPE_SHIFT
         self._cells += _SET_FEATURES, vertex, 0, 0
         self._numbers += rounded

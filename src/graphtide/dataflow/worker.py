@@ -156,6 +156,7 @@ class Worker:
             hash_key=tuning.hash_key,
             encoder=model.encoder,
             limits=limits_of(model),
+            category_tables=model.category_tables,
         )
         latest = self.graph.latest
         self._split_latest = SplitLatest(self.grid, self.graph, latest) if latest else None

@@ -31,6 +31,7 @@ from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.features import EncodedFeatures, FeatureEncoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
+from graphtide.graph.kept_features import whole_features
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.number_sets import Members, NumberSet
 from graphtide.graph.placing import (
@@ -69,10 +70,12 @@ from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.model.latest import LatestLimits
+from graphtide.model.program import CategoryTable
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, are_additions, are_edges
+from graphtide.protocol.x_alone import has_kept
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
@@ -117,7 +120,9 @@ class Partition:
         hash_key: int | None = None,
         encoder: FeatureEncoder | None = None,
         limits: LatestLimits | None = None,
+        category_tables: Sequence[CategoryTable] = (),
     ) -> None:
+        self.category_tables = category_tables
         self.workers, self.worker, self.partitioner = workers, index, partitioner
         self.schema = schema if isinstance(schema, Schema) else Schema(schema)
         self.widths = widths = Widths.of(schema)
@@ -454,9 +459,15 @@ class Partition:
         if features is None:
             self.raw_features.clear(numbers)
         else:
-            self.raw_features.write(numbers, features)
+            self.raw_features.write(numbers, self._whole(numbers, features))
         for recorder in recorders:
             recorder.features_changed(numbers)
+
+    def _whole(self, numbers: Int64s, features: Float32s) -> Float32s:
+        if not has_kept(features):
+            return features
+        given = self.ids.take(numbers), features, self.widths, self.category_tables
+        return whole_features(*given, lambda type, some: self.features_of(type, numbers[some]))
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
         """Before the layers run: bring `hubs` up to date, and complete `changes`."""

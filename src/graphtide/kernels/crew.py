@@ -85,7 +85,7 @@ class Crew:
     def last_turns_s(self) -> Float64s:
         """For each thread, when it last joined a job and left it, by `time.monotonic`."""
         lines = self._board[_STAMPS : self._results_at].reshape(self._cores, _LINE)
-        return lines[:, 0:4:2] + lines[:, 1:4:2] * 1e-9
+        return np.asarray(lines[:, 0:4:2] + lines[:, 1:4:2] * 1e-9)
 
     def give_a_ticket(self) -> None:
         _announce(self._board, _TICKETS, 1, 1)

@@ -205,6 +205,10 @@ def _check_categories(program: Program) -> None:
         fits = 0 <= each.start < each.stop <= widths.get(each.type, 0)
         _require(fits, "a category chooses columns that no type has")
         _require_shape(each.digests, len(np.atleast_1d(each.digests)), 2)
+    for table in program.category_tables:
+        _require(table.rows.ndim == 2, "a table is not a matrix")
+        fits = 0 <= table.by < table.start < table.stop <= widths.get(table.type, 0)
+        _require(fits and abs(table.first) < 2**53, "a category chooses columns that no type has")
 
 
 def _check_conventions(program: Program) -> None:

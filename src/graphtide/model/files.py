@@ -93,9 +93,14 @@ def as_accepted(data: bytes, *, has_times: bool = True) -> bytes:
     return safetensors.numpy.save(safetensors.numpy.load(data), {_ENTRY: json.dumps(description)})
 
 
+def stored_program(data: bytes) -> Program:
+    """That of a file that a cluster has stored, perhaps without its `keep`."""
+    return read_program(as_accepted(data, has_times=False))
+
+
 def stored_schema(data: bytes) -> Schema:
-    """That of a file that a cluster has stored, but for its limit and its `keep`."""
-    return schema_of(read_program(as_accepted(data, has_times=False)), DEFAULT_FEATURE_LIMIT)
+    """Likewise, and with the default limit."""
+    return schema_of(stored_program(data), DEFAULT_FEATURE_LIMIT)
 
 
 def stored_conventions(data: bytes) -> Conventions:
@@ -143,7 +148,7 @@ def _save(described: Program | Chain) -> bytes:
         return key
 
     description = msgspec.to_builtins(described, enc_hook=name)
-    for later in ("keep", "feature_limit", "categories"):
+    for later in ("keep", "feature_limit", "categories", "category_tables"):
         if not description.get(later):  # so the file, and its digest, are those of earlier releases
             description.pop(later, None)
     return safetensors.numpy.save(tensors, {_ENTRY: msgspec.json.encode(description).decode()})

@@ -58,8 +58,10 @@ def lower(program: Program, feature_limit: float) -> Model:
     steps = [*(precision.step for precision in precisions[1:]), 0.0]
     parts = zip(stages, precisions, layouts, following, steps, strict=True)
     layers, splits = zip(*(_layer(graph, *each, feature_limit) for each in parts), strict=True)
-    schema = schema_of(program, feature_limit)
-    return Model(layers, schema, output_widths, encoder, program.name, splits)
+    schema, tables = schema_of(program, feature_limit), program.category_tables
+    if any(np.abs(each.rows).max(initial=0) > feature_limit for each in tables):
+        raise InvalidInput(f"a table has a number beyond the limit on features, {feature_limit:g}")
+    return Model(layers, schema, output_widths, encoder, program.name, splits, tables)
 
 
 def _preactivations(

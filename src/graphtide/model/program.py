@@ -179,6 +179,20 @@ class Categories(_Strict, frozen=True):
         return self.type, self.start, self.stop
 
 
+class CategoryTable(_Strict, frozen=True):
+    """The table whose row a column of a stored x chooses, for a write that leaves that row out."""
+
+    type: int
+    start: int  # of the columns that hold the row
+    by: int
+    first: int  # the category of row 0
+    rows: Float64s
+
+    @property
+    def stop(self) -> int:
+        return self.start + int(self.rows.shape[1])
+
+
 class Program(_Strict, frozen=True):
     """A whole model. `outputs` has each type's embedding, or None for a type that has none.
 
@@ -196,5 +210,6 @@ class Program(_Strict, frozen=True):
     keep: tuple[KeepRule, ...] = ()  # as in `Schema`
     feature_limit: float | None = None  # the highest for which export has shown it to be exact
     categories: tuple[Categories, ...] = ()  # those that are not stored
+    category_tables: tuple[CategoryTable, ...] = ()  # of those that are
     architecture: Literal["program"] = "program"
     version: Literal[1] = 1

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.encoder import Encoder
+from graphtide.model.program import CategoryTable
 from graphtide.model.splitting import SplitUpdate
 from graphtide.model.update import UpdateProgram
 from graphtide.protocol.schema import Schema
@@ -38,6 +39,7 @@ class Model(NamedTuple):
     encoder: Encoder | None  # without one, the first layer's rows are the features
     name: str
     splits: tuple[SplitUpdate | None, ...]  # by layer
+    category_tables: tuple[CategoryTable, ...] = ()
 
     @property
     def output_width(self) -> int:

@@ -32,6 +32,7 @@ from graphtide.protocol.removals import (
 )
 from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
+from graphtide.protocol.x_alone import NO_WIDTH, x_widths
 
 _REMEDY = "Export it with an example of this graph, or start a new cluster for it"
 OLD_COLUMNS = (
@@ -59,6 +60,17 @@ def require_same_graph(model: Schema, graph: Schema) -> None:
             "the model tells kinds of edge apart, but the graph has been accepting edges without "
             "one. If every edge has its kind, start a new cluster for it from a backup"
         )
+
+
+def require_x_alone(model: Schema, first: Schema) -> None:
+    """Writers go by the cluster's `first` model. Raises `InvalidInput` if this one takes less."""
+    for name, ours, theirs in zip(model.type_names, x_widths(model), x_widths(first), strict=True):
+        if theirs not in (NO_WIDTH, ours):
+            raise InvalidInput(
+                f"the cluster takes writes of x alone{f' for {name!r}' if name else ''}, and the "
+                "model's file does not say which row of a table each x chooses. Export it with "
+                "this release, and give each Embedding its column of x as it is, or with an offset"
+            )
 
 
 def require_same_tables(model: Conventions, graph: Conventions, remedy: str) -> None:

@@ -31,6 +31,8 @@ X_ITSELF = "x itself"  # was in place of the digest, if all of x was the only on
 INTEGERS = "integer features"  # are now said to be none, if a type has only tables
 
 _ALONE = "and by nothing else"  # ends the decision about lookups
+_IN_THE_FILE = "in tables that the model's file has"  # comes before that
+_NOT_BY_X_ALONE = "some by x and other integers"
 _DECISIONS = {
     EDGES: rf"{DIRECTED}|{UNDIRECTED}|the reverse of .+|reversed as kind k \+ \d+",
     SELF_LOOPS: f"{ONCE}|{TWICE}",
@@ -38,7 +40,7 @@ _DECISIONS = {
     FEATURES: r"none|\d+ of .+",
     TABLES: f"{X_ITSELF}|those with the digest [0-9a-f]{{16}}",
     INTEGERS: NONE,
-    LOOKUPS: r"none|columns \d+:\d+ by x .+",
+    LOOKUPS: rf"none|{_NOT_BY_X_ALONE}|columns \d+:\d+ by x .+",
 }
 
 
@@ -56,6 +58,7 @@ class TableLookup(NamedTuple):
     stop: int
     by: tuple[int, ...]
     is_by_x_alone: bool = True  # up to 0.9.0, a constant of each vertex might have a part too
+    first: int | None = None  # the category of row 0, if the others follow. It is not recorded
 
 
 def topic(name: str, type: object) -> str:
@@ -115,10 +118,18 @@ def parts_of(record: Conventions, type: object) -> list[FeaturePart]:
     return [FeaturePart(int(width), source) for width, source in found]
 
 
-def name_lookups(lookups: Collection[TableLookup]) -> str:
-    """The decision about a type's lookups."""
-    named = (f"columns {x.start}:{x.stop} by x {' '.join(map(str, x.by))}" for x in lookups)
-    return "".join(f"{each}, " for each in named) + _ALONE if lookups else NONE
+def name_lookups(lookups: Collection[TableLookup], *, has_all: bool) -> str:
+    """The decision about a type's lookups, and whether the file `has_all` rows that x chooses."""
+    if not lookups:
+        return NONE if has_all else _NOT_BY_X_ALONE
+    named = [f"columns {x.start}:{x.stop} by x {' '.join(map(str, x.by))}" for x in lookups]
+    return ", ".join([*named, *[_IN_THE_FILE] * has_all, _ALONE])
+
+
+def has_every_lookup(record: Conventions, type: object) -> bool:
+    """Whether the model's file can give each row of a table that the type's x chooses."""
+    decision = dict(record).get(topic(LOOKUPS, type), "")
+    return decision == NONE or _IN_THE_FILE in decision
 
 
 def lookups_of(record: Conventions, type: object) -> list[TableLookup]:

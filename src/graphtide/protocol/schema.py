@@ -85,6 +85,11 @@ class Schema(NamedTuple):
         return [each.name for each in self.vertex_types] or [None]
 
     @property
+    def feature_widths(self) -> list[int]:
+        """Of each type of vertex."""
+        return [each.width for each in self.vertex_types] or [self.width]
+
+    @property
     def type_widths(self) -> tuple[int, ...]:
         """Of each type's embeddings. A cluster's description keeps those of its first model."""
         return tuple(each.output_width for each in self.vertex_types)

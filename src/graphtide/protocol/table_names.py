@@ -14,6 +14,7 @@ from graphtide.protocol.conventions import of_tables, table_widths
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
 from graphtide.protocol.updates import Op, decode, feature_widths, sets_features
+from graphtide.protocol.x_alone import written
 
 NO_TABLES = "none"
 NAME_LENGTH = 16
@@ -61,7 +62,7 @@ class KnownTables:
     def _has_rows(self, record: bytes) -> bool:
         schema = self._schema
         batch = decode(record, schema, has_size_limits=False)
-        is_set, numbers = batch.op == Op.SET_FEATURES, batch.features.ravel()
+        is_set, numbers = batch.op == Op.SET_FEATURES, written(batch.features.ravel())
         by_type = [sum(table_widths(schema.conventions, name)) for name in schema.type_names]
         types = batch.src[is_set] >> TYPE_SHIFT if schema.is_typed else 0
         ends, nonzero = feature_widths(batch, schema)[is_set].cumsum(), np.flatnonzero(numbers)

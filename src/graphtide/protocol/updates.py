@@ -41,6 +41,7 @@ from graphtide.protocol.type_names import (
     type_numbers,
     vertex_type_number,
 )
+from graphtide.protocol.x_alone import KEPT, are_kept, width_advice, x_widths
 
 MAX_ID = 2**63 - 1
 MAX_BATCH_BYTES = 8_000_000
@@ -84,6 +85,8 @@ class Updates:
     `attributes` are ignored in rows whose op is 2 or 3, and `type` in the others. A column that no
     row needs may be None. `op`, `kind` and `type` may be one value for all the rows.
 
+    Features may leave out the columns of embedding tables, whose rows then stay as they are.
+
     `attributes` is [n] or [n, edge width]. In a graph with types, `type` names a vertex's, and
     `kind` an edge's. Where types differ in width, `features` and `attributes` are lists of rows.
 
@@ -125,7 +128,8 @@ class Batch(NamedTuple):
 class TypeTables(NamedTuple):
     """A schema as arrays, to look up whole columns in. A plain graph has the one type 0."""
 
-    feature_widths: Int64s  # by vertex type
+    feature_widths: Int64s  # by vertex type, as is the next
+    x_widths: Int64s
     attribute_widths: Int64s  # by kind, as are the rest
     src_types: Int64s
     dst_types: Int64s
@@ -139,9 +143,9 @@ def type_tables(schema: Schema) -> TypeTables:
     kinds = [(e.attribute_width, number[e.src], number[e.dst]) for e in schema.edge_types]
     kinds = kinds if schema.is_typed else [(schema.attribute_width, 0, 0)] * KINDS
     attribute_widths, src_types, dst_types = np.array(kinds, np.int64).reshape(-1, 3).T.copy()
-    widths = np.array([each.width for each in schema.vertex_types] or [schema.width], np.int64)
+    widths = np.array([schema.feature_widths, x_widths(schema)], np.int64)
     is_weighted = np.isin(np.arange(len(kinds)), schema.weighted_kinds)
-    return TypeTables(widths, attribute_widths, src_types, dst_types, is_weighted)
+    return TypeTables(widths[0], widths[1], attribute_widths, src_types, dst_types, is_weighted)
 
 
 def are_edges(op: NDArray[Any]) -> Bools:
@@ -258,7 +262,7 @@ def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool 
     if len(batch.features) != due:
         raise InvalidInput("the record's features do not match its ops")
     if due:
-        _require_bounded("features", batch.features, batch, schema)
+        _require_bounded("features", batch.features, batch, schema, may_be_kept=True)
     features = batch.features if schema.is_typed else batch.features.reshape(rows, schema.width)
     if len(batch.time):
         require_times("time", batch.time)
@@ -520,8 +524,10 @@ def _features(given: Rows | None, batch: Batch, schema: Schema) -> Float32s:
     if given is None:
         refuse_rows(wanted, "op 2 needs features")
         return np.zeros(0 if schema.is_typed else (0, schema.width), np.float32)
-    values = _numbers("features", given, wanted, batch, schema)
+    values, left_out = _numbers("features", given, wanted, batch, schema)
     _require_bounded("features", values, batch, schema)
+    if left_out is not None:
+        values[left_out] = KEPT
     return values if schema.is_typed else values.reshape(np.count_nonzero(wanted), schema.width)
 
 
@@ -530,7 +536,7 @@ def _attributes(given: Rows | None, batch: Batch, schema: Schema) -> Float32s:
         if not schema.attribute_width:
             return NO_ATTRIBUTES
         given = np.zeros((len(batch.op), 0))
-    values = _numbers("attributes", given, batch.op <= _REMOVE_EDGE, batch, schema)
+    values, _ = _numbers("attributes", given, batch.op <= _REMOVE_EDGE, batch, schema)
     return _sound_attributes(values, batch, schema)
 
 
@@ -546,18 +552,34 @@ def _widths(name: str, batch: Batch, schema: Schema) -> Int64s:
     return (feature_widths if name == "features" else attribute_widths)(batch, schema)
 
 
-def _numbers(name: str, given: Rows, wanted: Bools, batch: Batch, schema: Schema) -> Float32s:
-    """Those of the `wanted` rows, flat, once each is known to have its type's width."""
+def _numbers(
+    name: str, given: Rows, wanted: Bools, batch: Batch, schema: Schema
+) -> tuple[Float32s, Bools | None]:
+    """Those of the `wanted` rows, flat and at their types' widths, and any that were left out."""
     rows = as_rows(name, unmasked(name, given, wanted), len(wanted))
     found = rows.widths if isinstance(rows, Ragged) else rows.shape[1]
     due = schema.width if name == "features" and not schema.is_typed else None
-    if isinstance(rows, Ragged) or found != due:
-        widths = _widths(name, batch, schema)
-        if (is_wrong := (widths != found) & wanted).any():
-            row = int(np.argmax(is_wrong))
-            width = int(np.broadcast_to(found, len(wanted))[row])
-            explain = _wrong_features if name == "features" else _wrong_attributes
-            raise InvalidRow(row, explain(width, int(widths[row]), batch, row, schema))
+    if not isinstance(rows, Ragged) and found == due:
+        return _flat(rows, wanted), None
+    widths = _widths(name, batch, schema)
+    if not (is_wrong := (widths != found) & wanted).any():
+        return _flat(rows, wanted), None
+    each = np.broadcast_to(found, len(wanted))
+    if name == "features":
+        types = batch.src >> TYPE_SHIFT if schema.is_typed else 0
+        is_wrong &= each != type_tables(schema).x_widths[types]
+    if is_wrong.any():
+        row = int(np.argmax(is_wrong))
+        explain = _wrong_features if name == "features" else _wrong_attributes
+        raise InvalidRow(row, explain(int(each[row]), int(widths[row]), batch, row, schema))
+    runs = np.column_stack([each, widths - each])[wanted]
+    left_out = np.tile([False, True], len(runs)).repeat(runs.ravel())
+    values = np.zeros(len(left_out), np.float32)
+    values[~left_out] = _flat(rows, wanted)
+    return values, left_out
+
+
+def _flat(rows: NDArray[Any] | Ragged, wanted: Bools) -> Float32s:
     with np.errstate(over="ignore"):  # what overflows becomes infinite, and is refused later
         if not isinstance(rows, Ragged):
             return rows[wanted].astype(np.float32, copy=False).reshape(-1)
@@ -567,10 +589,10 @@ def _numbers(name: str, given: Rows, wanted: Bools, batch: Batch, schema: Schema
 
 
 def _wrong_features(found: int, due: int, batch: Batch, row: int, schema: Schema) -> str:
-    whose = ""
-    if schema.is_typed:
-        whose = f" for type {schema.vertex_types[batch.src[row] >> TYPE_SHIFT].name!r}"
-    return f"features have width {found}, but the model takes {due}{whose}"
+    type = int(batch.src[row] >> TYPE_SHIFT) if schema.is_typed else 0
+    whose = f" for type {schema.type_names[type]!r}" if schema.is_typed else ""
+    advice = width_advice(schema, type)
+    return f"features have width {found}, but the model takes {due}{whose}{advice}"
 
 
 def _wrong_attributes(found: int, due: int, batch: Batch, row: int, schema: Schema) -> str:
@@ -598,9 +620,11 @@ def _sound_attributes(values: Float32s, batch: Batch, schema: Schema) -> Float32
     return values + np.float32(0)
 
 
-def _require_bounded(name: str, values: Float32s, batch: Batch, schema: Schema) -> None:
+def _require_bounded(
+    name: str, values: Float32s, batch: Batch, schema: Schema, *, may_be_kept: bool = False
+) -> None:
     within = np.abs(values) <= schema.feature_limit  # false for NaN
-    if within.all():
+    if within.all() or (may_be_kept and (within := within | are_kept(values)).all()):
         return
     place, widths = int(np.argmin(within)), _widths(name, batch, schema)
     row = int(np.searchsorted(widths.cumsum(), place, side="right"))

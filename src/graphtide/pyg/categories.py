@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.model.categories import pair_digests
-from graphtide.model.program import Categories
+from graphtide.model.program import Categories, CategoryTable
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.conventions import TableLookup
 from graphtide.protocol.errors import InvalidInput
@@ -19,6 +19,7 @@ from graphtide.pyg.layout import FeatureLayout, Identity
 from graphtide.pyg.tracing.integers import Choice
 
 _MOST_UNUSED_ROWS = 1 << 16  # in a larger table, only the example's categories are listed
+_LARGEST_TABLE = 1 << 24  # numbers, of one that the file has
 _NO_CATEGORY = np.empty((0, 2))
 
 Choices = Mapping[tuple[int, str], Choice | None]  # by the type's number and the table's name
@@ -46,6 +47,40 @@ def of_model(layout: FeatureLayout, choices: Choices) -> Iterator[Categories]:
             yield Categories(*place, _digests(field), lists_padding=True)
         else:
             yield Categories(*place, _NO_CATEGORY, is_identity=True)
+
+
+def stored_lookups(
+    layout: FeatureLayout, choices: Choices, type: Owner
+) -> tuple[list[TableLookup], list[CategoryTable] | None]:
+    """Which columns a type's stored x chooses, and their tables, if it is known for all of them."""
+    number, tables = list(layout.example.counts).index(type), layout.choices.tables.get(type, {})
+    lookups: list[TableLookup] = []
+    found: list[CategoryTable] = []
+    start = chosen_width = 0
+    for name, width in layout.widths(type).items() if type in layout.choices.with_x else ():
+        own, choice = layout.choices.lookups.get((type, name), ()), choices.get((number, name))
+        lookups += (x._replace(start=start + x.start, stop=start + x.stop) for x in own)
+        if choice and "x" in choice.names:
+            chosen_width += width
+            table = _indexed_table(choice, tables[name])
+            found += (
+                CategoryTable(number, start + x.start, x.by[0], x.first, _as_stored(table))
+                for x in own
+                if table is not None and table.size <= _LARGEST_TABLE and x.first is not None
+            )
+        start += width
+    has_all = len(found) == len(lookups) and sum(x.stop - x.start for x in found) == chosen_width
+    return lookups, found if has_all else None
+
+
+def tables_of(layout: FeatureLayout, choices: Choices) -> Iterator[CategoryTable]:
+    """Of the types that take writes of x alone."""
+    for type in layout.example.counts:
+        yield from stored_lookups(layout, choices, type)[1] or ()
+
+
+def _as_stored(table: Float64s) -> Float64s:
+    return table.astype(np.float32).astype(np.float64)
 
 
 def describe(layout: FeatureLayout, choices: Choices) -> list[str]:

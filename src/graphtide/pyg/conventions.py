@@ -5,12 +5,13 @@ from itertools import compress
 
 from graphtide.protocol import conventions as words
 from graphtide.protocol.conventions import Conventions, topic
+from graphtide.pyg.categories import Choices, stored_lookups
 from graphtide.pyg.directions import Direction
 from graphtide.pyg.example import Owner, TensorSlot
 from graphtide.pyg.layout import FeatureLayout
 
 
-def of_model(layout: FeatureLayout, has_example: bool) -> Conventions:
+def of_model(layout: FeatureLayout, choices: Choices, has_example: bool) -> Conventions:
     """Its operations tell the rest: how it counts self loops, and whether it needs kinds.
 
     Without an example nothing says that (a, b) is (b, a), so a removal must find its own order.
@@ -21,7 +22,7 @@ def of_model(layout: FeatureLayout, has_example: bool) -> Conventions:
     ways = [layout.directions.of[each] for each in limited]
     loops = (_self_loops(each) for each in ways if each.way == "both")
     directions = (_direction(layout, each) for each in edge_types)
-    return (*_features(layout), *_lookups(layout), *directions, *loops)
+    return (*_features(layout), *_lookups(layout, choices), *directions, *loops)
 
 
 def of_graph(layout: FeatureLayout) -> Conventions:
@@ -71,13 +72,10 @@ def _features(layout: FeatureLayout) -> Iterator[tuple[str, str]]:
             yield topic(words.INTEGERS, type), words.NONE
 
 
-def _lookups(layout: FeatureLayout) -> Iterator[tuple[str, str]]:
+def _lookups(layout: FeatureLayout, choices: Choices) -> Iterator[tuple[str, str]]:
     """Those by an x that is stored. `graphtide.pyg.categories` has the others."""
     for type in layout.example.counts:
-        found, first, tables = [], 0, layout.choices.tables.get(type, {})
-        for name, width in layout.widths(type).items() if type in layout.choices.with_x else ():
-            for each in layout.choices.lookups.get((type, name), ()):
-                found.append(each._replace(start=first + each.start, stop=first + each.stop))
-            first += width
+        tables = layout.choices.tables.get(type, {})
         if any((type, name) not in layout.choices.made_of_x for name in tables):
-            yield topic(words.LOOKUPS, type), words.name_lookups(found)
+            found, listed = stored_lookups(layout, choices, type)
+            yield topic(words.LOOKUPS, type), words.name_lookups(found, has_all=listed is not None)

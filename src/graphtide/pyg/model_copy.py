@@ -477,9 +477,10 @@ class ModelCopy:
             vertex_types if example.is_typed else (),
             self.directions.edge_types(),
             self._model.__class__.__name__,
-            conventions.of_model(self.layout, not self.invocation.is_invented),
+            conventions.of_model(self.layout, run.tracer.choices, not self.invocation.is_invented),
             self.layout.rules,
             categories=tuple(categories.of_model(self.layout, run.tracer.choices)),
+            category_tables=tuple(categories.tables_of(self.layout, run.tracer.choices)),
         )
         shapes_of(program)
         return program

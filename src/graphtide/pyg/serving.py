@@ -32,7 +32,7 @@ from graphtide.client.shielding import shielded
 from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.overlays.publication import Base
-from graphtide.dataflow.serving.inspection import stored_edges, stored_features
+from graphtide.dataflow.serving.inspection import stored_edges, stored_features, with_whole_features
 from graphtide.dataflow.worker import Worker
 from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
@@ -218,6 +218,7 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             return worker.read(query.ids)[1]
         if self._clock_mode == "real":
             refuse_far_ahead(batch.time, base.clock)
+        batch = with_whole_features(base, worker.graph, batch)
         starts = range(0, len(query.ids), MAX_QUESTION_IDS)
         pieces = (query.ids[first : first + MAX_QUESTION_IDS] for first in starts)
         return np.concatenate([self._assumer.read(base, ids, batch) for ids in pieces])

@@ -41,6 +41,7 @@ from graphtide.protocol.updates import (
     feature_widths,
     type_tables,
 )
+from graphtide.protocol.x_alone import are_kept, has_kept
 from graphtide.tables.arrow import embedding_column, ops, updates_from_fields
 from graphtide.tables.casts import not_integers, not_numbers
 from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
@@ -337,4 +338,7 @@ def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema) -> Batch:
     updates = updates_from_fields(rows, schema, piece.choices)
     if schema.is_typed:
         updates = dataclasses.replace(updates, kind=piece.type, type=piece.type)
-    return check(updates, schema)
+    if has_kept((batch := check(updates, schema)).features):
+        lacks_tables = are_kept(batch.features).reshape(len(rows), -1)[:, -1]
+        refuse_rows(lacks_tables, "a graph's features need the rows of tables too, and not x alone")
+    return batch

@@ -20,6 +20,7 @@ from graphtide.dataflow.overlays.overlay import NEVER, add_events, empty_overlay
 from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
+from graphtide.dataflow.serving.inspection import with_whole_features
 from graphtide.dataflow.worker import Start, Tuning, Worker, hub_order_for
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.records import Undirected
@@ -143,10 +144,11 @@ class History:
         """The rows of the first queries, and the places of those among them that are missing."""
         clocks, moments = np.unique(times, return_inverse=True)
         firsts, block = clocks.searchsorted(block.clocks, "right"), self._as_logged(block)
-        events = self._encoder.encode(block.updates, firsts, clocks)
         named = np.concatenate([block.updates.src, block.updates.dst, ids])
         with self._worker.publication.visit() as base:
             assert base is not None
+            updates = with_whole_features(base, self._worker.graph, block.updates)
+            events = self._encoder.encode(updates, firsts, clocks)
             add_events(base.graph, self._overlay, events.table, events.payloads, named)
             stop = min(self._remove(base, block, events, named), len(clocks))
             count = int(moments.searchsorted(min(stop, self._expire(base, clocks[:stop]))))

@@ -49,6 +49,7 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import MAX_VERTEX_TYPES, TYPE_SHIFT
 from graphtide.protocol.times import MAX_TIME, MIN_TIME, NO_TIME
 from graphtide.protocol.updates import Batch, Op, are_edges
+from graphtide.protocol.x_alone import KEPT_BITS
 
 _NOBODY = -1
 _UPDATES_AT_ONCE = 1 << 11
@@ -436,14 +437,15 @@ def rows_set_by(records: Int64s, i: int, spans: Int64s) -> int:
 @kernel
 def _inspect(work: Work, records: Int64s, features: Float32s, spans: Int64s) -> int:
     """How many rows of features the records set; or -1 if any number is not one of a batch."""
-    rows = signs = 0
+    rows, signs, bits = 0, 0, features.view(np.uint32)
     for some in claims(work):
         for i in some:
             signs |= records[i, VERTEX] | records[i, NEIGHBOUR] | records[i, DETAIL]
             rows += rows_set_by(records, i, spans)
         of_each = len(features) // len(records) + 1
         for at in range(some.start * of_each, min(some.stop * of_each, len(features))):
-            signs |= -np.int64(not np.isfinite(features[np.uint64(at)]))  # type: ignore[assignment]
+            is_sound = np.isfinite(features[np.uint64(at)]) | (bits[np.uint64(at)] == KEPT_BITS)
+            signs |= -np.int64(not is_sound)  # type: ignore[assignment]
     return -1 if signs < 0 else rows
 
 

@@ -15,6 +15,7 @@ from graphtide.graph.adjacency.cells import (
 )
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, copy_attributes
 from graphtide.graph.buckets import look_up
+from graphtide.graph.kept_features import whole_features
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.retention.times import time_at, times_in
@@ -22,8 +23,10 @@ from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.compiling import kernel, uncompiled
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.queries import EdgeList, edge_row, most_edges, newest_copies
-from graphtide.protocol.schema import KINDS
+from graphtide.protocol.schema import KINDS, TYPE_SHIFT
 from graphtide.protocol.times import NO_TIME
+from graphtide.protocol.updates import Batch, Op, are_edges
+from graphtide.protocol.x_alone import has_kept
 
 _LOOP, _IS_SRC = 1 << LOOP_SHIFT + COPY_BITS, 1 << COPY_BITS  # in an entry
 
@@ -31,6 +34,20 @@ _LOOP, _IS_SRC = 1 << LOOP_SHIFT + COPY_BITS, 1 << COPY_BITS  # in an entry
 def stored_features(base: Base, graph: Partition, vertex_type: int, ids: Int64s) -> Float32s:
     """Of owned ids of one type. The base must be quiet."""
     return graph.features_of(vertex_type, _numbers(base, ids))
+
+
+def with_whole_features(base: Base, graph: Partition, batch: Batch) -> Batch:
+    """The batch as it would be applied next. If it has x alone, the base must be quiet."""
+    if not has_kept(batch.features):
+        return batch
+    is_named, widths = ~are_edges(batch.op), graph.widths
+    ids = batch.src[is_named]
+    is_set = (batch.op[is_named] == Op.SET_FEATURES).repeat(widths.spans.take(ids >> TYPE_SHIFT))
+    features = widths.zeros(len(is_set))  # which is what a removal sets
+    features[is_set] = batch.features.reshape(-1, widths.unit)
+    given = ids, features, widths, graph.category_tables
+    whole = whole_features(*given, lambda type, some: stored_features(base, graph, type, ids[some]))
+    return batch._replace(features=whole[is_set].reshape(batch.features.shape))
 
 
 def stored_edges(base: Base, graph: Partition, vertex_id: int, limit: int) -> EdgeList:

@@ -19,8 +19,9 @@ from typing import NamedTuple
 
 from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.overlays.publication import Base
-from graphtide.dataflow.serving.inspection import stored_edges, stored_features
+from graphtide.dataflow.serving.inspection import stored_edges, stored_features, with_whole_features
 from graphtide.dataflow.worker import Worker
+from graphtide.graph.partition import Partition
 from graphtide.model.weights import Model
 from graphtide.node.reads.query_connections import QuestionDesk
 from graphtide.node.startup import crash
@@ -40,6 +41,7 @@ from graphtide.protocol.queries import (
 )
 from graphtide.protocol.reads import STALE
 from graphtide.protocol.updates import Batch, decode
+from graphtide.protocol.x_alone import has_kept
 
 SHARE_OF_TIME = 0.25  # for which the thread may hold up windows
 LONGEST_VISIT_S = 0.02  # after which it takes no further question until it has let a window by
@@ -134,10 +136,10 @@ class Answerer:
                 raise InvalidInput(queries.SHARDED)
             queries.require_assumable(batch := decode(rest, graph.schema))
             self._publication.keep_totals()
-            patiently = partial(self._of_thread.read, spare_bytes=self._view.spare_bytes)
-            return partial(_assume, self._of_loop.read_quickly, ids, batch), partial(
-                _assume, patiently, ids, batch
-            )
+            read = partial(self._of_thread.read, spare_bytes=self._view.spare_bytes)
+            quickly = partial(_assume, self._of_loop.read_quickly, graph, ids, batch)
+            patiently = partial(_assume, read, graph, ids, batch)
+            return None if has_kept(batch.features) else quickly, patiently
         if not hmac.compare_digest(rest[-PROOF_BYTES:], self._proof):
             raise Unauthorized("this needs the admin token")
         if question.topic == Topic.FEATURES:
@@ -174,9 +176,10 @@ class Answerer:
 
 
 def _assume(
-    read: Callable[..., Float32s | None], ids: Int64s, batch: Batch, base: Base
+    read: Callable[..., Float32s | None], graph: Partition, ids: Int64s, batch: Batch, base: Base
 ) -> bytes | None:
-    return None if (rows := read(base, ids, batch)) is None else rows.tobytes()
+    rows = read(base, ids, with_whole_features(base, graph, batch))
+    return None if rows is None else rows.tobytes()
 
 
 def _attempt(compute: _Compute, base: Base, mark: int) -> QueryReply | None:

@@ -146,8 +146,49 @@ def lookups(
     columns, width = _all_columns(ids), call.result.shape[1:].numel()
     if name == "embedding" and (sources := _sources(call.builder, ids[0].rows)):
         each = width // len(sources)
-        return [TableLookup(n * each, (n + 1) * each, by) for n, by in enumerate(sources) if by]
+        firsts = _first_categories(call.builder, ids[0].rows) if _is_plain(given) else {}
+        return [
+            TableLookup(n * each, (n + 1) * each, by, first=firsts.get(n))
+            for n, by in enumerate(sources)
+            if by
+        ]
     return [TableLookup(0, width, tuple(sorted(set(columns))))] if columns else []
+
+
+def _is_plain(given: Any) -> bool:
+    """Whether `embedding` gives its table's rows as they are."""
+    args, kwargs = given
+    return kwargs.get("max_norm", args[3] if len(args) > 3 else None) is None
+
+
+def _first_categories(builder: ProgramBuilder, rows: TracedRows | None) -> dict[int, int]:
+    """For each number of a row that is one column of x plus a constant, the x that makes it 0."""
+
+    @cache
+    def affine(value: Value) -> Float64s:
+        """A row for each number: its factors, and then its constant. Or else NaN."""
+        match builder.operations[value]:
+            case Input():
+                return np.eye(builder.widths[value], width + 1)
+            case Constant(row=row):
+                return np.pad(row[:, np.newaxis], [(0, 0), (width, 0)])
+            case Select(input, columns):
+                return affine(input)[list(columns)]
+            case Linear(input, weight, bias):
+                return weight @ affine(input) + np.pad(bias[:, np.newaxis], [(0, 0), (width, 0)])
+            case Combine(left, right, "add" | "subtract" as function):
+                return affine(left) + affine(right) * (1 if function == "add" else -1)
+        return np.full((builder.widths[value], width + 1), np.nan)
+
+    if not rows:
+        return {}
+    inputs = (x for x in builder.needed_by(rows.value) if isinstance(builder.operations[x], Input))
+    width = max((builder.widths[each] for each in inputs), default=0)
+    return {
+        number: -int(constant)
+        for number, (*factors, constant) in enumerate(affine(rows.value).tolist())
+        if [each for each in factors if each] == [1] and constant.is_integer()
+    }
 
 
 def _columns(
