@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
@@ -175,6 +175,33 @@ def store_at(_: Any, address: Any, column: Any, lanes: Any) -> Any:
         builder.store(args[2], builder.bitcast(cell, args[2].type.as_pointer()), align=4)
 
     return types.void(types.int64, types.int64, lanes), emit
+
+
+@_intrinsic
+def stream_at(_: Any, address: Any, column: Any, lanes: Any) -> Any:
+    """As `store_at`, to whole cache lines, which go to memory without being fetched first.
+
+    Other threads see them only after `finish_streaming`.
+    """
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        cell = builder.gep(builder.inttoptr(args[0], args[2].type.element.as_pointer()), [args[1]])
+        target = builder.bitcast(cell, args[2].type.as_pointer())
+        stored = builder.store(args[2], target, align=CACHE_LINE_BYTES)
+        stored.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
+
+    return types.void(types.int64, types.int64, lanes), emit
+
+
+@_intrinsic
+def finish_streaming(_: Any) -> Any:
+    """Wait until all that this thread has streamed can be seen."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        if binding.get_process_triple().startswith("x86"):  # whose plain fence may not wait
+            _call(builder, "llvm.x86.sse.sfence", ir.VoidType(), [])
+
+    return types.void(), emit
 
 
 @_intrinsic

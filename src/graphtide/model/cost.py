@@ -9,6 +9,9 @@ from graphtide.model.weights import Model, Weights
 
 STAND_IN_BYTES = 128  # of a vertex's rows, at the width for which loads are rated
 
+# Publishing a float64 takes as long as about so many multiplications: journal/multiply-when-read.md
+_PRICE_OF_AN_AGGREGATE = 64
+
 
 class LayerCost(NamedTuple):
     """For the dearest type of vertex."""
@@ -62,6 +65,15 @@ def cost_of(model: Model) -> Cost:
     is_capped = model.schema.has_times and all(rule.latest for rule in model.schema.keep)
     patched_bytes = sum(8 * each.linear.output_width for each in model.splits if each)
     return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped, patched_bytes)
+
+
+def updates_on_reading(last: Weights) -> bool:
+    """Whether it is cheaper to publish the hubs' aggregates than their embeddings.
+
+    With attention, the update is little beside the scan that goes before it.
+    """
+    price = _PRICE_OF_AN_AGGREGATE * last.update.own_column
+    return not last.aggregation.attends and _multiplications(last.update) >= price
 
 
 def _layer_cost(weights: Weights) -> LayerCost:

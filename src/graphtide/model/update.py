@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 from llvmlite import binding
+from numba.core import config
 
 from graphtide.kernels import functions
 from graphtide.kernels.compiling import inline, kernel
@@ -24,20 +25,24 @@ from graphtide.kernels.lanes import (
     Lanes,
     absolute,
     add_lanes,
+    address_of,
     aligned_zeros,
     convert,
     first_lanes,
     largest_lane,
     load,
+    load_at,
     maximum,
     minimum,
     multiply_add,
+    number_at,
     rounded,
     size_of,
     splat,
     splat_like,
     square_root,
     store,
+    store_at,
     where,
 )
 from graphtide.protocol.arrays import Float64s, Floats, Int64s
@@ -48,8 +53,11 @@ GROUP = 64  # vertices that are updated together
 _LARGEST_FLOAT32, _LARGEST_FLOAT64 = float(np.finfo(np.float32).max), 2.0**500
 _SOFTPLUS_LINEAR_FROM = 20.0  # as in torch
 _GELU_SCALE, _GELU_CUBE, _GELU_LINEAR_FROM = 2 * math.sqrt(2 / math.pi), 0.044715, 100.0
-# Vertices that share each load of the weights. More would not fit the processor's registers.
-_TOGETHER = 4 if binding.get_host_cpu_features().get("avx512f") else 2
+# Three vertices share each load of the weights, or six where the registers can hold their lanes.
+_HAS_ROOM_FOR_SIX = "+avx512f" in (config.CPU_FEATURES or binding.get_host_cpu_features().flatten())
+
+_Addresses = tuple[int, int, int]
+_Totals = tuple[Lanes, Lanes, Lanes]
 
 
 class Code(IntEnum):
@@ -202,31 +210,58 @@ def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, membe
 
 
 @inline
-def _start(does: Instruction, parameters: Float64s, rows: Float64s, row: int) -> Lanes:
-    return load(rows, row, does.target) if does.flag else load(parameters, does.at, 0)
+def _dense(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
+    done, weights = 0, address_of(parameters, does.at + 1)
+    while _HAS_ROOM_FOR_SIX and len(members) - done > 3:
+        one, other = _three_of(rows, members, done), _three_of(rows, members, done + 3)
+        totals, others = _begin(does, parameters, one), _begin(does, parameters, other)
+        for k in range(does.width):
+            lanes = load_at(weights, k * LANES, 0.0)
+            totals = _add_products(totals, one, does.source + k, lanes)
+            others = _add_products(others, other, does.source + k, lanes)
+        _end(does, one, totals)
+        _end(does, other, others)
+        done += 6
+    for first in range(done, len(members), 3):
+        one = _three_of(rows, members, first)
+        totals = _begin(does, parameters, one)
+        for k in range(does.width):
+            totals = _add_products(totals, one, does.source + k, load_at(weights, k * LANES, 0.0))
+        _end(does, one, totals)
 
 
 @inline
-def _dense(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
+def _three_of(rows: Float64s, members: Int64s, first: int) -> _Addresses:
     """Where members run out, the last is computed several times over, which changes nothing."""
     last = len(members) - 1
-    for i in range(0, len(members), _TOGETHER):
-        p, q = members[i], members[min(i + 1, last)]
-        r, s = members[min(i + 2, last)], members[min(i + 3, last)]
-        a, b = _start(does, parameters, rows, p), _start(does, parameters, rows, q)
-        c, d = _start(does, parameters, rows, r), _start(does, parameters, rows, s)
-        for k in range(does.width):
-            weights, cell = load(parameters, does.at + 1 + k, 0), np.uint64(does.source + k)
-            a = multiply_add(splat(rows[np.uint64(p), cell]), weights, a)
-            b = multiply_add(splat(rows[np.uint64(q), cell]), weights, b)
-            if _TOGETHER == 4:
-                c = multiply_add(splat(rows[np.uint64(r), cell]), weights, c)
-                d = multiply_add(splat(rows[np.uint64(s), cell]), weights, d)
-        store(rows, p, does.target, a)
-        store(rows, q, does.target, b)
-        if _TOGETHER == 4:
-            store(rows, r, does.target, c)
-            store(rows, s, does.target, d)
+    p, q, r = members[first], members[min(first + 1, last)], members[min(first + 2, last)]
+    return address_of(rows, p), address_of(rows, q), address_of(rows, r)
+
+
+@inline
+def _begin(does: Instruction, parameters: Float64s, rows: _Addresses) -> _Totals:
+    if does.flag:
+        p, q, r = rows
+        at = does.target
+        return load_at(p, at, 0.0), load_at(q, at, 0.0), load_at(r, at, 0.0)
+    bias = load(parameters, does.at, 0)
+    return bias, bias, bias
+
+
+@inline
+def _add_products(totals: _Totals, rows: _Addresses, column: int, weights: Lanes) -> _Totals:
+    return (
+        multiply_add(splat(number_at(rows[0], column, 0.0)), weights, totals[0]),
+        multiply_add(splat(number_at(rows[1], column, 0.0)), weights, totals[1]),
+        multiply_add(splat(number_at(rows[2], column, 0.0)), weights, totals[2]),
+    )
+
+
+@inline
+def _end(does: Instruction, rows: _Addresses, totals: _Totals) -> None:
+    store_at(rows[0], does.target, totals[0])
+    store_at(rows[1], does.target, totals[1])
+    store_at(rows[2], does.target, totals[2])
 
 
 @inline
@@ -234,8 +269,8 @@ def _diagonal(does: Instruction, parameters: Float64s, rows: Float64s, members: 
     weights = load(parameters, does.at + 1, 0)
     for row in members:
         lanes = where(weights == splat(0.0), weights, load(rows, row, does.source))
-        total = multiply_add(lanes, weights, _start(does, parameters, rows, row))
-        store(rows, row, does.target, total)
+        start = load(rows, row, does.target) if does.flag else load(parameters, does.at, 0)
+        store(rows, row, does.target, multiply_add(lanes, weights, start))
 
 
 @inline

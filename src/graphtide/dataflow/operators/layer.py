@@ -78,7 +78,7 @@ class Layer:
     ) -> None:
         self.rows = upstream.outputs if upstream and upstream.outputs else graph.features
         self.outputs: VertexRows | None = outputs
-        self.hub_outputs = HubOutputs(weights.output_width)
+        self.hub_outputs = HubOutputs(weights)
         self.owned_hubs, self._parts = groups
         output_type = outputs.array.dtype if outputs else np.dtype(np.float32)
         self._weights, self._graph, self._upstream = weights, graph, upstream
@@ -229,7 +229,7 @@ class Layer:
     def _empty_cache(self, tuning: CacheTuning) -> Cache:
         graph, weights, cached = self._graph, self._weights, CachedVertices(self._graph)
         kept = HubAggregates(weights.aggregation, graph, self._scratch, self._counters, cached)
-        embeddings = None if self.outputs else HubOutputs(weights.output_width)
+        embeddings = None if self.outputs else HubOutputs(weights)
         return Cache(graph, cached, kept, embeddings, tuning)
 
     def _rows_to_stream(self, *, may_stream: bool) -> Int64s:
@@ -374,7 +374,7 @@ class Layer:
         if self.outputs:
             share(finishing.write_hidden_rows, *arguments, self.outputs.versions)
         elif embeddings:
-            share(finishing.write_embeddings, *arguments, embeddings.unpublished, degrees)
+            share(finishing.write_published_rows, *arguments, embeddings.unpublished, degrees)
         self._counters.outputs += len(slots)
 
     def _reach_others(self, changes: Changes, is_incremental: bool) -> None:

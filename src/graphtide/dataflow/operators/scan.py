@@ -59,7 +59,7 @@ from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.update import GROUP, Group, UpdateProgram, empty_group, run_update, type_of
 from graphtide.model.weights import Weights
-from graphtide.protocol.arrays import Bytes, Floats, Int64s
+from graphtide.protocol.arrays import Bytes, Float64s, Floats, Int64s
 
 _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
@@ -250,6 +250,14 @@ def stage(
     """Ready a member for its update, from a row of totals and the address of its own row."""
     staged, types, _ = group
     aggregators.finish(aggregation, totals, row, own, types[into], staged, into)
+    stage_own(aggregation, update, own, staged, into)
+
+
+@inline
+def stage_own(
+    aggregation: Aggregation, update: UpdateProgram, own: int, staged: Float64s, into: int
+) -> None:
+    """The half of `stage` that is not the aggregates."""
     for column in range(0, update.input_width, LANES):
         lanes = load_at(own, column, aggregation.identity)
         store(staged, into, update.own_column + column, convert(lanes, np.float64))

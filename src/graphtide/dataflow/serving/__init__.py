@@ -21,18 +21,19 @@ Reads, which take no lock against a window (`view`):
                       found, in the readers' arrays too (`Rows.reset`).
     short lists       Readers have heads of their own. A window appends beyond the published length
                       or copies the block, and frees the old one after the next publication.
-    hashed lists      Never read: the vertex is a hub, and its embedding is ready.
+    hashed lists      Never read: the vertex is a hub, and has a kept row.
     input rows        The old value goes to an undo log first, and a reader checks afterwards that
                       it has not moved there (`graph.rows`). This is the exception to the first
                       rule, so those arrays all move together. Readers ignore the log from a
                       publication until it has been emptied.
     slots             Hints, both the hubs' by vertex and the cache's index. A hub keeps its slot
                       until readers have moved on. A cached vertex that is not found is folded.
-    ready embeddings  Of hubs and cached vertices. A window writes a slot's other row, and the
-                      published one names its holder, which only a publication changes
-                      (`operators.hub_outputs`). No holder's number is released.
+    kept rows         The embeddings or aggregates of hubs and cached vertices. A window writes a
+                      slot's other row, and the published one names its holder, which only a
+                      publication changes (`operators.hub_outputs`). No holder's number is released.
     the memo          A row names its edition and vertex, and never changes within the edition.
-                      Releasing numbers begins a new edition.
+                      Releasing numbers begins a new edition. It lasts into a later one only with
+                      the version of its kept row, which is written whenever the own row changes.
     debts, nominees   Readers write them, with no lock. They decide only what is cached.
     weights, blanks   Never change.
 

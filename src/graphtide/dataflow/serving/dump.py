@@ -1,6 +1,6 @@
 """The embeddings at one position, folded a slice at a time while windows go on.
 
-Hubs' embeddings are ready, and are copied at once. Any other needs its list and its neighbours'
+Hubs' embeddings are read at once, at the start. Any other needs its list and its neighbours'
 rows as they were. Those rows are kept, from the undo log, before each window is published. Lists
 are not: a vertex whose list a window has changed is folded then, while the old one is still there.
 So a window does work for a dump only in proportion to what it has changed.

@@ -74,7 +74,7 @@ class Reader:
         self._fold_few: Callable[..., None] | None = None  # a model's views all have one type
         self._pool, self._last, self._short_order = pool, model.layers[-1], short_order
         self._scratch = PerThread(self.empty_scratch() for _ in range(pool.cores))
-        self._memo = empty_memo(self._last.output_width, memo_bytes)
+        self._memo = empty_memo(self._last, memo_bytes)
         self._ids_for_a_thread = max(_IDS_AT_ONCE, _IDS_FOR_A_THREAD * 16 // self._last.input_width)
 
     def empty_scratch(self) -> Scratch:
