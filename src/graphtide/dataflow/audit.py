@@ -10,8 +10,10 @@ window, before which nothing changes.
 
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
@@ -23,7 +25,7 @@ from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import degrees_of
 from graphtide.graph.views import HUB, OWNED
-from graphtide.protocol.arrays import Float32s, Floats, Int64s
+from graphtide.protocol.arrays import Float32s, Int64s
 
 CACHED_BYTES_AT_ONCE = 1 << 22
 
@@ -95,8 +97,8 @@ def _check_kept(
     slots: Int64s,
     compute: Callable[[], None],
 ) -> int:
-    def state(some: slice) -> list[Floats | Int64s]:
-        outputs = [embeddings.latest(slots[some])] if embeddings else []
+    def state(some: slice) -> list[NDArray[Any]]:
+        outputs: list[NDArray[Any]] = [embeddings.latest(slots[some])] if embeddings else []
         return [column[slots[some]] for column in aggregates.totals] + outputs
 
     def count_changed(some: slice) -> int:

@@ -17,6 +17,7 @@ A restart needs less than all that, since it has no readers. Any thread may ask.
 read during a window may be off by that window's changes.
 """
 
+from functools import partial
 from typing import NamedTuple
 
 from graphtide.dataflow.audit import CACHED_BYTES_AT_ONCE
@@ -109,7 +110,8 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: i
     graph = worker.graph
     deltas = graph.cell_count if graph.cached else int(hub_lengths.sum())
     row_bytes = max(layer.rows.array.strides[0] for layer in worker.layers)
-    queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(deltas, row_bytes)
+    queues_for = partial(worker.layers[0].owned_hubs.deltas.size_bytes, deltas, row_bytes)
+    queues_bytes = max(queues_for(layer.inputs.weights.aggregation) for layer in worker.layers)
     attribute_bytes = 4 * graph.widths.payload
     of_hubs = int(share * len(hub_lengths)) * _hub_bytes(worker)[0] + queues_bytes * min(
         2, graph.workers

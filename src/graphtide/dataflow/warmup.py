@@ -8,6 +8,7 @@ import numpy as np
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.operators.cache import CacheTuning
+from graphtide.dataflow.operators.differences import only_sums
 from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.overlays.overlay import EVENT, empty_overlay
 from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
@@ -136,9 +137,10 @@ def compile_replay(model: Model) -> None:
 
 def compile_for(model: Model) -> None:
     """After `compile_kernels()`: compile what a model unlike the stand-in needs besides."""
-    has_float64 = any(weights.aggregation.row_type != np.float32 for weights in model.layers)
+    aggregations = [weights.aggregation for weights in model.layers]
+    is_unlike = any(each.row_type != np.float32 or only_sums(each) for each in aggregations)
     has_payload = model.schema.attribute_width or model.schema.has_times
-    if has_float64 or model.encoder or has_payload or any(model.splits):
+    if is_unlike or model.encoder or has_payload or any(model.splits):
         compile_kernels(model)
 
 

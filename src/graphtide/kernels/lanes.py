@@ -316,6 +316,8 @@ def convert(_: Any, lanes: Any, to: Any) -> Any:
         (types.int64, types.float64): "bitcast",
         (types.float32, types.int32): "bitcast",
         (types.int32, types.float32): "bitcast",
+        (types.int32, types.int64): "sext",
+        (types.int64, types.int32): "trunc",
         (types.float32, types.float64): "fpext",
         (types.float64, types.float32): "fptrunc",
     }[lanes.dtype, to.dtype]

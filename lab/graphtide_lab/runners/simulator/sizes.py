@@ -69,6 +69,8 @@ def tiny_sizes(seed: int) -> Iterator[None]:
     replaced |= {f"graphtide.graph.{name}.room_for": less_room for name in ("columns", "rows")}
     replaced["graphtide.graph.columns.give_back"] = lambda part: part.fill(0)  # as if it were large
     replaced |= {name: value for name, value in _SOMETIMES.items() if chance.random() < 0.2}
+    if seed % 2:  # the hubs' aggregates are published, however cheap the update is
+        replaced["graphtide.model.cost._PRICE_OF_AN_AGGREGATE"] = 0
     with ExitStack() as stack:
         for name, value in replaced.items():
             stack.enter_context(patch(name, value))

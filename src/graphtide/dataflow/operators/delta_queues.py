@@ -6,6 +6,7 @@ A queued delta is two words, and then the address of the arc's attributes, if an
 
 A pushed delta has a *pair* in place of `Versions.slots`: a copy of the sender's old and new rows,
 side by side in a small array. Among all rows, the new one would cost each delta a page walk.
+Where a layer only sums, the pair just names the sender, and `differences` does the rest.
 """
 
 from typing import NamedTuple
@@ -203,9 +204,13 @@ def queue_pushes(
     sources: Members,
     versions: Versions,
     pairs: Floats,
+    named: Int64s,
     outbox: Outbox,
 ) -> int:
-    """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
+    """Take steps from the `first` on, until the queues are full. Returns how far it has got.
+
+    It fills `pairs` if there are any, or else `named` with each one's sender, or 0 if it is unused.
+    """
     arcs, count, reached = outbox.arcs[work.thread], 0, 0
     are_used = arcs[4, :LISTS_AT_ONCE]
     if _is_full(outbox):
@@ -215,20 +220,24 @@ def queue_pushes(
         blocks, places = find_blocks(walk, work.thread, steps, sources)
         pair = fetch_add(outbox.sent, PAIRS_TAKEN, len(blocks)) if len(blocks) else 0
         are_used[:] = False
-        for place in places:
+        for place in places[: len(pairs)]:
             prefetch_row(versions.rows, senders[place])
         for i, place in enumerate(places):
-            prefetch_row(*_old_row(versions, senders[place], place))
+            if len(pairs):
+                prefetch_row(*_old_row(versions, senders[place], place))
             sender = pair + i << UNDO_SHIFT | senders[place]
             listed = _list_arcs(walk.lists, blocks[i], sender, arcs, listed)
             if listed >= ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
                 count, listed = _queue_listed(outbox, work.thread, listed, count, are_used), 0
         for i, place in enumerate(places, pair):
-            if are_used[i & LISTS_AT_ONCE - 1]:
+            is_used = are_used[i & LISTS_AT_ONCE - 1]
+            if len(pairs) == 0:
+                named[i] = senders[place] * is_used
+            elif is_used:
                 old_rows, old = _old_row(versions, senders[place], place)
                 copy_row(old_rows, old, pairs, 2 * i)
                 copy_row(versions.rows, senders[place], pairs, 2 * i + 1)
-            elif len(walk.also.bits):
+            if not is_used and len(walk.also.bits):
                 exclude(walk.also, senders[place])
         reached = some.stop
         if _is_full(outbox) or count >= outbox.limit:

@@ -9,7 +9,8 @@ are full, the owners apply what they have, and the search goes on. So a window o
 the same memory.
 """
 
-from functools import cached_property
+from collections.abc import Callable
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +24,13 @@ from graphtide.dataflow.operators.delta_queues import (
     Outbox,
     queue_arcs,
     queue_pushes,
+)
+from graphtide.dataflow.operators.differences import (
+    DifferenceRows,
+    Differences,
+    apply_sorted,
+    only_sums,
+    words_of,
 )
 from graphtide.dataflow.operators.receivers import Receivers, apply_queued
 from graphtide.graph.adjacency.arcs import Arcs
@@ -43,6 +51,7 @@ from graphtide.kernels.lanes import (
     LANES,
 )
 from graphtide.kernels.queues import RUN, Queues, empty_queues
+from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Floats, Int64s
 
 QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
@@ -50,6 +59,7 @@ QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
 
 _ARCS_AT_ONCE = 1 << 11
 _PAIRS_BYTES = 2 << 20  # for each core
+_MOST_WIDENED = 8
 _DELTAS_FOR_A_THREAD = 1 << 10
 _STEPS_FOR_AN_OWNER = 128
 _OWNERS_FOR_A_CORE = 8  # so that a giant's owner does not hold up the rest
@@ -69,23 +79,37 @@ class Targets(NamedTuple):
     sources: Members = EVERY_LIST  # of the cached vertices, if there are any
 
 
+def _widening(aggregation: Aggregation) -> int:
+    """So many times as many pairs' bytes go into a pass, and half as many times the deltas.
+
+    A pass of differences fetches each receiver's sums once, so where they are wide it is long.
+    """
+    return min(words_of(aggregation) // LANES, _MOST_WIDENED) if only_sums(aggregation) else 1
+
+
 class Deltas:
     """The queues of one update at a time."""
 
     def __init__(self, graph: Partition, counters: Counters) -> None:
         self._graph, self._counters, cores = graph, counters, graph.pool.cores
         self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.payload)
-        self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
+        self._overrun = cores * (RUN + most_cells_at_once(graph.adjacency))
         self._sought = np.empty((cores, 3, LOOKED_UP_AT_ONCE), np.int64)
         cells = ARCS_SIFTED_AT_ONCE + MOST_CELLS_IN_A_BLOCK + LANES
         self._arcs = np.empty((cores, 5, cells), np.int64)
         self._pairs = Column(np.uint8, reserved=Reservation(0, is_dense=cores > 1))
+        self._named, self._differences = Column(np.int64), Differences(graph.pool)
 
-    def size_bytes(self, deltas: int, row_bytes: int) -> int:
-        """What the queues take in a window with so many."""
-        boxed = min(deltas, RUN) * self._graph.pool.cores
-        of_pairs = min(_PAIRS_BYTES * self._graph.pool.cores, 2 * deltas * row_bytes)
-        return 8 * self._width * (min(deltas, self._room) + 2 * boxed) + of_pairs
+    def size_bytes(self, deltas: int, row_bytes: int, aggregation: Aggregation) -> int:
+        """What the queues take in a window with so many, for one layer."""
+        cores, widening = self._graph.pool.cores, _widening(aggregation)
+        boxed, queued = min(deltas, RUN) * cores, self._most_queued(widening) + self._overrun
+        of_pairs = min(_PAIRS_BYTES * cores, 2 * deltas * row_bytes)
+        if only_sums(aggregation):  # a sender has one, or a hub one for each block of its links
+            senders = min(deltas, len(self._graph.ids) + deltas // LANES)
+            low_bytes = min(_PAIRS_BYTES * cores * widening, 4 * words_of(aggregation) * senders)
+            of_pairs = self._differences.size_bytes(deltas, low_bytes)
+        return 8 * self._width * (min(deltas, queued) + 2 * boxed) + of_pairs
 
     def apply_arcs(self, targets: Targets, arcs: Arcs, *, are_by_slot: bool) -> None:
         """Those that came or went, by vertex or by the hub's slot. Each gets its own in order."""
@@ -97,7 +121,7 @@ class Deltas:
             outbox = self._outbox(targets, count // 8)
             arguments = (arcs, are_by_slot, first, undo_slots, outbox)
             queued = sum(pool.share(count, grain, queue_arcs, *arguments))
-            self._deliver(targets, outbox, -(-count // grain), queued)
+            self._deliver(targets, outbox, -(-count // grain), queued, None)
 
     def push(self, targets: Targets, changed: Int64s) -> None:
         """These vertices' rows, which are in place."""
@@ -115,7 +139,11 @@ class Deltas:
     def _queues(self) -> Queues:
         cores = self._graph.pool.cores
         owners = 2 * max(_LEAST_OWNERS, cores, min(_OWNERS_FOR_A_CORE * cores, _MOST_OWNERS))
-        return empty_queues(self._room, self._room // _ARCS_AT_ONCE, owners, self._width, cores)
+        room = self._most_queued(_MOST_WIDENED) + self._overrun
+        return empty_queues(room, room // _ARCS_AT_ONCE, owners, self._width, cores)
+
+    def _most_queued(self, widening: int) -> int:
+        return self._limit * max(1, widening // 2)
 
     def _outbox(self, targets: Targets, steps: int) -> Outbox:
         owners = 1 + steps // self._graph.pool.grain(_STEPS_FOR_AN_OWNER)
@@ -134,47 +162,64 @@ class Deltas:
             owners,
             (shift_for(targets.hubs), shift_for(targets.cached or targets.hubs)),
             np.zeros(PAIRS_TAKEN + 1, np.int64),
-            self._limit,
-            self._most_pairs(targets.hubs.versions.rows),
+            self._most_queued(_widening(targets.hubs.aggregation)),
+            self._most_pairs(targets.hubs),
         )
 
-    def _most_pairs(self, rows: Floats) -> int:
-        return 1 + _PAIRS_BYTES * self._graph.pool.cores // (2 * rows.strides[0])
+    def _most_pairs(self, receivers: Receivers) -> int:
+        aggregation, size_bytes = receivers.aggregation, _PAIRS_BYTES * self._graph.pool.cores
+        if only_sums(aggregation):
+            return 1 + size_bytes * _widening(aggregation) // (4 * words_of(aggregation))
+        return 1 + size_bytes // (2 * receivers.versions.rows.strides[0])
 
-    def _pairs_like(self, rows: Floats) -> Floats:
-        count = 2 * (self._most_pairs(rows) + self._graph.pool.cores * LISTS_AT_ONCE)
-        return self._pairs.with_room(count * rows.strides[0]).view(rows.dtype).reshape(count, -1)
+    def _room_for_pairs(self, receivers: Receivers) -> tuple[Floats, Int64s]:
+        """For their rows, or else for their senders."""
+        rows = receivers.versions.rows
+        count = self._most_pairs(receivers) + self._graph.pool.cores * LISTS_AT_ONCE
+        if only_sums(receivers.aggregation):
+            return rows[:0], self._named.with_room(count)
+        pairs = self._pairs.with_room(2 * count * rows.strides[0]).view(rows.dtype)
+        return pairs.reshape(2 * count, -1), self._named.array
 
     def _push_along(self, targets: Targets, walk: Walk, senders: Int64s, sources: Members) -> None:
-        first, versions = 0, targets.hubs.versions
+        first, hubs, share = 0, targets.hubs, self._graph.pool.share
         while first < walk.steps:
-            outbox = self._outbox(targets, walk.steps)
-            arguments = (
-                walk,
-                first,
-                senders,
-                sources,
-                versions,
-                self._pairs_like(versions.rows),
-                outbox,
-            )
-            share = self._graph.pool.share
+            outbox, (pairs, named) = self._outbox(targets, walk.steps), self._room_for_pairs(hubs)
+            arguments = walk, first, senders, sources, hubs.versions, pairs, named, outbox
             first += max(share(walk.steps - first, walk.grain, queue_pushes, *arguments))
-            self._deliver(targets, outbox, *divmod(int(outbox.sent[0]), 1 << RUN_SHIFT))
+            rows = None
+            if only_sums(hubs.aggregation):
+                rows = self._differences.of(hubs, named[: outbox.sent[PAIRS_TAKEN]])
+            self._deliver(targets, outbox, *divmod(int(outbox.sent[0]), 1 << RUN_SHIFT), rows)
 
-    def _deliver(self, targets: Targets, outbox: Outbox, runs: int, count: int) -> None:
+    def _deliver(
+        self, targets: Targets, outbox: Outbox, runs: int, count: int, rows: DifferenceRows | None
+    ) -> None:
         queues = outbox.queues._replace(owners=outbox.owners)
-        self._apply(targets.hubs, queues, runs, count)
+        apply = partial(self._apply_differences, rows) if rows else self._apply
+        apply(targets.hubs, queues, runs, count)
         if targets.cached and count:
             starts = queues.starts[:runs, outbox.owners : 2 * outbox.owners + 1].copy()
             count = int((starts[:, -1] - starts[:, 0]).sum()) // queues.width
-            self._apply(targets.cached, queues._replace(starts=starts), runs, count)
+            apply(targets.cached, queues._replace(starts=starts), runs, count)
 
     def _apply(self, receivers: Receivers, queues: Queues, runs: int, count: int) -> None:
         if count:
-            pool, owners = self._graph.pool, queues.owners
-            each = max(1, owners * _DELTAS_FOR_A_THREAD // count)
-            queues = queues._replace(starts=queues.starts[:runs])
-            arguments = receivers, self._pairs_like(receivers.versions.rows), queues
-            applied = pool.share(owners, 1, apply_queued, *arguments, per_thread=each)
-            self._counters.deltas += sum(applied)
+            self._share(
+                apply_queued, queues, runs, count, receivers, self._room_for_pairs(receivers)[0]
+            )
+
+    def _apply_differences(
+        self, rows: DifferenceRows, receivers: Receivers, queues: Queues, runs: int, count: int
+    ) -> None:
+        if count:
+            room = self._differences.room_for_sorting(receivers)
+            self._share(apply_sorted, queues, runs, count, receivers, rows, *room)
+
+    def _share(
+        self, kernel: Callable[..., int], queues: Queues, runs: int, count: int, *given: object
+    ) -> None:
+        each = max(1, queues.owners * _DELTAS_FOR_A_THREAD // count)
+        arguments = *given, queues._replace(starts=queues.starts[:runs])
+        applied = self._graph.pool.share(queues.owners, 1, kernel, *arguments, per_thread=each)
+        self._counters.deltas += sum(applied)

@@ -69,7 +69,7 @@ def _cell(aggregation: Aggregation, relation: int, limb: int, column: int) -> in
 
 
 @inline
-def _term(aggregation: Aggregation, message: ArcMessage, limb: int, column: int) -> Lanes:
+def term(aggregation: Aggregation, message: ArcMessage, limb: int, column: int) -> Lanes:
     """What some lanes add to one limb of a sum, plus `BIAS`. Below the top it is ±`LIMB` / 2."""
     lanes = lanes_of(aggregation, message, column)
     if limb == aggregation.limbs - 1:
@@ -131,7 +131,7 @@ def add_below_top(
             total = splat(-BIAS * len(run))
             for i in run:
                 ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
-                total = total + _term(aggregation, message_at(inbox, i), limb, column)
+                total = total + term(aggregation, message_at(inbox, i), limb, column)
             _add(state, row, _cell(aggregation, relation, limb, column), total, splat(0))
 
 
@@ -145,7 +145,7 @@ def _add_lower_limbs(
     run: range,
     first: int,
 ) -> None:
-    """Several in one walk, from the `first` on, but not the top one. They are those of `_term`."""
+    """Several in one walk, from the `first` on, but not the top one. They are those of `term`."""
     ahead, offset, down = run.start + RUN, 0, splat(-LIMB)
     for column in range(0, aggregation.width, LANES):
         a = b = c = d = splat(0.0)
@@ -176,19 +176,26 @@ def change(
 ) -> None:
     for limb in range(aggregation.limbs):
         for column in range(0, aggregation.width, LANES):
-            before = _term(aggregation, old, limb, column) if old.row else splat(BIAS)
-            after = _term(aggregation, new, limb, column) if new.row else splat(BIAS)
-            low, carries = after - before, splat(0)
-            if copies != 1:  # seldom, and multiplying int64 lanes is slow
-                low, carries = _times(low, copies)
-            _add(state, row, _cell(aggregation, relation, limb, column), low, carries)
+            before = term(aggregation, old, limb, column) if old.row else splat(BIAS)
+            after = term(aggregation, new, limb, column) if new.row else splat(BIAS)
+            cell = _cell(aggregation, relation, limb, column)
+            add_copies(state, row, cell, after - before, copies)
 
 
 @inline
-def _times(term: Lanes, copies: int) -> tuple[Lanes, Lanes]:
+def add_copies(state: Sums, row: int, cell: int, difference: Lanes, copies: int) -> None:
+    """Of a difference between terms. One copy may be as large as 2^61."""
+    low, carries = difference, splat(0)
+    if copies != 1:  # seldom, and multiplying int64 lanes is slow
+        low, carries = _times(low, copies)
+    _add(state, row, cell, low, carries)
+
+
+@inline
+def _times(lanes: Lanes, copies: int) -> tuple[Lanes, Lanes]:
     """The product's two words. The low one is from 0 to 2^62 - 1."""
-    lower = (term & splat(_HALF_MASK)) * splat(copies)
-    upper = (term >> splat(_HALF_BITS)) * splat(copies)
+    lower = (lanes & splat(_HALF_MASK)) * splat(copies)
+    upper = (lanes >> splat(_HALF_BITS)) * splat(copies)
     upper = upper + (lower >> splat(_HALF_BITS) & splat(_HALF_MASK))
     low = (upper & splat((1 << _UPPER_BITS) - 1)) << splat(_HALF_BITS) | lower & splat(_HALF_MASK)
     return low, upper >> splat(_UPPER_BITS)
