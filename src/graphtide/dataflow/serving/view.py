@@ -153,14 +153,19 @@ def _find_hubs(view: View, memo: Memo, vertices: Int64s, rows: Int64s) -> None:
 
 
 @inline
-def _copy_kept(kept: HubRows, rows: Int64s, part: _Part) -> None:
+def _copy_kept(kept: HubRows, rows: Int64s, part: _Part, due: Int64s) -> None:
     """Answer those that have a row, which is their embedding."""
-    for row in rows[: len(rows) * (kept.rows.shape[1] > LANES)]:
-        prefetch_row(kept.rows, row)
+    count = 0
     for i, row in enumerate(rows):
+        due[np.uint64(count)] = i
+        count += row != 0
+    for i in due[: count * (kept.rows.shape[1] > LANES)]:
+        prefetch_row(kept.rows, rows[i])
+    for i in due[:count]:
         for column in range(0, kept.rows.shape[1], LANES):
-            store(part.embeddings, i, column, convert(load(kept.rows, row, column), np.float32))
-        part.vertices[i] |= -np.int64(row != 0)
+            lanes = convert(load(kept.rows, rows[i], column), np.float32)
+            store(part.embeddings, i, column, lanes)
+        part.vertices[i] = -1
 
 
 @inline
@@ -171,12 +176,12 @@ def _stage_kept(
     (aggregation, update, _), staged = inputs.weights, scratch.group.staged
     for column in range(0, update.own_column, LANES):
         store(staged, member, column, load_at(aggregates, column, 0.0))
-    read = 0
-    while (own := _own_address(inputs.versions, vertex)) != read:
+    read, own = 0, _own_address(inputs.versions, vertex)
+    while own != read:
         fence()
         stage_own(aggregation, update, own, staged, member)
         fence()
-        read = own
+        read, own = own, _own_address(inputs.versions, vertex)
 
 
 @inline
@@ -258,7 +263,7 @@ def _answer_kept(
     if kept.are_aggregates:
         _update_kept(view, memo, kept, rows, part, scratch)
     else:
-        _copy_kept(kept, rows, part)
+        _copy_kept(kept, rows, part, scratch.inbox.rows)
 
 
 @kernel
