@@ -22,6 +22,7 @@
 #   WORKERS, SHARES, SEED   and REPLICAS, if there is more than one
 #   SHARES_PER_RELAY        8 by default; with 0, clients read from the workers themselves
 #   WORK, RESULTS           folders
+#   METERS                  0 where the hosts share a machine, which a meter would measure whole
 #   GRAPHTIDE_TOKEN         from `graphtide token --tls`
 #   GRAPHTIDE_PLAINTEXT     set it to 1 to run without TLS, with a token from `graphtide token`
 #   RAY_PORT                if set, `up --ray` launches the cluster, from the first load machine.
@@ -82,7 +83,8 @@ while len(ray.nodes()) < $machines: time.sleep(0.5)"
 }
 
 start() {
-  in_background meter graphtide-lab bench-fleet meter ${kind/spare/worker} --out "$RESULTS/meter/machine"
+  ((${METERS:-1} == 0)) ||
+    in_background meter graphtide-lab bench-fleet meter ${kind/spare/worker} --out "$RESULTS/meter/machine"
   if [[ -z ${RAY_PORT:-} ]]; then
     [[ $kind == load ]] ||
       in_background node graphtide node --role "${kind/spare/worker}" --host "$HOST" --dir "$WORK/node"

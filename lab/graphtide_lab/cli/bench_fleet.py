@@ -1,6 +1,7 @@
 """The commands of the benchmark on many machines. An operator starts each on its own machine."""
 
 import signal
+import tempfile
 import threading
 from dataclasses import replace
 from pathlib import Path
@@ -104,7 +105,7 @@ def load(
     ] = None,
     reader_nap_ms: Annotated[
         int, typer.Option(min=0, help="A reader's least sleep. It counts in read latency.")
-    ] = 10,
+    ] = 3,
     patience: Annotated[
         float, typer.Option(min=1, help="Seconds to wait for a worker. A load machine gets twice.")
     ] = 120,
@@ -177,6 +178,38 @@ def report(
     from graphtide_lab.runners.fleet.outcome import merge, print_outcome
 
     outcome = merge(folders)
+    print_outcome(outcome, Console(highlight=False))
+    bench.write_json(json, outcome)
+    bench.exit_with(outcome.holds, outcome.is_right)
+
+
+@app.command()
+def rehearse(
+    workload: Annotated[Workload, typer.Argument()] = Workload.STEADY,
+    workers: Annotated[int, typer.Option(min=2, help="Of each replica, of one core each.")] = 10,
+    replicas: Annotated[int, typer.Option(min=1)] = 2,
+    teams: Annotated[int, typer.Option(min=1, help="Of relays. Each has one share.")] = 12,
+    seed: Seed = 1,
+    scale: bench.Scale = 1.0,
+    seconds: bench.Seconds = 600,
+    rate: Annotated[str, typer.Option(help="Updates/s. By default, 625 for each partition.")] = "",
+    read_rate: Annotated[str, typer.Option(help="Ids/s. By default, 16,667 likewise.")] = "",
+    faults: Annotated[bool, typer.Option(help="Throttle a worker, and then lose it.")] = True,
+    keep: Annotated[Path | None, typer.Option(help="A folder to leave the results in.")] = None,
+    json: bench.JsonFile = None,
+) -> None:
+    """Run all of lab/fleet.sh on this machine, with TLS and a spare. It needs root."""
+    from rich.console import Console
+
+    from graphtide_lab.runners.fleet import rehearsal
+    from graphtide_lab.runners.fleet.outcome import print_outcome
+
+    bench._go_on_in_a_sandbox()
+    load = [workload.value, "--rate", rate or str(625 * workers)]
+    load += ["--read-rate", read_rate or str(16_667 * workers)]
+    plan = rehearsal.Rehearsal(workers, replicas, teams, seed, scale, seconds, load, faults)
+    with tempfile.TemporaryDirectory() as scratch:
+        outcome = rehearsal.rehearse(plan, (keep or Path(scratch)).resolve(), typer.echo)
     print_outcome(outcome, Console(highlight=False))
     bench.write_json(json, outcome)
     bench.exit_with(outcome.holds, outcome.is_right)

@@ -15,6 +15,7 @@ class Traffic:
     received_bytes: int = 0
     waited_s: float = 0.0  # spent with no thread at work, until a peer sent or took something
     is_waiting: bool = False
+    moving_s: float = 0.0  # CPU time in sending and receiving, with TLS
 
 
 Port = Literal["http", "reads", "relay", "exchange", "store", "loader", "log"]
@@ -55,6 +56,7 @@ class CpuUse(msgspec.Struct):
     short: list[Literal["windows", "reads"]] = []
 
 
+TRACES_SUBJECT, TRACED_S = "workers.windows", 10.0  # the answer: node, replica and those windows
 REST, JOIN = "rest", "join"  # the phases between windows, and before the first
 
 
@@ -66,6 +68,7 @@ class PhaseTime(msgspec.Struct, gc=False):
     core_wait_s: float = 0.0
     peer_wait_s: float = 0.0
     gathered_rows: float = 0.0  # neighbours' rows read from memory, which bound a window's speed
+    moving_s: float = 0.0  # of `cpu_s`, as in `Traffic`
 
     @property
     def seconds(self) -> tuple[float, float, float, float]:
@@ -77,6 +80,7 @@ class PhaseTime(msgspec.Struct, gc=False):
         self.core_wait_s += after.core_wait_s - before.core_wait_s
         self.peer_wait_s += after.peer_wait_s - before.peer_wait_s
         self.gathered_rows += after.gathered_rows - before.gathered_rows
+        self.moving_s += after.moving_s - before.moving_s
 
 
 class WindowTime(msgspec.Struct):
@@ -91,6 +95,15 @@ class WindowTime(msgspec.Struct):
     def own_s(self) -> float:
         """How long it took, less what it waited for peers."""
         return self.wall_s - sum(each.peer_wait_s for each in self.phases.values())
+
+
+class WindowTrace(msgspec.Struct, array_like=True):
+    """As `WindowTime`, in few bytes: a worker tells of every window, if it is asked often."""
+
+    position: int  # which is the same on all workers of a replica
+    ended_s: float
+    stolen_us: int
+    phases_us: dict[str, list[int]]  # `PhaseTime.seconds`, and then `moving_s`
 
 
 class PhaseRecord(msgspec.Struct):

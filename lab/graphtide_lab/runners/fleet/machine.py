@@ -142,7 +142,7 @@ def _send_load(
             load.start()
             clock = load.board.clock()
             began = time.time() - clock.now()
-            with watching(post.cluster, scenario.workers, post.index == 0) as rounds:
+            with watching(post.cluster, scenario.workers, post.index == 0) as (rounds, windows):
                 seconds = _follow(scenario, load, post, watcher)
             watcher.doing("waiting for the last writes")
             after = asker.submit(ask_workers)
@@ -153,10 +153,12 @@ def _send_load(
     public = replace(scenario, seconds=seconds, partitioner=UNKEYED)
     machine = Machine.of(post.index, traffic(public, tallies))
     summary = Summary(public, [machine], team.size, began, tallies, cores, rounds=rounds)
+    summary.tables = windows.tables(began)
+    windows.save(post.folder / f"{scenario.newcomers}.windows.npz")
     summary.giant_changes = giant_changes(scenario, recording)
     if (statuses := after.result()) is not None:
         summary.audit_failures = sum(each.audit_failures for each in statuses)
-        summary.workers = runs_between(before.result() or [], statuses, began)
+        summary.workers = runs_between(before.result() or [], statuses)
     return summary, recording
 
 

@@ -30,6 +30,7 @@ from graphtide_lab.runners.fleet.meter import Sample
 from graphtide_lab.runners.fleet.summary import Checks, Machine, Summary, merged
 from graphtide_lab.runners.fleet.usage import Usage, usage
 from graphtide_lab.runners.fleet.watching import Round, worker_histories
+from graphtide_lab.runners.fleet.window_table import ReplicaTable, table_figures
 from graphtide_lab.runners.fleet.workers import WorkerRun, worker_figures
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.scenario import Scenario
@@ -61,6 +62,7 @@ class FleetOutcome(msgspec.Struct):
     timeline: list[Served]
     giant_changes: list[GiantChange]
     rounds: list[Round]
+    tables: list[ReplicaTable]
 
 
 def merge(folders: list[Path]) -> FleetOutcome:
@@ -97,6 +99,7 @@ def merge(folders: list[Path]) -> FleetOutcome:
         timeline=_timeline(tallies),
         giant_changes=whole.giant_changes,
         rounds=whole.rounds,
+        tables=whole.tables,
     )
 
 
@@ -204,7 +207,8 @@ def print_outcome(outcome: FleetOutcome, console: Console) -> None:
         *report.lateness_figures(outcome.traffic),
         *_machine_figures(outcome.load_machines),
         *(row for kind, each in outcome.usage.items() for row in _usage_figures(kind, each)),
-        *(worker_figures(outcome.workers, outcome.began) if outcome.workers else ()),
+        *(worker_figures(outcome.workers) if outcome.workers else ()),
+        *table_figures(outcome.tables),
         *worker_histories(outcome.rounds, outcome.began),
     ]
     console.print(report.describe_load(outcome.scenario))

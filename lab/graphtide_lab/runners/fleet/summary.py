@@ -11,6 +11,7 @@ from graphtide_lab.runners.bench.figures import Traffic
 from graphtide_lab.runners.bench.giants import GiantChange
 from graphtide_lab.runners.bench.tally import Tally, total
 from graphtide_lab.runners.fleet.watching import Round
+from graphtide_lab.runners.fleet.window_table import ReplicaTable
 from graphtide_lab.runners.fleet.workers import WorkerRun
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -49,6 +50,7 @@ class Summary(msgspec.Struct):
     audit_failures: int | None = None  # only the first machine asks, after the load
     workers: list[WorkerRun] = []  # likewise, but also before it
     rounds: list[Round] = []  # likewise, during it
+    tables: list[ReplicaTable] = []  # likewise
     giant_changes: list[GiantChange] = []
 
 

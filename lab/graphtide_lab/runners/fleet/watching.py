@@ -12,11 +12,13 @@ from itertools import groupby, pairwise
 
 import msgspec
 
-from graphtide.log.connection import connected
+from graphtide.log.connection import Log, connected
+from graphtide.log.rpc import scatter_gather
 from graphtide.metadata.worker_status import WorkerStatus, gather_status
-from graphtide.metadata.worker_totals import REST
+from graphtide.metadata.worker_totals import REST, TRACED_S, TRACES_SUBJECT
 from graphtide.protocol.access import Access
 from graphtide_lab.faults.background import in_background
+from graphtide_lab.runners.fleet.window_table import WindowRecord
 
 _STATUSES_PER_SECOND = 250  # as a gateway asks for them
 _LEAST_INTERVAL_S = 1.0
@@ -38,7 +40,6 @@ class Glance(msgspec.Struct, array_like=True):
     snapshots: int
     sent_bytes: int
     rows_received: int
-    longest_window_ms: dict[str, list[int]]  # of the last seconds: each phase's `PhaseTime.seconds`
 
 
 class Round(msgspec.Struct, array_like=True):
@@ -47,23 +48,35 @@ class Round(msgspec.Struct, array_like=True):
 
 
 @contextmanager
-def watching(cluster: Access, workers: int, is_asker: bool) -> Iterator[list[Round]]:
-    """The list grows until the block ends, on the one machine that asks for all."""
+def watching(
+    cluster: Access, workers: int, is_asker: bool
+) -> Iterator[tuple[list[Round], WindowRecord]]:
+    """Both grow until the block ends, on the one machine that asks for all."""
     rounds: list[Round] = []
-    interval_s = max(_LEAST_INTERVAL_S, workers / _STATUSES_PER_SECOND)
+    windows = WindowRecord()
+
+    async def keep_tracing(log: Log) -> None:
+        while True:
+            await scatter_gather(log, [TRACES_SUBJECT], windows.take, TRACED_S / 2)
 
     async def keep_asking(has_ended: threading.Event) -> None:
+        count = workers
         async with connected(cluster) as log:
+            tracing = asyncio.create_task(keep_tracing(log))
             while not has_ended.is_set():
+                interval_s = max(_LEAST_INTERVAL_S, count / _STATUSES_PER_SECOND)
                 asked, answers = time.time(), await gather_status(log, None, interval_s)
                 rounds.append(Round(asked, {each.node: _glance(each) for each in answers}))
+                count = max(count, len(answers))  # with the other replicas
                 await asyncio.sleep(asked + interval_s - time.time())
+            tracing.cancel()
+            await scatter_gather(log, [TRACES_SUBJECT], windows.take, _LEAST_INTERVAL_S)
 
     if not is_asker:
-        yield rounds
+        yield rounds, windows
         return
     with in_background(lambda has_ended: asyncio.run(keep_asking(has_ended))):
-        yield rounds
+        yield rounds, windows
 
 
 def worker_histories(rounds: list[Round], began: float) -> Iterator[tuple[str, str]]:
@@ -116,11 +129,6 @@ def _glance(status: WorkerStatus) -> Glance:
         snapshots=status.snapshots_saved,
         sent_bytes=status.traffic.sent_bytes,
         rows_received=status.counters.rows_received,
-        longest_window_ms={
-            name: [round(1e3 * each) for each in times.seconds]
-            for window in sorted(phases.recent, key=lambda window: window.wall_s)[-1:]
-            for name, times in window.phases.items()
-        },
     )
 
 

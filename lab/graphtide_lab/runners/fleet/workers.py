@@ -5,18 +5,16 @@ from collections.abc import Callable, Iterator
 from statistics import fmean
 
 import msgspec
-import numpy as np
 
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
 from graphtide.metadata.worker_status import MEMORY, WorkerStatus, gather_status
-from graphtide.metadata.worker_totals import PhaseTime, WindowTime
+from graphtide.metadata.worker_totals import PhaseTime
 from graphtide.protocol.access import Access
 from graphtide_lab.runners.bench import figures
 
 _ANSWER_TIMEOUT_S = 1.0
-_LONGEST_WINDOWS = 3
 
 
 class WorkerRun(msgspec.Struct):
@@ -31,7 +29,8 @@ class WorkerRun(msgspec.Struct):
     resident_bytes: int  # at the end
     memory_fullness: float
     mean_window: dict[str, PhaseTime]  # without its rest
-    slow_windows: list[WindowTime]
+    dataflow_cores: float = 0.0
+    upkeep_cores: float = 0.0  # the rest of its process: reads, the log's feed, and all watching
 
     @property
     def own_s(self) -> float:
@@ -58,10 +57,15 @@ def ask_every_assignment(cluster: Access, timeout_s: float) -> list[WorkerStatus
         return None
 
 
-def runs_between(
-    before: list[WorkerStatus], after: list[WorkerStatus], began: float
-) -> list[WorkerRun]:
-    """Of the workers that held an assignment both times. The run `began` at that Unix time."""
+def _cores(old: WorkerStatus, new: WorkerStatus, cpu_s: Callable[[WorkerStatus], float]) -> float:
+    def age_s(status: WorkerStatus) -> float:
+        return sum(each.wall_s for each in status.phases.totals.values()) + status.phases.current_s
+
+    return round((cpu_s(new) - cpu_s(old)) / max(age_s(new) - age_s(old), 1e-3), 3)
+
+
+def runs_between(before: list[WorkerStatus], after: list[WorkerStatus]) -> list[WorkerRun]:
+    """Of the workers that held an assignment both times."""
     earlier = {each.incarnation: each for each in before if each.assignment}
     return [
         WorkerRun(
@@ -74,15 +78,16 @@ def runs_between(
             resident_bytes=new.resident_bytes,
             memory_fullness=new.fullness.get(MEMORY, 0.0),
             mean_window=figures.dataflow([(old, new)]).mean_window,
-            slow_windows=[each for each in new.phases.slow if each.ended_s > began],
+            dataflow_cores=_cores(old, new, lambda each: sum(each.thread_cpu_s)),
+            upkeep_cores=_cores(old, new, lambda each: each.cpu_s - sum(each.thread_cpu_s)),
         )
         for new in after
         if (old := earlier.get(new.incarnation)) and new.assignment
     ]
 
 
-def worker_figures(workers: list[WorkerRun], began: float) -> Iterator[tuple[str, str]]:
-    """Rows of the report: the mean worker beside the slowest, and the longest windows of any."""
+def worker_figures(workers: list[WorkerRun]) -> Iterator[tuple[str, str]]:
+    """Rows of the report: the mean worker beside the slowest."""
     slowest = max(workers, key=lambda each: each.own_s)
 
     def both(figure: Callable[[WorkerRun], float], form: str) -> str:
@@ -93,21 +98,11 @@ def worker_figures(workers: list[WorkerRun], began: float) -> Iterator[tuple[str
         f"the mean of {len(workers)}, and the slowest: {slowest.node} on {slowest.host}",
     )
     yield "  windows", both(lambda each: each.windows, ",.0f")
+    yield "  cores in the dataflow", both(lambda each: each.dataflow_cores, ".3f")
+    most = max(each.upkeep_cores for each in workers)
+    yield "  cores outside it", f"{both(lambda each: each.upkeep_cores, '.3f')}; {most:.3f} at most"
     yield "  MB sent to peers", both(lambda each: each.sent_bytes / 1e6, ",.0f")
     yield "  MiB resident", both(lambda each: each.resident_bytes / figures.MIB, ",.0f")
     yield "  of the memory limit", both(lambda each: each.memory_fullness, ".0%")
     yield "  fewest audits", str(min(each.audits for each in workers))
     yield "  fewest snapshots", str(min(each.snapshots for each in workers))
-    yield "  mean window, ms", " |".join(["  took   ran  core  peer"] * 2)
-    for phase in slowest.mean_window:
-        rows = [each.mean_window.get(phase, PhaseTime()).seconds for each in (*workers, slowest)]
-        sides = np.mean(rows[:-1], axis=0), rows[-1]
-        yield f"    {phase}", " |".join("".join(f"{1e3 * s:6.1f}" for s in each) for each in sides)
-    slow = [(window, each.node) for each in workers for window in each.slow_windows]
-    for window, node in sorted(slow, key=lambda pair: -pair[0].own_s)[:_LONGEST_WINDOWS]:
-        own = {name: each.wall_s - each.peer_wait_s for name, each in window.phases.items()}
-        phase = max(own, key=own.__getitem__)
-        yield (
-            f"  slow window at {window.ended_s - began:.0f} s",
-            f"{window.wall_s:.2f} s on {node}, which spent {own[phase]:.2f} in {phase}",
-        )

@@ -43,7 +43,7 @@ class Mesh:
         if self._aborted:
             raise LinkBroken("the epoch is over")
         pump, self._checked_s = self._pump, time.monotonic()
-        sent_bytes, received_bytes = pump.sent_bytes, pump.received_bytes
+        sent_bytes, received_bytes, moving_s = pump.sent_bytes, pump.received_bytes, pump.moving_s
         self._number += 1
         exchange.wake = self._alarm.ring
         pump.begin(self._number, exchange.grid.members)
@@ -59,6 +59,7 @@ class Mesh:
             if not (is_free := not exchange.work()):
                 self._advance(exchange)
         self._traffic.rounds += 1
+        self._traffic.moving_s += pump.moving_s - moving_s
         self._traffic.sent_bytes += pump.sent_bytes - sent_bytes
         self._traffic.received_bytes += pump.received_bytes - received_bytes
 

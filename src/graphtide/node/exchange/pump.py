@@ -7,6 +7,7 @@ machine that takes a millisecond. So a pump gives it up once for a whole pass.
 import ctypes
 import os
 import select
+import time
 import weakref
 from collections.abc import Container, Sequence
 
@@ -50,8 +51,8 @@ class Pump:
     """One thread calls every method. Chunks that it receives are parts of larger arrays."""
 
     def __init__(self, links: Sequence[PeerLink], alarm: Alarm) -> None:
-        self.sent_bytes = self.received_bytes = 0  # since it was made, as is the next
-        self.slept_s = 0.0
+        self.sent_bytes = self.received_bytes = 0  # since it was made, as are the next
+        self.slept_s = self.moving_s = 0.0
         self._links, count = links, len(links)
         self._number = 0
         sessions = [_session_of(link.connection) for link in links]
@@ -109,7 +110,9 @@ class Pump:
             place in self._receiving and exchange.has_room(link.peer)
             for place, link in enumerate(self._links)
         ]
+        ran_s = time.thread_time()
         outcome = move(transfer, int(least_s * 1e9), int(most_s * 1e9), WORTH_TAKING_BYTES)
+        self.moving_s += time.thread_time() - ran_s
         frames, sent, received, slept_ns, place, detail = transfer.status[columns.FRAMES :].tolist()
         self.sent_bytes += sent
         self.received_bytes += received

@@ -7,18 +7,28 @@ work, and the chores after it. So whatever holds a worker up is in some phase of
 import logging
 import statistics
 import time
+from collections import deque
 from collections.abc import Sequence
 
 import msgspec
 
 from graphtide.dataflow.counters import Counters
-from graphtide.metadata.worker_totals import REST, PhaseRecord, PhaseTime, Traffic, WindowTime
+from graphtide.metadata.worker_totals import (
+    REST,
+    TRACED_S,
+    PhaseRecord,
+    PhaseTime,
+    Traffic,
+    WindowTime,
+    WindowTrace,
+)
 from graphtide.node.worker import threads
 
 SLOW_S = 1.0  # two such windows in a row make rows stale
 SLOW_RATIO = 2.0  # to the median of the recent ones
 RECENT_SECONDS = 5  # a gateway asks 1,000 workers every 4 s
 SLOW_WINDOWS_KEPT = 3
+MOST_TRACED = 512  # windows
 STEAL_INTERVAL_S = 0.1  # it is dear to read, and is counted in steps of 10 ms
 
 logger = logging.getLogger(__name__)
@@ -34,6 +44,7 @@ class PhaseTimer:
         self._run_queues = threads.RunQueues()
         self._record = PhaseRecord()
         self._phases: dict[str, PhaseTime] = {}
+        self._windows: deque[tuple[int, WindowTime]] = deque(maxlen=MOST_TRACED)  # with positions
         self.began = self._read_clocks()  # the current phase
         self._steal_read_s, self._stolen_s = self.began.wall_s, threads.stolen_s()
 
@@ -46,6 +57,11 @@ class PhaseTimer:
         current_s = time.monotonic() - self.began.wall_s
         totals = dict(self._record.totals)
         return msgspec.structs.replace(self._record, totals=totals, current_s=current_s)
+
+    def traces(self) -> list[WindowTrace]:
+        """Of the last `TRACED_S`. Any thread may call it."""
+        since_s = time.time() - TRACED_S
+        return [_trace(*each) for each in self._windows.copy() if each[1].ended_s > since_s]
 
     def begin(self, phase: str) -> None:
         """End the current phase. One that comes again in a window is added to."""
@@ -61,6 +77,7 @@ class PhaseTimer:
         wall_s = sum(each.wall_s for each in phases.values())
         window = WindowTime(time.time(), wall_s, self._newly_stolen_s(), phases)
         record.stolen_s += window.stolen_s
+        self._windows.append((position, window))
         if _is_slow(window, record.recent):
             record.slow = [*record.slow, window][-SLOW_WINDOWS_KEPT:]
             record.slow_count += 1
@@ -77,6 +94,7 @@ class PhaseTimer:
             sum(map(self._run_queues.waited_s, self._native_ids)),
             self._traffic.waited_s,
             float(self._counters.gathered_rows),
+            self._traffic.moving_s,
         )
 
     def _newly_stolen_s(self) -> float:
@@ -85,6 +103,14 @@ class PhaseTimer:
         before = self._stolen_s
         self._steal_read_s, self._stolen_s = self.began.wall_s, threads.stolen_s()
         return max(0.0, self._stolen_s - before)  # it falls if the process loses a CPU
+
+
+def _trace(position: int, window: WindowTime) -> WindowTrace:
+    phases = {
+        name: [int(1e6 * seconds) for seconds in (*each.seconds, each.moving_s)]
+        for name, each in window.phases.items()
+    }
+    return WindowTrace(position, window.ended_s, int(1e6 * window.stolen_s), phases)
 
 
 def _is_slow(window: WindowTime, recent: list[WindowTime]) -> bool:

@@ -7,21 +7,23 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
+
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Worker
 from graphtide.kernels.caching import count_cached_versions
 from graphtide.log.connection import Log
 from graphtide.log.feed import LogFeed, log_readers
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import answering
 from graphtide.log.sequencer_client import dated_probe
 from graphtide.metadata.description import Description
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.skipped import record_skipped
 from graphtide.metadata.storage import Bucket
-from graphtide.metadata.topology import (
-    Replica,
-)
+from graphtide.metadata.topology import Replica
 from graphtide.metadata.worker_status import WorkerStatus
+from graphtide.metadata.worker_totals import TRACES_SUBJECT
 from graphtide.model.weights import Model
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.reads.server import ReadServer
@@ -122,7 +124,11 @@ class RunningWorker:
         if held.assignment.partition == 0:
             tasks.create_task(keep_following(self._registry, cuts))
             tasks.create_task(keep_unlisting(self._registry, cuts))
-        await held.tree_node.run(self._read_index_duties())
+        own = held.config.node, held.assignment.replica
+        with answering(
+            held.log, TRACES_SUBJECT, lambda: msgspec.msgpack.encode((*own, driver.timer.traces()))
+        ):
+            await held.tree_node.run(self._read_index_duties())
 
     def describe(self, status: WorkerStatus) -> None:
         worker, view, lag_s = self.driver.worker, self._view, self._view.lag_s()
