@@ -70,11 +70,14 @@ class Registry:
         record = await self._current(key)
         return _entry(record) if record else None
 
-    async def entries(self, prefix: str) -> dict[str, Entry]:
-        """All keys that begin with `prefix`, which ends with a dot, as the leader has them now."""
+    async def entries(self, prefix: str, known: dict[str, Entry] | None = None) -> dict[str, Entry]:
+        """All keys that begin with `prefix`, which ends with a dot, as the leader has them now.
+
+        With what an earlier call returned, it reads only the changes, and misses deletions.
+        """
         listed = await self._listed(_pattern(prefix), await self._barrier())
         newest = await self.last_revision(prefix)
-        found: dict[str, Entry] = {}
+        found = dict(known or {})
         while (revision := _revision(found.values())) < newest:
             if not (changes := await self._changes(prefix, revision)):
                 await asyncio.sleep(RETRY_PAUSE_S / 10)

@@ -38,6 +38,7 @@ class DirectRoute:
         self._pacer = pacer
         self._counters = counters
         self._addresses: Addresses = {}
+        self._home: int | None = None
         self._partitions: dict[int, Replicas] = {}
         self._requests: dict[RowLookup, _PendingRequest] = {}
         self._loop = asyncio.get_running_loop()
@@ -48,6 +49,13 @@ class DirectRoute:
         self._addresses = addresses
         for partition, replicas in self._partitions.items():
             replicas.set_addresses(self._workers_of(partition))
+
+    def set_home(self, place: int | None) -> None:
+        """Ask that one of the replicas first, for all partitions that are not cut into slices."""
+        if place != self._home:
+            self._home = place
+            for replicas in self._partitions.values():
+                replicas.set_home(place)
 
     async def meet_workers(self) -> None:
         """Wait until every worker has been tried, so that the first read has a choice."""
@@ -132,6 +140,7 @@ class DirectRoute:
             greetings = {each: Greeting.to(self._token, each, partition, key) for each in numbers}
             replicas = Replicas(greetings, self._replica_set.slices, self._pacer)
             self._partitions[partition] = replicas
+            replicas.set_home(self._home)
             replicas.set_addresses(self._workers_of(partition))
         return replicas
 

@@ -27,10 +27,11 @@ class ReplicaSet(NamedTuple):
     type_widths: tuple[int, ...] = ()  # as in `Replica`
     keep: tuple[KeepRule, ...] = ()  # likewise
     conventions: Conventions = ()  # all that their layout has, its digests included
+    is_sliced: bool = True  # or else a partition's ids go to one replica, in one message
 
     @property
     def slices(self) -> Slices:
-        return slices_for(self.workers, len(self.replicas))
+        return slices_for(self.workers, len(self.replicas), self.is_sliced)
 
 
 class RowLookup:

@@ -83,8 +83,8 @@ class Replicas:
         self.links: dict[int, Link] = {}  # by replica
         self._greetings = greetings
         self._pacer = pacer
-        numbers = list(greetings)
-        self._orders = [[numbers[place] for place in order] for order in slices.orders()]
+        self._slices = slices
+        self.set_home(None)
         self._ranges_in_slice = slices.ranges_in_slice
         self._probations = {replica: Probation() for replica in greetings}
         self._held_up: dict[PartitionRead, None] = {}  # oldest first
@@ -93,6 +93,11 @@ class Replicas:
         self._has_news, self._rest_until_s = False, 0.0
         self._used_s = self._lead_s = time.monotonic()
         self._leads = [UNPUBLISHED, UNPUBLISHED]  # `newest`, at `_lead_s` and 2 s or more earlier
+
+    def set_home(self, place: int | None) -> None:
+        """As for `Slices.orders`."""
+        numbers = list(self._greetings)
+        self._orders = [[numbers[at] for at in order] for order in self._slices.orders(place)]
 
     def set_addresses(self, addresses: dict[int, Address]) -> None:
         """Link to these workers, by replica, and to no others."""

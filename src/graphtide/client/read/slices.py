@@ -24,9 +24,9 @@ class Slices:
     Beyond `MAX_SLICES`, a partition is one slice of one range, and each client draws a home for it.
     """
 
-    def __init__(self, workers: int, replicas: int) -> None:
+    def __init__(self, workers: int, replicas: int, may_cut: bool = True) -> None:
         self._replicas, others = replicas, replicas - 1
-        is_cut = others > 0 and workers * replicas <= MAX_SLICES
+        is_cut = may_cut and others > 0 and workers * replicas <= MAX_SLICES
         self.in_partition = replicas if is_cut else 1
         self.ranges_in_slice = others * -(-FEWEST_RANGES // others) if is_cut else 1
         self.ranges_in_partition = self.in_partition * self.ranges_in_slice
@@ -38,11 +38,14 @@ class Slices:
         """The slice of each of the ids, int64 [n], which is its home's place among the replicas."""
         return partitioner.owners(ids, self.ranges) // self.ranges_in_slice % self.in_partition
 
-    def orders(self) -> list[list[int]]:
-        """For each range of a partition, the places of the replicas to ask, with its home first."""
+    def orders(self, first: int | None = None) -> list[list[int]]:
+        """For each range of a partition, the places of the replicas to ask, with its home first.
+
+        `first` is the home of a partition that is one slice, if that is not to be drawn.
+        """
         count = self._replicas
         if self.in_partition == 1:
-            return [random.sample(range(count), count)]
+            return [sorted(random.sample(range(count), count), key=lambda place: place != first)]
         orders = []
         for home, index in np.ndindex(count, self.ranges_in_slice):
             # Every other round of the stand-ins goes backwards, which evens out the loss of two.

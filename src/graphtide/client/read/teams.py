@@ -1,9 +1,9 @@
 """Which relay a client asks for which partitions.
 
-Relays are told nothing: each fetches whatever it is asked for. But all clients arrange the same
+A relay fetches whatever it is asked for. But all clients arrange the same
 list of relays in the same way, into *teams* whose members each take one *stretch* of the
-partitions. A client uses one team, so it talks to few relays, and a worker hears from one relay of
-each team.
+partitions. A client uses one team, so it talks to few relays. The teams are dealt out to the
+replicas, so a worker hears from one relay of each team that has its replica as its *home*.
 
 Where the workers can afford to hear from every machine that has relays, each machine's are a team,
 and its clients use that one. A row then crosses the network once, and not twice.
@@ -82,6 +82,21 @@ def stretches(
         last_resorts = chance.sample(strangers, min(LAST_RESORTS, len(strangers)))
         choices.append([first, *others, *in_no_team, *last_resorts])
     return choices
+
+
+def home_replica(
+    relay: Address, relays: Sequence[Address], workers: int, replicas: int, worker_cores: int
+) -> int | None:
+    """Its place among the replicas. None if some would then be idle, or for whole copies.
+
+    Those are better asked for a slice of the ids each, which keeps their caches warm.
+    """
+    if workers == 1 or relay not in relays:
+        return None
+    by_host = _teams_by_host(relays, workers, worker_cores)
+    teams = list(by_host.values()) or _teams_in_order(relays, workers)
+    homes = {each: number % replicas for number, team in enumerate(teams) for each in team}
+    return homes.get(relay) if len(teams) >= replicas else None
 
 
 def first_partitions(stretch_count: int, workers: int) -> list[int]:

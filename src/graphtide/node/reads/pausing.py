@@ -3,7 +3,8 @@
 A client's *cost* is the time in which the server can afford one of its messages. If every client
 read as often as it may, the right pause would be the sum of their costs. One that reads less often
 counts for that much less. While the pause is short, a worker's remote clients count for more than
-they cost, since nobody minds such a wait across machines. Nothing here reads a clock or a socket.
+they cost, since nobody minds such a wait across machines. A worker that holds up its replica asks
+for longer, since all its peers wait for it. Nothing here reads a clock or a socket.
 """
 
 from collections.abc import Sequence
@@ -12,6 +13,7 @@ from typing import NamedTuple
 LEAST_PAUSE_S = 0.003  # clients gather for this long anyway, so less is not asked for
 LONG_PAUSE_S = 0.04  # leaves most of the 100 ms that a read may take across machines
 MOST_PAUSE_S = 0.2
+LAGGING_FACTOR = 2  # of the pause, up to `LONG_PAUSE_S`
 BUSY_READS_PER_S = 20  # a thrifty pause would spare none of the messages of a slower client
 
 
@@ -26,7 +28,7 @@ class Costs(NamedTuple):
 
 
 # A read from another machine takes a one-core worker about 0.25 ms, so this is a sixth of the core.
-WORKER_COSTS = Costs(local_s=0.00025, remote_s=0.0016, thrifty_s=0.010, thrifty_pause_s=0.025)
+WORKER_COSTS = Costs(local_s=0.00025, remote_s=0.0016, thrifty_s=0.009, thrifty_pause_s=0.018)
 RELAY_COSTS = Costs(local_s=0.00025, remote_s=0.0003, thrifty_s=0.0, thrifty_pause_s=0.0)
 _MOST_SIXTHS = 4  # at which 50 teams of relays are asked for 20 ms
 _LEAST_THRIFTY_PAUSE_S = 0.008
@@ -52,6 +54,8 @@ def next_pause_s(pause_s: float, rates: Sequence[tuple[bool, float]], costs: Cos
     return min(max(needed_s, thrifty_s), MOST_PAUSE_S)
 
 
-def pause_to_ask_ms(pause_s: float) -> int:
+def pause_to_ask_ms(pause_s: float, *, is_lagging: bool = False) -> int:
     """What answers carry."""
+    if is_lagging:
+        pause_s = max(pause_s, min(LAGGING_FACTOR * pause_s, LONG_PAUSE_S))
     return round(pause_s * 1000) if pause_s > LEAST_PAUSE_S else 0

@@ -35,7 +35,7 @@ from graphtide.system.tls import is_encrypted
 
 TURN_INTERVAL_S = 0.003
 LONGEST_TURN_INTERVAL_S = 0.01
-TURNS_IN_A_PAUSE = 2.5
+TURNS_IN_A_PAUSE = 4.5
 PAUSES_BETWEEN_STATUSES = 4
 
 _UNREAD_BYTES = 1 << 18
@@ -107,6 +107,7 @@ class ReadServer:
         self.desk = QuestionDesk()
         self.on_question: Handler = lambda _, reply: reply(_LOADING)
         self.on_publication: Callable[[], None] = lambda: None
+        self.is_lagging: Callable[[], bool] = lambda: False  # for want of the core that reads take
         self.threads = ReadThreads(
             OwnedIds(partitioner.multipliers, workers, self._partition),
             width,
@@ -206,7 +207,7 @@ class ReadServer:
             before, client.reads = client.reads, self.threads.count_reads(descriptor)
             rates.append((client.is_remote, (client.reads - before) / BEAT_S))
         self._pause_s = next_pause_s(self._pause_s, rates, self._costs)
-        self.pause_ms = pause_to_ask_ms(self._pause_s)
+        self.pause_ms = pause_to_ask_ms(self._pause_s, is_lagging=self.is_lagging())
         paused_s = min(self.pause_ms / 1000 / TURNS_IN_A_PAUSE, LONGEST_TURN_INTERVAL_S)
         self.threads.set_pace(self.pause_ms, max(TURN_INTERVAL_S, paused_s))
         self._announce(math.inf)

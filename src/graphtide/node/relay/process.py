@@ -12,6 +12,8 @@ import msgspec
 import uvloop
 
 from graphtide.client.read.directory import ReadDirectory
+from graphtide.client.read.lookup import ReplicaSet
+from graphtide.client.read.teams import home_replica
 from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
@@ -24,7 +26,7 @@ from graphtide.node.relay.config import RelayConfig
 from graphtide.node.relay.server import RelayServer
 from graphtide.node.relay.status import RelayStatus, relay_name
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
-from graphtide.protocol.access import host_and_port
+from graphtide.protocol.access import Address, host_and_port
 
 WITHDRAWAL_TIMEOUT_S = 0.5
 
@@ -38,7 +40,7 @@ async def _run(config: RelayConfig) -> None:
     description = await wait_for_description(registry)
     directory = ReadDirectory(registry, description.partitioner)
     server = RelayServer(config.token)
-    await _follow_once(directory, server)
+    await _follow_once(directory, server, (config.host, config.port))
     port = await server.start(config.host, config.port)
     await set_relay(registry, name, (config.host, port))
     logger.info("relaying on %s", host_and_port(config.host, port))
@@ -61,7 +63,7 @@ async def _run(config: RelayConfig) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
     with answering(log, status_subject(name), encoded_status):
         async with asyncio.TaskGroup() as tasks:
-            following = tasks.create_task(_follow(directory, server))
+            following = tasks.create_task(_follow(directory, server, (config.host, port)))
             listing = tasks.create_task(keep_listed(registry, name, (config.host, port)))
             await stopping.wait()
             listing.cancel()
@@ -70,14 +72,18 @@ async def _run(config: RelayConfig) -> None:
     server.close()
 
 
-async def _follow(directory: ReadDirectory, server: RelayServer) -> None:
+async def _follow(directory: ReadDirectory, server: RelayServer, own: Address) -> None:
     while True:
-        await _follow_once(directory, server)
+        await _follow_once(directory, server, own)
 
 
-async def _follow_once(directory: ReadDirectory, server: RelayServer) -> None:
+async def _follow_once(directory: ReadDirectory, server: RelayServer, own: Address) -> None:
+    def home_of(each: ReplicaSet) -> int | None:
+        cores = directory.placement.worker_cores
+        return home_replica(own, directory.relays, each.workers, len(each.replicas), cores)
+
     await directory.changed()
-    server.set_workers(directory.replica_sets.values(), directory.workers)
+    server.set_workers(directory.replica_sets.values(), directory.workers, home_of)
 
 
 async def _withdraw(registry: Registry, name: str) -> None:

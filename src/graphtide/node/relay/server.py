@@ -49,7 +49,7 @@ FULL_CORE, SPARE_CORE = 0.8, 0.5
 STARVED_TICK_S = 0.075  # so late, time after time, that reads miss any usual limit
 # Reads wait here for the workers' pause anyway, so clients may as well gather for a part of it:
 # each departure costs them nearly a millisecond.
-PART_OF_WORKERS_PAUSE = 0.4
+PART_OF_WORKERS_PAUSE = 0.3
 MOST_PASSED_ON_MS = 8
 WORKER_BUSY_FOR_S = 0.25  # after its last word of that
 
@@ -64,6 +64,7 @@ class _Read(NamedTuple):
 
 
 _Send = Callable[[_Read, Answer, bytes], None]
+_HomeOf = Callable[[ReplicaSet], int | None]  # as for `DirectRoute.set_home`
 
 
 class RelayServer(Server):
@@ -90,15 +91,20 @@ class RelayServer(Server):
         """Partitions of which this relay has tried every worker in vain."""
         return sum(len(desk.route.unreached()) for desk in self._desks.values())
 
-    def set_workers(self, replica_sets: Iterable[ReplicaSet], addresses: Addresses) -> None:
+    def set_workers(
+        self,
+        replica_sets: Iterable[ReplicaSet],
+        addresses: Addresses,
+        home_of: _HomeOf = lambda _: None,
+    ) -> None:
         """Relay for these replica sets, and hang up on the clients of any other."""
         old, self._desks = self._desks, {}
         for replica_set in replica_sets:
             self._digest = token_digest(self._token, replica_set.partitioner)
             first = replica_set.replicas[0]
-            desk = old.pop(first, None) or _Desk(
-                self._token, replica_set, self.counters, self._send
-            )
+            own = replica_set._replace(is_sliced=replica_set.workers == 1)
+            desk = old.pop(first, None) or _Desk(self._token, own, self.counters, self._send)
+            desk.route.set_home(home_of(own))
             desk.route.set_workers(addresses)
             desk.asker.set_servers(addresses)
             self._desks[first] = desk

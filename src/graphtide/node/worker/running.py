@@ -97,6 +97,8 @@ class RunningWorker:
         self._copies, self._snapshotter = self._make_snapshotter()
         self._capacity = Capacity(config.node, model, replica.workers, config.cores)
         self._cpu = CpuMeter(self.driver, thread.native_ids, held.server.threads, view)
+        if replica.workers > 1:
+            held.server.is_lagging = lambda: "windows" in self._cpu.budget.use.short
         self._watch = self._make_straggler_watch()
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
@@ -183,7 +185,9 @@ class RunningWorker:
         held, registry = self._held, self._registry
         replica, partitioner = held.replica, held.description.partitioner
         snapshots = Snapshots(registry, replica.layout, held.storage, partitioner, held.disk)
-        schedule = Schedule(Pace.of(held.config), held.assignment, replica.workers, time_of_day_s())
+        schedule = Schedule(
+            Pace.of(held.config, replica.workers), held.assignment, replica.workers, time_of_day_s()
+        )
         copies = CopyWatch(held.log, snapshots, held.assignment.partition)
         return copies, Snapshotter(
             self.driver, registry, snapshots, schedule, copies, self._view.lag_s, self._audits

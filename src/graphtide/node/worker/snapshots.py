@@ -26,6 +26,7 @@ from graphtide.graph.snapshot.snapshot import has_all_for
 from graphtide.graph.snapshot.writing import most_queued_bytes, queue_bytes, snapshot_bytes
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Assignment
+from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch
@@ -38,6 +39,7 @@ from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.retries import run_in_thread
 
 TURNS = 8
+FLEET_INTERVAL_S = 600.0
 REPLAY_RECORDS = 1_500_000  # about a second's work for one core
 SAVED_BYTES_PER_S = 8e6  # for each core, on average; three copies of 1 GB take about 4 s of CPU
 URGENT_BYTES_PER_S = 50e6  # at least, of each copy, in place of a snapshot that has too few
@@ -70,14 +72,15 @@ class Pace(NamedTuple):
     cores: int = 1  # of the worker
 
     @classmethod
-    def of(cls, config: WorkerConfig) -> Self:
+    def of(cls, config: WorkerConfig, workers: int = 1) -> Self:
         """Between machines, sending takes the dataflow's core, and a replica goes at the pace of
-        its slowest worker. So there a snapshot is a trickle."""
+        its slowest worker. So there a snapshot is a trickle, and among many workers a rare one."""
         cores = config.cores
         if is_loopback(config.host):
             bytes_per_s = max(50e6, 2 * SAVED_BYTES_PER_S * cores)
             return cls(config.snapshot_interval_s or 60.0, bytes_per_s, cores)
-        return cls(config.snapshot_interval_s or 180.0, 3e6 * cores, cores)
+        interval_s = FLEET_INTERVAL_S if workers > FEW_WORKERS else 180.0
+        return cls(config.snapshot_interval_s or interval_s, 3e6 * cores, cores)
 
     def bytes_per_s(self, size_bytes: int, growth_bytes_per_s: float = 0.0) -> float:
         """Fast enough to be done in a third of the interval, unless it is very large.

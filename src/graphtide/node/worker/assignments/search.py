@@ -355,7 +355,8 @@ class _Search:
             key = random.choice(unreserved)
             if await self._registry.compare_and_set(key, self._config.node.encode(), 0):
                 return keys[key]
-            self._reservations = await self._registry.entries(_RESERVATIONS_PREFIX)
+            known = self._reservations  # or hundreds of losers would each read hundreds again
+            self._reservations = await self._registry.entries(_RESERVATIONS_PREFIX, known)
         return None
 
 
