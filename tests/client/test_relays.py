@@ -269,7 +269,7 @@ async def test_a_negative_id_ends_its_own_connection_and_reaches_no_worker():
 
 @on_loop
 async def test_a_client_leaves_the_pause_that_a_worker_asks_for(monkeypatch):
-    monkeypatch.setattr("graphtide.node.reads.server.pause_to_ask_ms", lambda _: 50)
+    monkeypatch.setattr("graphtide.node.reads.server.pause_to_ask_ms", lambda *_, **__: 50)
     async with fake_cluster(1) as cluster:
         began_s = time.monotonic()
         for _ in range(5):
@@ -279,7 +279,7 @@ async def test_a_client_leaves_the_pause_that_a_worker_asks_for(monkeypatch):
 
 @on_loop
 async def test_a_relay_passes_on_part_of_the_pause_that_its_workers_ask_for(monkeypatch):
-    monkeypatch.setattr("graphtide.node.reads.server.pause_to_ask_ms", lambda _: 15)
+    monkeypatch.setattr("graphtide.node.reads.server.pause_to_ask_ms", lambda *_, **__: 20)
     async with fake_cluster(1, relays=1) as cluster:
         await cluster.read(EVERYWHERE)
         await until(lambda: cluster.relays[0].server.pause_ms == 6)
@@ -326,3 +326,23 @@ async def test_a_lone_client_of_a_large_cluster_goes_round_its_dead_relays(monke
         for relay in cluster.relays:
             relay.kill()
         assert len((await cluster.read(EVERYWHERE, timeout=3)).positions) == len(EVERYWHERE)
+
+
+@pytest.mark.parametrize("home", [0, 1, 2])
+@on_loop
+async def test_a_relay_asks_only_its_home_replica_while_that_is_well(home, monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.link.LATE_AFTER_S", 600)
+
+    def asked():
+        return {key for key, worker in cluster.items() if worker.calls}
+
+    async with fake_cluster(4, replicas=3, relays=1) as cluster:
+        relay = cluster.relays[0].server
+        relay.set_workers([cluster.replica_set], cluster.addresses, lambda _: home)
+        await relay._desks[0].route.meet_workers()
+        await cluster.read(EVERYWHERE)
+        assert asked() == {(home, partition) for partition in range(4)}
+        assert {len(cluster[key].calls) for key in asked()} == {1}
+        cluster[home, 2].kill()
+        assert not (await cluster.read(EVERYWHERE)).stale.any()
+        assert [partition for replica, partition in asked() if replica != home] == [2]

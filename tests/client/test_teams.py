@@ -7,7 +7,13 @@ from collections import Counter
 
 import pytest
 
-from graphtide.client.read.teams import RelayPlacement, first_partitions, own_host, stretches
+from graphtide.client.read.teams import (
+    RelayPlacement,
+    first_partitions,
+    home_replica,
+    own_host,
+    stretches,
+)
 
 
 @pytest.mark.parametrize(("relays", "workers"), [(1, 8), (2, 1), (7, 32), (32, 250), (113, 900)])
@@ -107,3 +113,24 @@ def test_a_child_inherits_no_lock_from_a_lookup_of_its_own_host(monkeypatch):
         os._exit(resolver_lock.locked())
     lookup.join()
     assert os.waitpid(child, 0)[1] == 0
+
+
+@pytest.mark.parametrize("hosts", [12, 60])
+def test_all_relays_of_a_team_have_one_home_and_each_replica_has_as_many_teams(hosts):
+    relays = [(f"host{n * hosts // 60}", n) for n in range(60)]
+    homes = {relay: home_replica(relay, relays, 240, 4, 1) for relay in relays}
+    teams = {
+        tuple(each[0] for each in stretches(relays, 240, random.Random(seed)))
+        for seed in range(400)
+    }
+    assert all(len({homes[relay] for relay in team}) == 1 for team in teams)
+    counts = Counter(homes[team[0]] for team in teams)
+    assert sorted(counts) == [0, 1, 2, 3]
+    assert max(counts.values()) - min(counts.values()) <= 1
+
+
+def test_there_is_no_home_among_whole_copies_nor_if_a_replica_would_be_idle():
+    relays = [("host", n) for n in range(4)]
+    assert home_replica(relays[3], relays, 8, 2, 1) == 1
+    assert home_replica(relays[3], relays, 8, 3, 1) is None
+    assert home_replica(relays[3], relays, 1, 2, 1) is None

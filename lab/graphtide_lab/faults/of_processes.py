@@ -246,7 +246,7 @@ def hiccups(cluster: Cluster) -> None:
 
 @fault
 def stutter(cluster: Cluster, node: Node) -> None:
-    """Let a node run for a twentieth of the time, so that it is replaced as a straggler."""
+    """Let a node run for a twentieth of the time."""
     for _ in range(35):
         with paused(node["pids"]):
             time.sleep(0.38)

@@ -83,11 +83,14 @@ def plan(
     cores = cores or planning.LARGEST_MACHINE.cores
     memory = memory or planning.LARGEST_MACHINE.memory_gib
     each = planning.plan(demand, planning.MachineSize(cores, memory, speed, network))
+    replicas = planning.sharded_replicas(each.workers)
     typer.echo(
-        f"Projected for one replica: {each.workers:,} machines, with one worker each.\n"
+        f"Projected: {replicas} replicas of {each.workers:,} machines, with one worker each. "
+        "A replica waits for its slowest machine, and only another can hide that, or a lost one.\n"
         f"Each worker: {each.busy_cores:.2f} of {cores} cores busy, {each.memory_gib:.1f} GiB, "
         f"and {each.received_mb_s:.0f} MB/s each way.\n"
-        f"Besides: 3 log machines, and {planning.relays(demand, each.workers)} relays."
+        f"Besides: 3 log machines, and {planning.relays(demand, each.workers)} relays. "
+        f"Give `init` or `up` --replicas {replicas}."
     )
     if each.workers > planning.MOST_WORKERS_HELD:
         typer.echo(f"No run with more than {planning.MOST_WORKERS_HELD} workers has held yet.")

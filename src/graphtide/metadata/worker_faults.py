@@ -5,18 +5,14 @@ from typing import Literal
 import msgspec
 
 LinkTrouble = Literal["cut off", "lossy", "delayed"]
-Cause = Literal[
-    "cut off", "lossy", "delayed", "starved", "overworked", "hung", "cannot load", "stalling"
-]
+Cause = Literal["cut off", "lossy", "delayed", "starved", "hung", "cannot load"]
 _STATES: dict[Cause, str] = {
     "cut off": "is cut off from its peers",
     "lossy": "loses packets",
     "delayed": "has a slow network",
     "starved": "is starved of CPU",
-    "overworked": "has more work than its peers, or a slower processor",
     "hung": "has hung",
     "cannot load": "cannot load its snapshot",
-    "stalling": "stalls again and again",
 }
 _LINK_STATES: dict[Cause, str] = {"cut off": "is cut", "lossy": "is lossy", "delayed": "is slow"}
 
@@ -27,7 +23,6 @@ class Fault(msgspec.Struct, frozen=True):
     cause: Cause
     is_replaceable: bool  # whether another machine should do better
     peer: str | None = None  # if one link is bad, and nothing tells which end is to blame
-    cpu_share: float = 1.0
 
     def describe(self, node: str) -> str:
         if self.peer is None:

@@ -14,7 +14,6 @@ class Traffic:
     sent_bytes: int = 0
     received_bytes: int = 0
     waited_s: float = 0.0  # spent with no thread at work, until a peer sent or took something
-    is_waiting: bool = False
     moving_s: float = 0.0  # CPU time in sending and receiving, with TLS
 
 

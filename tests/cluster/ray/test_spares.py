@@ -46,9 +46,9 @@ def test_a_straggler_is_dismissed_only_once_a_spare_elsewhere_has_its_assignment
     assert [cluster.beat("a", CUT_OFF), cluster.beat(), cluster.beat("b")] == ["ab", "ab", "b"]
 
 
-def test_a_worker_that_answers_only_now_and_then_gets_a_spare_without_naming_itself() -> None:
+def test_a_worker_that_answers_only_now_and_then_has_a_spare_only_while_it_is_silent() -> None:
     cluster = Cluster()
-    assert [cluster.beat(holder) for holder in ("a", "", "a", "", "", "a")] == [*"aaaa", "ab", "ab"]
+    assert [cluster.beat(holder) for holder in ("a", "", "a", "", "", "a")] == [*"aaaa", "ab", "a"]
 
 
 def test_the_spare_for_a_silent_worker_is_dismissed_once_that_has_restarted() -> None:
@@ -58,7 +58,9 @@ def test_the_spare_for_a_silent_worker_is_dismissed_once_that_has_restarted() ->
     assert cluster.beat("a") == "a"
 
 
-def test_so_does_one_that_asks_to_be_replaced_and_whose_answers_come_too_late() -> None:
+def test_a_spare_is_started_for_one_that_asks_to_be_replaced_and_whose_answers_come_too_late() -> (
+    None
+):
     cluster = Cluster()
     cluster.beat("a")
     cluster.spares.note([], askers={"another"})
@@ -67,26 +69,8 @@ def test_so_does_one_that_asks_to_be_replaced_and_whose_answers_come_too_late() 
     assert cluster.beat("a") == "ab"
 
 
-def test_none_is_started_after_a_silence_of_all_or_for_a_worker_that_has_restarted() -> None:
-    def is_wanted(before: dict[str, str], after: dict[str, str]) -> bool:
-        spares, held = RaySpares(), Assignment(0, 0)
-        for answers in (before, {}, {}, after):
-            spares.note(
-                [
-                    WorkerStatus(node=node, pid=1, incarnation=incarnation, assignment=held)
-                    for node, incarnation in answers.items()
-                ]
-            )
-        return spares.has_straggled(PlacedWorker("first", "a", 0))
-
-    both = {"first": "x", "second": "x"}
-    assert is_wanted({"first": "x"}, both)
-    assert not is_wanted(both, both)
-    assert not is_wanted({"first": "w"}, both)
-
-
 def test_no_spare_is_started_for_a_fault_that_no_machine_would_mend() -> None:
-    assert Cluster().beat("a", Fault("overworked", False)) == "a"
+    assert Cluster().beat("a", Fault("starved", False)) == "a"
 
 
 def test_spares_that_decline_are_few_and_stay_until_the_fault_has_long_passed() -> None:

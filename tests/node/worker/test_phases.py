@@ -98,3 +98,14 @@ def test_a_slow_window_is_logged_until_such_windows_are_usual(clock, caplog):
     assert len(caplog.messages) == timer.record().slow_count == 3
     assert "position 7 took 3.00 s, and the host stole 0.3" in caplog.messages[0]
     assert "layer 1 3.00 (ran 0.00" in caplog.messages[0]
+
+
+def test_every_recent_window_is_traced_with_its_time_for_sending(clock):
+    timer = PhaseTimer([], traffic := Traffic(), Counters())
+    for position in range(1, 9):
+        timer.begin("route")
+        clock.now_s += 2
+        traffic.moving_s += 0.25
+        timer.end_window(position)
+    assert [each.position for each in timer.traces()] == [4, 5, 6, 7, 8]
+    assert timer.traces()[-1].phases_us["route"] == [2_000_000, 0, 0, 0, 250_000]

@@ -11,6 +11,8 @@ import numpy as np
 from rich.console import Console
 
 from graphtide import InvalidInput
+from graphtide.metadata.stores import FEW_WORKERS
+from graphtide.node.worker.snapshots import FLEET_INTERVAL_S
 from graphtide.protocol.arrays import Int64s
 from graphtide_lab.checkers.replay import Checked
 from graphtide_lab.runners.bench import figures, report
@@ -104,7 +106,9 @@ def merge(folders: list[Path]) -> FleetOutcome:
 
 
 def _lacking_chores(run: Summary) -> int:
-    done = sum(bool(each.audits and each.snapshots) for each in run.workers)
+    """A large fleet saves so seldom that a run may end before a partition's turn."""
+    has_turn = run.scenario.workers <= FEW_WORKERS or run.scenario.seconds >= 1.5 * FLEET_INTERVAL_S
+    done = sum(bool(each.audits and (each.snapshots or not has_turn)) for each in run.workers)
     return max(run.scenario.workers - done, 0)
 
 

@@ -17,6 +17,7 @@ MOST_EXCHANGING = 1 / 3  # of the time. At 0.4, 125 workers gave stale rows to o
 MOST_WORKERS = 4096
 MOST_WORKERS_HELD = 250  # in a run that was measured, whose workers had one core
 MOST_UPDATES_HELD = 750_000  # a second, that a whole copy has kept up with in a run
+MOST_IN_TWO_REPLICAS = 200  # workers of each. By a model: no such fleet has been run
 MOST_WITHOUT_RELAYS = 16  # workers
 IDS_PER_RELAY_SECOND = 320_000
 
@@ -110,6 +111,11 @@ def fits(each: Estimate, machine: MachineSize) -> bool:
     most_busy = alone if each.workers == 1 else MOST_BUSY
     has_time = each.busy_cores <= machine.cores * most_busy and each.exchanging <= MOST_EXCHANGING
     return has_time and each.memory_gib + each.reserve_gib <= machine.memory_gib * MOST_COUNTED
+
+
+def sharded_replicas(workers: int) -> int:
+    """The more machines a replica has, the more often it is stale, and so may be the next one."""
+    return 2 if workers <= MOST_IN_TWO_REPLICAS else 4
 
 
 def relays(demand: Demand, workers: int) -> int:

@@ -4,9 +4,6 @@ The placer never stops a straggler that holds its assignment. It starts a spare 
 tests itself and takes over as any spare does, and then dismisses whichever is left over. So what
 replaces nobody on other clusters replaces nobody here.
 
-A worker that hardly runs answers too late to be heard, and too often to be lost. So a spare is also
-started for one that asks to be replaced, or that answers with stale rows after its own silence.
-
 Starting takes long on full cores. So one is started for a silent worker too, before that counts as
 lost, and is dismissed if the worker returns.
 """
@@ -41,26 +38,22 @@ class RaySpares:
             for name, calls in self._seen.items()
             if now - calls.stop < REMEMBERED_HEARTBEATS
         }
-        were_silent = self._note_answers(statuses)
+        self._note_answers(statuses)
         names = {node for node, incarnation in self._heard if incarnation in askers}
-        for each in statuses:
-            is_named = each.fault and each.fault.is_replaceable
-            if each.stale and (is_named or each.node in were_silent):
-                names.add(each.node)
+        names |= {w.node for w in statuses if w.stale and w.fault and w.fault.is_replaceable}
         for name in names:
             self._seen[name] = range(self._seen.get(name, range(now, now)).start, now)
 
-    def _note_answers(self, statuses: Sequence[WorkerStatus]) -> set[str]:
-        """The holders that answer after a silence, unless most of several do."""
+    def _note_answers(self, statuses: Sequence[WorkerStatus]) -> None:
+        """The silence of most of several workers is more likely the placer's own trouble."""
         now = self._calls
         answered = {(each.node, each.incarnation): now for each in statuses if each.assignment}
-        late = {key[0] for key in answered if now - self._heard.get(key, now) > SILENT_HEARTBEATS}
         recent = {key: at for key, at in self._heard.items() if now - at < REMEMBERED_HEARTBEATS}
         self._heard = recent | answered
         nodes = {node for node, _ in self._heard}
         present = {key[0] for key, at in self._heard.items() if now - at < SILENT_HEARTBEATS}
-        self.silent = _unless_most(nodes - present - {each.node for each in statuses}, len(nodes))
-        return _unless_most(late, len(answered))
+        silent = nodes - present - {each.node for each in statuses}
+        self.silent = silent if len(silent) <= max(1, len(nodes) // 2) else set()
 
     def has_straggled(self, worker: PlacedWorker) -> bool:
         return worker.name in self._seen
@@ -108,8 +101,3 @@ class RaySpares:
         calls = (self._seen[each.name] for each in workers if self.has_straggled(each))
         silent = sum(each.name in self.silent and not self.has_straggled(each) for each in workers)
         return silent + sum(min(1 + len(each) // HEARTBEATS_PER_TRY, MOST_TRIES) for each in calls)
-
-
-def _unless_most(names: set[str], out_of: int) -> set[str]:
-    """The silence of most of several workers is more likely the placer's own trouble."""
-    return names if len(names) <= max(1, out_of // 2) else set()

@@ -82,15 +82,13 @@ class Mesh:
             self._pump.offer(exchange, sorted(due, key=self._turn))
 
     def _run_pass(self, exchange: Round, *, gathers: bool, waits: bool) -> bool:
-        traffic, slept_s = self._traffic, self._pump.slept_s
-        traffic.is_waiting = waits and not exchange.is_computing
+        slept_s, is_waiting = self._pump.slept_s, waits and not exchange.is_computing
         try:
             is_quiet = self._pump.run_pass(exchange, GATHERING_S * gathers, REACH_CHECK_S * waits)
         finally:
             # A longer sleep than it asked for is this machine's pause, and no peer's doing.
             slept_s = min(self._pump.slept_s - slept_s, REACH_CHECK_S)
-            traffic.waited_s += slept_s * traffic.is_waiting
-            traffic.is_waiting = False
+            self._traffic.waited_s += slept_s * is_waiting
         if is_quiet and time.monotonic() - self._checked_s >= REACH_CHECK_S:
             self._checked_s = time.monotonic()
             for link in self._links:

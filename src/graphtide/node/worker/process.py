@@ -42,6 +42,7 @@ from graphtide.node.listener import CONNECTIONS
 from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.startup import crash, crash_on_failed_callbacks, read_config
+from graphtide.node.worker.assignments.machine_speed import slowness
 from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import WorkerConfig
@@ -100,6 +101,7 @@ class WorkerProcess:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_common_kernels())
                 tasks.create_task(self._rendezvous.listen())
+                tasks.create_task(asyncio.to_thread(slowness, self._config.host))  # ahead of need
                 emptying = tasks.create_task(empty_cache_of_spare(self._disk))
                 gauge = MemoryGauge(self._config.memory_limit_bytes)
                 warming = tasks.create_task(self._warm_pages.gather(self._registry, gauge))
@@ -181,11 +183,9 @@ class WorkerProcess:
     ) -> Member:
         config, last = self._config, seen.members.get(assignment.key)
         addresses = (config.host, self._rendezvous.port), (config.host, read_port)
-        replaced = (cause, last.node) if last and (cause := self._requests.last_cause(last)) else ()
-        restarts = seen.restart_epochs(assignment.key)
-        return partial(Member, kernel=boot_id(), restart_epochs=restarts)(
-            config.node, self._incarnation, *addresses, read_index_port, config.cores, *replaced
-        )
+        cause, restarts = self._requests.last_cause(last), seen.restart_epochs(assignment.key)
+        own = config.node, self._incarnation, *addresses, read_index_port, config.cores
+        return Member(*own, cause, boot_id(), restarts, slowness(config.host))
 
     async def _load_under_watch(
         self, held: HeldAssignment, tasks: asyncio.TaskGroup

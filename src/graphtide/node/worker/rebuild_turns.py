@@ -113,8 +113,6 @@ class RebuildTurns:
             self._loop.call_soon_threadsafe(self._requests.put_nowait, granted := threading.Event())
             while not granted.wait(_POLL_S):
                 self._traffic.waited_s += _POLL_S
-                self._traffic.is_waiting = True
-            self._traffic.is_waiting = False
 
     async def _take_turn(self, granted: threading.Event) -> None:
         """Want it until this worker has published again."""

@@ -165,3 +165,9 @@ def test_a_free_machine_that_applies_late_is_preferred_to_one_that_serves_and_ha
     topology = TWO_OF_FOUR.with_successors(Design(1, 3, "model", 4))
     plan = extend_plan({}, topology, applicants(h=3), membership("w"))
     assert extend_plan(plan, topology, applicants(h=3, a=3), membership("w")) == {"h": None, "a": 2}
+
+
+def test_the_slowest_machines_are_left_out_and_the_next_slowest_share_a_replica() -> None:
+    timed = {host: Applicant(host, slowness=-ord(host)) for host in "abcdefghij"}
+    plan = extend_plan({}, TWO_OF_FOUR, timed, membership())
+    assert [plan[host] for host in "jihgfedcba"] == [0] * 4 + [1] * 4 + [None] * 2

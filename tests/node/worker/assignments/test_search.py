@@ -171,7 +171,7 @@ def test_a_spare_replaces_a_straggler_only_if_no_other_holder_is_silent(
 
     class Asking(ReplacementRequests):
         def fault_of(self, member: Member | None) -> Fault | None:
-            return Fault("starved", True) if member and member.node == "b0" else None
+            return Fault("hung", True) if member and member.node == "b0" else None
 
     async def test(log: Log) -> None:
         await assign(log, "b0", Assignment(0, 0))
@@ -198,7 +198,7 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
 
     monkeypatch.setattr(search, "would_do_well", noted)
     monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={"b0"}))
-    monkeypatch.setattr(fitness, "cpu_on_offer", AsyncMock(return_value=1.0))
+    monkeypatch.setattr(fitness.threads, "spin", lambda _: 1.0)
     monkeypatch.setattr(fitness, "LINGERS_S", NEVER)
     monkeypatch.setattr(search, "LogTrouble", lambda: watch)
     monkeypatch.setattr(links, "SLOW_ROUND_TRIP_S", NEVER)
@@ -277,12 +277,12 @@ def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_fi
 
 
 @pytest.mark.parametrize(
-    ("living", "evicted", "is_fit"), [("", "", True), ("c0", "", False), ("", "a0", False)]
+    ("living", "slowness", "is_fit"), [("", 1.4, True), ("c0", 1.0, False), ("", 1.6, False)]
 )
-def test_a_spare_is_held_back_by_living_peers_and_by_its_old_fault_but_not_by_dead_peers(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, living: str, evicted: str, is_fit: bool
+def test_a_spare_is_held_back_by_living_peers_and_by_being_slow_but_not_by_dead_peers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, living: str, slowness: float, is_fit: bool
 ) -> None:
-    """It reaches no peer and gets half a core. It may once have been replaced for a lack of CPU."""
+    """It reaches no peer and gets half a core. The other replica's machine has a slowness of 1."""
     findings = asyncio.Queue[bool]()
 
     async def noted(*given: Any) -> bool:
@@ -295,13 +295,14 @@ def test_a_spare_is_held_back_by_living_peers_and_by_its_old_fault_but_not_by_de
     monkeypatch.setattr(search, "would_do_well", noted)
     monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={living}))
     monkeypatch.setattr(rules, "MISSED_HEARTBEATS", NEVER)
-    monkeypatch.setattr(fitness, "cpu_on_offer", AsyncMock(return_value=0.5))
+    monkeypatch.setattr(fitness.threads, "spin", lambda _: 0.5)
+    monkeypatch.setattr(fitness, "slowness", lambda _: slowness)
     monkeypatch.setattr(links, "SLOW_ROUND_TRIP_S", NEVER)
     monkeypatch.setattr(links, "probe", probe)
 
     async def test(log: Log) -> None:
-        successor = Member("b0", "x", ("b", 1), ("b", 2), 0, 1, "starved", evicted)
-        await set_member(Registry(log), 0, 0, successor, 0)
+        await set_member(Registry(log), 1, 0, Member("d0", "x", ("d", 1), ("d", 2), slowness=1), 0)
+        await assign(log, "b0", Assignment(0, 0))
         await assign(log, "c0", Assignment(0, 1))
         config = msgspec.structs.replace(config_of("a0"), replica=0)
         seeking = asyncio.create_task(find_assignment(Registry(log), config))

@@ -32,7 +32,7 @@ LOAD = Load(residents=2, batches_per_s=20, reads_per_s=30, ballast_updates=50)
 LIMIT_S = 60
 COUNTED_TIMEOUT_S = 1.0  # a read that was given this long may not fail; half of all reads are
 ASSIGNMENT = Assignment(0, 1)  # not partition 0, which `status` used to blame for everything
-OVERLOAD, SHARING = "overload", "sharing"
+OVERLOAD, SHARING, STARVE = "overload", "sharing", "starve"
 
 
 @contextmanager
@@ -85,7 +85,6 @@ STRAGGLERS = {  # with what `status` may call each
     "one-way": (lambda rig, victim: cut(rig, victim, both_ways=False), {"cut off"}),
     "delay": (lambda rig, victim: rig.network.degraded(victim, 0.3, lambda: False), {"delayed"}),
     "loss": (lossy, {"lossy", "delayed", "cut off"}),
-    "starve": (starved, {"starved"}),
     "narrow": (narrow, {"cut off", "lossy"}),
     "deaf": (deaf, {"lossy", "cut off", "delayed"}),
     "far": (far_from_log, {"delayed"}),
@@ -140,13 +139,29 @@ def straggle(rig: Rig, name: str) -> Fault:
     return Fault(name, began, began, undone, time.monotonic())
 
 
+def starve(rig: Rig) -> Fault:
+    """It is named, and keeps its place beside a spare that is well."""
+    before, began = settled(rig), time.monotonic()
+    with starved(rig, victim := before[ASSIGNMENT]):
+        await_status(rig, lambda status: f"{victim}, which is starved" in str(status.warnings))
+        time.sleep(2 * REPLACED_AFTER_S)
+    undone = time.monotonic()
+    assert settled(rig) == before
+    return Fault(STARVE, began, began, undone, time.monotonic())
+
+
 def overload(rig: Rig) -> None:
-    """What had one worker replaced, all have at once, beside a spare that is well."""
+    """All are starved at once, beside a spare that is well."""
     before = settled(rig)
     with ExitStack() as stack:
         for node in before.values():
             stack.enter_context(starved(rig, node))
-        await_status(rig, lambda status: "fresh rows" in (status.amiss or ""))
+        await_status(
+            rig,
+            lambda status: any(
+                n.worker.stale for n in status.nodes if n.name in before.values() and n.worker
+            ),
+        )
         time.sleep(3 * REPLACED_AFTER_S)
     assert settled(rig) == before
 
@@ -176,6 +191,8 @@ def main(folder: Path, workers: int, replicas: int, names: list[str]) -> None:
         for name in names:
             if name == OVERLOAD:
                 overload(rig)
+            elif name == STARVE:
+                stage.recorder.add(starve(rig))
             else:
                 stage.recorder.add(share_a_machine(rig) if name == SHARING else straggle(rig, name))
     check(Case(folder), replicas)

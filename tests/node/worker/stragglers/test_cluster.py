@@ -19,7 +19,7 @@ def run(folder: Path, workers: int, replicas: int, *faults: str) -> None:
     subprocess.run([*sandbox.COMMAND, *scenario], cwd=Path(__file__).parents[4], check=True)
 
 
-def test_stragglers_are_replaced_without_a_marked_read_and_an_overload_replaces_nobody(tmp_path):
+def test_bad_links_are_replaced_and_slow_workers_are_not_and_no_read_is_marked(tmp_path):
     run(tmp_path, 2, 2, "one-way", "delay", "starve", "overload")
 
 

@@ -20,16 +20,15 @@ from graphtide.node.worker.stragglers.usage import UsageTotals, denied_s
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.node.worker.view import ServedView
 
-WAITING = Vitals(node="", lag_s=5.0, working=0.1, used_cores=0.15, bytes_per_s=1e6)
-STARVED = {"working": 0.9, "used_cores": 0.1, "denied_cores": 0.8}
-BUSY = {"working": 0.95, "used_cores": 0.95}
-CRAWLING = {"paused": 0.9, "used_cores": 0.01, "denied_cores": 0.9, "read_index_age_s": 3.0}
+WAITING = Vitals(node="", lag_s=5.0, used_cores=0.15, bytes_per_s=1e6)
+STARVED = {"used_cores": 0.1, "denied_cores": 0.8}
+BUSY = {"used_cores": 0.95}
 WAITS_FOR_LOG = {"idle_lag_s": 2.5}
 SIZES = pytest.mark.parametrize("workers", [2, 3, 16, 1000])
 LOG, SPARE = -1, -2
 
 
-def blamed(workers, changes=None, is_bad=lambda *_: False, trouble="cut off", twins=()):
+def blamed(workers, changes=None, is_bad=lambda *_: False, trouble="cut off"):
     """The faults, by partition. `is_bad` says which links are, given the set of their ends."""
     outsiders = [LOG, SPARE] if workers == 2 else [LOG]
     bad, vitals, faults = [], [], {}
@@ -43,7 +42,7 @@ def blamed(workers, changes=None, is_bad=lambda *_: False, trouble="cut off", tw
     for index, own in enumerate(vitals):
         far_ends = even_sample([vitals[peer] for peer in bad[index] if peer >= 0])
         witnesses = even_sample(vitals[index + 1 :] + vitals[:index])
-        if fault := diagnose(own, far_ends, witnesses, twins):
+        if fault := diagnose(own, far_ends, witnesses):
             faults[index] = fault
     return faults
 
@@ -104,19 +103,12 @@ def test_one_cut_link_is_named_and_only_one_end_is_replaced(workers):
 
 
 @SIZES
-def test_only_the_starved_worker_is_blamed(workers):
+def test_only_the_starved_worker_is_blamed_and_it_is_not_replaced(workers):
     [(index, fault)] = blamed(workers, {1: STARVED}).items()
-    assert (index, fault.cause, fault.is_replaceable) == (1, "starved", True)
+    assert (index, fault.cause, fault.is_replaceable) == (1, "starved", False)
 
 
-@SIZES
-def test_a_worker_on_a_crowded_host_is_not_blamed_while_it_waits_for_a_peer(workers):
-    crowded = {"working": 0.02, "waiting": 0.95, "used_cores": 0.02, "denied_cores": 0.6}
-    assert blamed(workers, {1: crowded}) == {}
-    assert blamed(workers, {1: crowded}, twins=[replace(WAITING, lag_s=0.5)]) == {}
-
-
-@pytest.mark.parametrize("workers", [1, 2, 16])
+@pytest.mark.parametrize("workers", [2, 16])
 @pytest.mark.parametrize("trouble", [STARVED, BUSY])
 def test_nobody_is_blamed_while_the_log_gives_no_read_indexes(workers, trouble):
     changes = {index: {"read_index_age_s": 5.0} for index in range(workers)}
@@ -128,21 +120,6 @@ def test_waiting_for_the_log_is_an_excuse_only_if_the_others_wait_too(workers):
     waiting = {"idle_lag_s": 5.0}
     assert blamed(workers, dict.fromkeys(range(workers), waiting) | {1: STARVED}) == {}
     assert blamed(workers, {1: STARVED | waiting | {"read_index_age_s": 5.0}}).keys() == {1}
-
-
-def test_a_lone_worker_that_hardly_runs_does_not_blame_the_log_for_its_late_read_indexes():
-    [fault] = blamed(1, {0: CRAWLING}).values()
-    assert (fault.cause, fault.is_replaceable) == ("starved", True)
-
-
-@SIZES
-def test_a_worker_that_hardly_runs_is_blamed_though_it_seems_to_wait_for_its_peers(workers):
-    assert blamed(workers, {1: CRAWLING | {"waiting": 0.9}}).keys() == {1}
-
-
-@SIZES
-def test_nobody_is_blamed_if_all_hardly_run(workers):
-    assert blamed(workers, dict.fromkeys(range(workers), CRAWLING)) == {}
 
 
 def test_a_worker_tells_its_own_lag_from_the_logs():
@@ -163,22 +140,9 @@ def test_trouble_that_all_have_is_nobodys_fault(workers):
 
 
 @SIZES
-def test_a_worker_that_is_slow_because_of_its_data_is_named_and_not_replaced(workers):
-    overworked = {1: Fault("overworked", False)}
-    assert blamed(workers, {1: BUSY}) == overworked
-    assert blamed(workers, {1: {**BUSY, "used_cores": 0.45, "denied_cores": 0.5}}) == overworked
-    assert blamed(workers, {1: {"bytes_per_s": 2e8}}, lambda e: 1 in e, "delayed") == overworked
-    assert blamed(workers, {1: {**BUSY, "is_recovering": True}}) == {}
-
-
-@SIZES
-def test_the_slowest_of_a_busy_replica_is_replaced_only_if_another_replica_keeps_up(workers):
-    for slowest in STARVED, BUSY:
-        changes = {index: {"working": 0.45, "used_cores": 0.4} for index in range(workers)}
-        for twin_lag_s, is_replaceable in (5.0, False), (0.5, True):
-            twins = [replace(WAITING, lag_s=twin_lag_s)]
-            [(index, fault)] = blamed(workers, changes | {1: slowest}, twins=twins).items()
-            assert (index, fault.is_replaceable) == (1, is_replaceable)
+def test_a_worker_that_is_slow_because_of_its_data_is_not_blamed(workers):
+    assert blamed(workers, {1: BUSY}) == {}
+    assert blamed(workers, {1: {"bytes_per_s": 2e8}}, lambda e: 1 in e, "delayed") == {}
 
 
 def test_a_few_congested_links_replace_nobody():
@@ -190,11 +154,11 @@ def test_nobody_is_blamed_while_the_replica_keeps_up_or_for_peers_that_are_down(
     assert blamed(3, {1: {**STARVED, "lag_s": 1.8}}) == {}
     assert blamed(3, {1: {"lag_s": 0.5}}, lambda ends: 1 in ends) == {}
     lonely = replace(WAITING, bad_links=2, link_trouble="cut off")
-    assert diagnose(lonely, [], [], []) is None
-    assert diagnose(lonely, [WAITING], [WAITING], []) is None  # they have come back
+    assert diagnose(lonely, [], []) is None
+    assert diagnose(lonely, [WAITING], [WAITING]) is None  # they have come back
 
 
-def course(faults, takeovers=None, lag_s=5.0, workers=8, is_recovering=False):
+def course(faults, takeovers=None, lag_s=5.0, workers=8):
     """With a diagnosis each second: the seconds in which it is named, and in which it asks.
 
     The replica is fresh in a second whose diagnosis is `WELL`.
@@ -204,7 +168,7 @@ def course(faults, takeovers=None, lag_s=5.0, workers=8, is_recovering=False):
         if cause := (takeovers or {}).get(second):
             verdict.note_takeover(cause, second)
         noted = (None, 0.1) if fault is WELL else (fault, lag_s)
-        verdict.note(*noted, second, is_recovering=is_recovering)
+        verdict.note(*noted, second)
         named += [second] * bool(verdict.fault)
         asked += [second] * verdict.wants_replacing
     return named, asked
@@ -218,15 +182,8 @@ def test_a_fault_has_to_last_and_to_make_rows_stale():
     assert course([LOSSY, LOSSY, WELL] * 10) == ([], [])
     assert course([LOSSY, LOSSY, None] * 10) == ([], [])
     assert course([LOSSY] * 7, lag_s=1.5) == ([2, 3, 4, 5, 6], [])
-    assert course([Fault("overworked", False)] * 7) == ([2, 3, 4, 5, 6], [])
+    assert course([Fault("starved", False)] * 7) == ([2, 3, 4, 5, 6], [])
     assert course([LOSSY] * 16, workers=1000)[1] == [15]
-
-
-def test_a_lack_of_cpu_in_a_recovery_has_to_last_longer_than_a_recovery_does():
-    starved = Fault("starved", True)
-    assert course([starved] * 20, is_recovering=True)[1] == []
-    assert course([starved] * 30, is_recovering=True)[1]
-    assert course([LOSSY] * 7, is_recovering=True)[1] == [5, 6]
 
 
 def test_a_missed_diagnosis_only_puts_the_verdict_off():
@@ -235,7 +192,7 @@ def test_a_missed_diagnosis_only_puts_the_verdict_off():
 
 def test_after_a_takeover_that_did_not_help_nobody_is_replaced_for_the_same_cause():
     assert course([LOSSY] * 400, {0: "lossy"})[1][0] == diagnosis.PROBATION_S
-    assert course([LOSSY] * 6, {0: "starved"})[1] == [5]
+    assert course([LOSSY] * 6, {0: "hung"})[1] == [5]
     assert course([WELL] * 6 + [LOSSY] * 6, {0: "lossy"})[1] == [11]
     assert course([Fault("cut off", True)] * 6, {0: "cut off"})[1] == [5]
     assert course([LOSSY] * 8, {6: "lossy"})[1] == [5, 6, 7]  # one of a rack, which was asking
@@ -259,7 +216,7 @@ def test_segments_that_were_resent_only_because_the_peer_was_busy_were_not_lost(
 
 
 def test_waiting_behind_a_workers_own_reads_is_not_starvation():
-    behind_reads = UsageTotals(3, 3, 0, 3, 0.5, 2.5, 0, 0)
+    behind_reads = UsageTotals(3, 0, 3, 0.5, 2.5, 0, 0)
     assert denied_s(behind_reads) == 0
     assert denied_s(behind_reads._replace(process_ran=0.5)) == 2.5
-    assert denied_s(UsageTotals(3, 3, 0, 8, 8, 0, 16, 0)) == 16  # eight cores, on a crowded host
+    assert denied_s(UsageTotals(3, 0, 8, 8, 0, 16, 0)) == 16  # eight cores, on a crowded host

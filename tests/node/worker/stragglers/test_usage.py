@@ -77,7 +77,7 @@ async def test_a_dataflow_that_blocks_between_two_windows_has_hung(monkeypatch):
             vitals = await vitals_once(meter, lambda each: is_blocked.is_set() and each.is_hung)
         finally:
             is_thawed.set()
-    assert diagnose(vitals, [], [], []) == Fault("hung", True)
+    assert diagnose(vitals, [], []) == Fault("hung", True)
 
 
 @on_loop
@@ -85,16 +85,7 @@ async def test_a_pause_counts_before_the_meter_itself_has_woken_from_it():
     async with measured(1) as (_, meter):
         await asyncio.sleep(0)
         time.sleep(1)  # noqa: ASYNC251
-        assert meter.vitals("w0").paused > 0
-
-
-@on_loop
-async def test_a_worker_that_runs_again_after_a_pause_no_longer_crawls(monkeypatch):
-    async with measured(1) as (_, meter):
-        now = meter._read()
-        later = (now._replace(clock=now.clock + n, stalled=now.stalled + 60) for n in (60, 61))
-        monkeypatch.setattr(meter, "_read", later.__next__)
-        assert [meter.vitals("w0").paused > 0.5 for _ in range(2)] == [True, False]
+        assert meter.vitals("w0").denied_cores > 0
 
 
 @pytest.mark.slow
@@ -102,7 +93,7 @@ async def test_a_worker_that_runs_again_after_a_pause_no_longer_crawls(monkeypat
 async def test_one_whose_peer_is_missing_or_silent_only_waits():
     ours, theirs = socket.socketpair()
     async with measured(2) as (driver, meter):
-        assert not (await vitals_once(meter, lambda each: each.waiting > 0.8)).is_hung
+        assert not (await vitals_once(meter, lambda _: meter._read().meeting > 4)).is_hung
         with theirs:
             async with in_an_epoch(driver, {1: ours}):
                 await vitals_once(meter, lambda _: driver.traffic.waited_s > 4)
@@ -110,7 +101,6 @@ async def test_one_whose_peer_is_missing_or_silent_only_waits():
                 assert not (
                     await vitals_once(meter, lambda _: driver.traffic.waited_s > waited_s)
                 ).is_hung
-                await vitals_once(meter, lambda each: each.waiting > 0.8)
 
 
 @pytest.mark.parametrize("is_elsewhere", [False, True])
@@ -186,6 +176,6 @@ def test_a_thread_that_waits_for_a_child_stands_still_only_if_the_child_does():
 
 
 def test_a_dataflow_that_only_waits_has_not_hung_while_its_graph_grows():
-    idle = UsageTotals(3.0, *[0.0] * 7)
+    idle = UsageTotals(3.0, *[0.0] * 6)
     assert is_hung(idle)
     assert not is_hung(idle._replace(restored=0.001))

@@ -18,7 +18,7 @@ from graphtide.node.worker.stragglers.diagnosis import FaultTracker, Vitals
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from tests.log.rig import LogCluster
-from tests.node.worker.stragglers.test_diagnosis import CRAWLING, STARVED
+from tests.node.worker.stragglers.test_diagnosis import STARVED
 
 pytestmark = pytest.mark.usefixtures("apart_from_earlier_threads")
 
@@ -118,41 +118,44 @@ def test_a_worker_whose_only_bad_links_are_to_the_log_asks_to_be_replaced(cluste
     assert request_of(cluster, 0, start) == Fault("lossy", True)
 
 
-def test_a_starved_worker_gives_spares_the_share_of_cpu_that_their_own_test_finds_there(
-    cluster, monkeypatch
+@pytest.mark.parametrize("hears_witnesses", [True, False])
+def test_a_starved_worker_is_named_and_never_asks_to_be_replaced(
+    cluster, monkeypatch, hears_witnesses
 ):
-    monkeypatch.setattr(watch, "cpu_on_offer", AsyncMock(return_value=0.4))
-    niced = {"working": 0.9, "used_cores": 0.05, "denied_cores": 0.95}
+    if not hears_witnesses:
+        monkeypatch.setattr(messages, "ANSWER_TIMEOUT_S", -60.0)
+    verdicts, requests, note = [], [], FaultTracker.note
 
-    def start(log):
-        return [watch_of(log, 0, **niced), watch_of(log, 1), watch_of(log, 2)]
+    def noted(verdict, fault, *rest):
+        note(verdict, fault, *rest)
+        verdicts.extend(filter(None, [verdict.fault]))
 
-    assert request_of(cluster, 0, start) == Fault("starved", True, cpu_share=0.4)
+    async def run():
+        async with asyncio.timeout(60), cluster.connected() as log, asyncio.TaskGroup() as tasks:
+            watches = watch_of(log, 0, **STARVED), watch_of(log, 1), watch_of(log, 2)
+            running = list(map(tasks.create_task, watches))
+            while len(verdicts) < 15:  # noqa: ASYNC110 - three times what any other fault is given
+                await asyncio.sleep(0.05)
+            for task in running:
+                task.cancel()
 
-
-def test_a_worker_that_hardly_runs_asks_to_be_replaced_though_it_reads_no_answer_in_time(
-    cluster, monkeypatch
-):
-    monkeypatch.setattr(messages, "ANSWER_TIMEOUT_S", -60.0)
-
-    def start(log):
-        return [watch_of(log, 0, **CRAWLING), watch_of(log, 1), watch_of(log, 2)]
-
-    fault = request_of(cluster, 0, start)
-    assert (fault.cause, fault.is_replaceable, fault.cpu_share < 0.02) == ("starved", True, True)
+    monkeypatch.setattr(FaultTracker, "note", noted)
+    monkeypatch.setattr(messages, "request_replacement", lambda *each: requests.append(each))
+    asyncio.run(run())
+    assert (set(verdicts), requests) == ({Fault("starved", False)}, [])
 
 
 def test_a_lone_worker_does_not_wait_for_witnesses_from_a_replica_that_has_retired(cluster):
     ownership = ownership_of(0)
     ownership.members = {(0, 0): MEMBERS[0, 0], (1, 0): MEMBERS[0, 1]}
     epochs, met = SimpleNamespace(joined=1, peers=[], connections={}), SimpleNamespace(missing=[])
-    vitals = Vitals(node="w0", lag_s=5.0, **STARVED)
+    vitals = Vitals(node="w0", lag_s=5.0, is_hung=True)
     meter = SimpleNamespace(run=asyncio.Event().wait, vitals=lambda _: vitals)
 
     def start(log):
         return [StragglerWatch(log, ownership, epochs, met, meter, 1, "", {1}.__contains__).run()]
 
-    assert request_of(cluster, 0, start).cause == "starved"
+    assert request_of(cluster, 0, start).cause == "hung"
 
 
 def test_a_worker_that_cannot_load_and_reaches_no_living_peer_asks_to_be_replaced(cluster):

@@ -13,6 +13,7 @@ import msgspec
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.metadata.membership import read_membership
 from graphtide.metadata.topology import Topology
+from graphtide.node.worker.assignments.machine_speed import slowness
 from graphtide.node.worker.assignments.rules import HEARTBEAT_S, Applicant, Plan, extend_plan
 from graphtide.node.worker.config import WorkerConfig
 
@@ -23,7 +24,8 @@ async def planned_replica(
     """Which of the topology's newest replicas this machine joins. None if it is not needed."""
     first = topology.newest[0].number
     plan_key, prefix = f"plans.{first}", f"applicants.{first}."
-    application = msgspec.json.encode(Applicant(config.host, config.replica))
+    timed = await asyncio.to_thread(slowness, config.host)
+    application = msgspec.json.encode(Applicant(config.host, config.replica, timed))
     await registry.put(prefix + config.node.encode().hex(), application)
     await _let_others_apply()
     if config.host in (plan := _as_plan(await registry.get(plan_key))):

@@ -5,6 +5,7 @@ last word, so a wrong decision here costs a recovery, and never gives one assign
 import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from itertools import groupby
 
 import msgspec
 
@@ -48,6 +49,7 @@ class Applicant(msgspec.Struct, frozen=True):
 
     host: str
     replica: int | None = None  # if it will take no other
+    slowness: float = 0.0  # of its machine
 
 
 def replicas_at(
@@ -114,6 +116,7 @@ def _place_machines(
 
     The largest machine goes first, to the replica with most room. Those that serve in an older
     replica may be about to be switched off: they go last, and only if that fills every assignment.
+    Among equals the slowest are left out, and the next slowest all go to one replica.
     """
     room = {replica.number: replica.workers for replica in topology.newest}
     holders = {
@@ -131,12 +134,18 @@ def _place_machines(
     for host, replica in plan.items():
         if replica is not None:
             room[replica] -= sizes[host]
-    for host in sorted(sizes.keys() - plan.keys(), key=lambda h: (h in serving, -sizes[h], h)):
+    slowness = {each.host: each.slowness for each in applicants.values()}
+    kinds = {host: (host in serving, -sizes[host]) for host in sizes.keys() - plan.keys()}
+    hosts = sorted(kinds, key=lambda host: (kinds[host], slowness.get(host, 0.0), host))
+    for host in hosts:
         roomiest = max(room, key=room.__getitem__)
         plan[host] = None
         if room[roomiest] > 0 and host not in unwanted:
             plan[host] = roomiest
             room[roomiest] -= sizes[host]
+    for _, equals in groupby(hosts, kinds.get):
+        placed = {host: replica for host in equals if (replica := plan[host]) is not None}
+        plan.update(zip(placed, sorted(placed.values()), strict=True))
     return plan
 
 

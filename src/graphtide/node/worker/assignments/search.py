@@ -1,7 +1,7 @@
 """Finding an assignment: the node's own, one that nobody has had, or one whose holder should give
 way.
 
-A holder gives way if it is silent, if it is a straggler, or if its machine is in two replicas.
+A holder gives way if it is silent, if its machine is broken, or if its machine is in two replicas.
 The silent go first: a living holder still answers reads, and its replica is stale without them.
 A spare tests its own fitness first. One that fails the test still replaces a silent holder, but
 only after the other spares have had time to, and none has.
@@ -29,6 +29,7 @@ from graphtide.log.connection import MOST_PATIENCE_S, Log
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.rpc import answering, new_inbox, scatter_gather
 from graphtide.metadata.membership import Assignment, Membership, read_membership, watch_membership
+from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.topology import Topology, current_topology, read_topology
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.assignments.machine_plan import is_plan_open, planned_replica
@@ -42,7 +43,7 @@ from graphtide.node.worker.assignments.rules import (
     replicas_at,
 )
 from graphtide.node.worker.config import WorkerConfig
-from graphtide.node.worker.stragglers.fitness import LogTrouble, former_fault, would_do_well
+from graphtide.node.worker.stragglers.fitness import LogTrouble, would_do_well
 from graphtide.node.worker.stragglers.links import is_out_of_reach
 from graphtide.node.worker.stragglers.messages import (
     REQUEST_LIFE_S,
@@ -156,8 +157,7 @@ class _Search:
         silent = {each.key for each in [assignment, *self._heartbeats.silent_assignments()]}
         members = {key: m for key, m in self.membership.members.items() if key not in silent}
         log, config, living = self._registry.log, self._config, Membership(members, {})
-        fault = former_fault(config.node, self.membership)
-        return await would_do_well(log, config, assignment, living, fault, self.log_trouble)
+        return await would_do_well(log, config, assignment, living, None, self.log_trouble)
 
     async def free_assignment(self) -> Assignment | None:
         """Waits for the log's majority, so no roll is called while that is out of reach."""
@@ -171,7 +171,7 @@ class _Search:
         if not self._takes_new_assignments:
             return None
         free = [Assignment(*key) for key in allowed if key not in self.membership.members]
-        if free and self._keeps_apart:
+        if free and (self._keeps_apart or self._leaves_out_slowest):
             replica = await self._planned_replica()
             free = [assignment for assignment in free if assignment.replica == replica]
         return await self._reserve(free)
@@ -235,8 +235,7 @@ class _Search:
         """Whether this spare would do well in a living holder's place, and the reason stands."""
         log, config, trouble = self._registry.log, self._config, self.log_trouble
         holder, began_s = self.membership.members[assignment.key], time.monotonic()
-        feared = fault or former_fault(config.node, self.membership)
-        if not await would_do_well(log, config, assignment, self.membership, feared, trouble):
+        if not await would_do_well(log, config, assignment, self.membership, fault, trouble):
             return False
         if fault is None:
             return await self._may_move(assignment.replica)
@@ -279,6 +278,10 @@ class _Search:
     def _keeps_apart(self) -> bool:
         """Whether there are several replicas, and can be several machines."""
         return len(self._topology.replicas) > 1 and not is_loopback(self._config.host)
+
+    @property
+    def _leaves_out_slowest(self) -> bool:
+        return self._topology.newest[0].workers > FEW_WORKERS and not is_loopback(self._config.host)
 
     async def _planned_replica(self) -> int | None:
         if (first := self._topology.newest[0].number) not in self._planned:

@@ -2,23 +2,20 @@
 
 Workers go in lockstep, so all of them lag, and following who waits for whom leads round the grid.
 Instead each looks for a cause on its own machine, and compares itself with a few witnesses.
-It blames itself only if it stands out, so trouble that all have is nobody's fault. While the log is
-stalled all lag too, and a worker that happens to be short of CPU is not the cause. Nor is it while
-it waits for a peer itself.
+It blames itself only if it stands out, so trouble that all have is nobody's fault.
 
-An overloaded replica has a slowest worker too. So being named is not enough to be replaced: it also
-takes a sign that another machine would do better.
+Only a broken machine is replaced: it has hung, or its network is bad. One that is short of CPU is
+named, and stays. Crowding comes and goes, a takeover stops the whole replica, and then another
+worker is the slowest. It is a second replica that hides it. See journal/living-stragglers.md.
 """
 
 from collections.abc import Callable, Collection, Sequence
 from statistics import median_high
 
 import msgspec
-from msgspec.structs import replace
 
 from graphtide.metadata.worker_faults import Fault, LinkTrouble
 from graphtide.node.worker.freshness import FRESH_FOR_S
-from graphtide.node.worker.stragglers.stalls import REPEATED
 
 HELD_UP_LAG_S = 1.0
 STANDS_OUT = 2.0  # times the witnesses' median
@@ -27,19 +24,11 @@ REPLACED_AFTER_S = 5.0
 WORKERS_PER_EXTRA_S = 100  # a takeover costs a large replica more, so it waits longer
 PROBATION_S = 300.0
 PROVEN_AFTER_S = 5.0
-PATIENCE_IN_RECOVERY = 5  # times the usual, for a lack of CPU
 
 _STARVED_SHARE = 0.6  # of the CPU time that it wanted
 _STARVED_CORES = 0.3  # less than this cannot be what holds a replica up
-_CRAWLING_CORES = 0.05  # half of what any spare must get
-_OFTEN_PAUSED = 0.5
-_HEAVY_CORES = 0.25
 _HEAVY_BYTES_PER_S = 10e6
 _HEAVY_TRAFFIC = 1.5  # among three workers, the busiest has at most twice the others'
-_ALWAYS_WORKING = 0.7
-_MOSTLY_WAITING = 0.67
-_WORKS_LONGER = 1.5
-_MOSTLY_IDLE = 0.33
 
 
 class Vitals(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,10 +41,6 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     idle_lag_s: float = 0.0
     is_recovering: bool = False
     is_hung: bool = False
-    working: float = 0.0  # the fraction of the time that it neither rested nor waited for peers
-    waiting: float = 0.0  # likewise, for peers, in an epoch or before one
-    paused: float = 0.0  # likewise, that its event loop was due and the process did not run
-    stalls: int = 0  # as `Stalls.count` gives them
     used_cores: float = 0.0
     denied_cores: float = 0.0  # that it was ready to use, and did not get
     bytes_per_s: float = 0.0  # to and from peers
@@ -69,66 +54,30 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
         return self.lag_s <= FRESH_FOR_S and not self.is_recovering
 
     @property
-    def is_crawling(self) -> bool:
-        """Whether it runs so seldom that it cannot tell a late answer from its own lateness."""
-        return self.paused >= _OFTEN_PAUSED and self.used_cores <= _CRAWLING_CORES
-
-    @property
-    def cpu_share(self) -> float:
-        """How much it got of the CPU time that it wanted."""
-        return 1 - self.denied_cores / max(self.used_cores + self.denied_cores, 1e-9)
+    def is_starved(self) -> bool:
+        is_short = self.used_cores <= _STARVED_SHARE * (self.used_cores + self.denied_cores)
+        return self.lag_s > FRESH_FOR_S and is_short and self.denied_cores >= _STARVED_CORES
 
 
 def has_symptoms(own: Vitals) -> bool:
     """Whether witnesses are worth asking. A worker that only waits for others has none."""
-    if own.stalls >= REPEATED:
-        return True
-    if own.lag_s <= HELD_UP_LAG_S:
-        return False
-    return own.is_hung or own.bad_links > 0 or (own.lag_s > FRESH_FOR_S and _is_bottleneck(own))
+    return own.lag_s > HELD_UP_LAG_S and (own.is_hung or own.bad_links > 0 or own.is_starved)
 
 
-def diagnose(
-    own: Vitals, far_ends: Sequence[Vitals], witnesses: Sequence[Vitals], twins: Sequence[Vitals]
-) -> Fault | None:
-    """`far_ends` are workers across some of its bad links, and `witnesses` any few others.
-
-    `twins` hold its partition in other replicas. If one is fresh, the load is not to blame.
-    """
+def diagnose(own: Vitals, far_ends: Sequence[Vitals], witnesses: Sequence[Vitals]) -> Fault | None:
+    """`far_ends` are workers across some of its bad links, and `witnesses` any few others."""
     if not has_symptoms(own):
         return None
     if own.is_hung:  # which no load brings about, so there is nothing to compare
         return Fault("hung", True)
-    if own.stalls >= max(REPEATED, STANDS_OUT * _usual(witnesses, lambda v: v.stalls)):
-        return Fault("stalling", True)
-    if own.lag_s <= HELD_UP_LAG_S:
-        return None
-    fault = _log_fault(own, witnesses) or _link_fault(own, far_ends) or _cpu_fault(own, witnesses)
-    if fault and fault.peer is None and any(twin.is_fresh for twin in twins):
-        return replace(fault, is_replaceable=True)
-    return fault
+    return _log_fault(own, witnesses) or _link_fault(own, far_ends) or cpu_fault(own, witnesses)
 
 
-def _cpu_fault(own: Vitals, witnesses: Sequence[Vitals]) -> Fault | None:
-    if own.lag_s <= FRESH_FOR_S or _is_log_stalled(own, witnesses):
-        return None
-    working = _usual(witnesses, lambda v: v.working)
-    is_heavy = own.used_cores > max(_HEAVY_CORES, STANDS_OUT * _usual(witnesses, _used))
-    if _is_starved(own) and not is_heavy:
-        if own.denied_cores < STANDS_OUT * _usual(witnesses, lambda v: v.denied_cores):
-            return None
-        return Fault("starved", working <= _MOSTLY_IDLE, cpu_share=own.cpu_share)
-    works_longer = own.working >= max(_ALWAYS_WORKING, _WORKS_LONGER * working)
-    if witnesses and works_longer and not own.is_recovering:
-        return Fault("overworked", False)
-    return None
-
-
-def _is_log_stalled(own: Vitals, witnesses: Sequence[Vitals]) -> bool:
-    """A starved worker is itself slow to fetch and to probe, so others are the better judges."""
-    if not witnesses:
-        return own.read_index_age_s > FRESH_FOR_S and not own.is_crawling
-    return _usual(witnesses, _wait_for_log_s) > HELD_UP_LAG_S
+def cpu_fault(own: Vitals, witnesses: Sequence[Vitals]) -> Fault | None:
+    """While the log is stalled all lag, and being short of CPU is not the cause."""
+    stands_out = own.denied_cores >= STANDS_OUT * _usual(witnesses, lambda v: v.denied_cores)
+    is_log_stalled = _usual(witnesses, _wait_for_log_s) > HELD_UP_LAG_S
+    return Fault("starved", False) if own.is_starved and stands_out and not is_log_stalled else None
 
 
 def _wait_for_log_s(vitals: Vitals) -> float:
@@ -159,7 +108,7 @@ def _link_fault(own: Vitals, far_ends: Sequence[Vitals]) -> Fault | None:
     if own.bad_links >= STANDS_OUT * max(theirs, 1):
         usual = _usual(far_ends, lambda v: v.bytes_per_s)
         if not is_cut and own.bytes_per_s > max(_HEAVY_BYTES_PER_S, _HEAVY_TRAFFIC * usual):
-            return Fault("overworked", False)  # its own traffic fills its link
+            return None  # its own traffic fills its link
         return Fault(own.link_trouble, is_cut or 2 * own.bad_links >= own.links)
     if own.bad_links == theirs == 1:  # replacing either end mends a cut, and one is enough
         peer = far_ends[0].node
@@ -167,23 +116,9 @@ def _link_fault(own: Vitals, far_ends: Sequence[Vitals]) -> Fault | None:
     return None
 
 
-def _is_bottleneck(own: Vitals) -> bool:
-    return _is_starved(own) or own.working >= _ALWAYS_WORKING
-
-
-def _is_starved(own: Vitals) -> bool:
-    """One that crawls seems to wait for its peers while it has yet to read what they sent."""
-    is_short = own.cpu_share <= _STARVED_SHARE and own.denied_cores >= _STARVED_CORES
-    return is_short and (own.waiting < _MOSTLY_WAITING or own.is_crawling)
-
-
 def are_most(findings: Collection[object]) -> bool:
     """Whether over half of them are true."""
     return 2 * sum(map(bool, findings)) > len(findings)
-
-
-def _used(vitals: Vitals) -> float:
-    return vitals.used_cores
 
 
 def _usual(others: Sequence[Vitals], measure: Callable[[Vitals], float]) -> float:
@@ -213,23 +148,14 @@ class FaultTracker:
             self._probation_s[cause] = now_s + PROBATION_S
             self._stale_s = now_s
 
-    def note(
-        self, fault: Fault | None, lag_s: float, now_s: float, *, is_recovering: bool = False
-    ) -> None:
-        """Take in a diagnosis, and the worst lag that it was made from.
-
-        In a recovery rows are stale anyway, workers are at different steps, and a takeover would
-        begin it again. So a lack of CPU then counts for less.
-        """
+    def note(self, fault: Fault | None, lag_s: float, now_s: float) -> None:
+        """Take in a diagnosis, and the worst lag that it was made from."""
         if lag_s > FRESH_FOR_S:
             self._stale_s = now_s
         elif now_s - self._stale_s >= PROVEN_AFTER_S:
             self._probation_s.clear()
-        is_doubtful = is_recovering and fault is not None and fault.cause == "starved"
-        self._weigh(fault, now_s, 1 / PATIENCE_IN_RECOVERY if is_doubtful else 1.0)
-        if fault and fault.cause == "stalling":  # it has lasted already, whatever the lag is now
-            self._evidence_s = self._patience_s
-        elif lag_s <= HELD_UP_LAG_S or self._evidence_s < 0:
+        self._weigh(fault, now_s)
+        if lag_s <= HELD_UP_LAG_S or self._evidence_s < 0:
             self.fault, self._evidence_s, self._is_due = None, 0.0, False
         if fault and self._evidence_s >= NAMED_AFTER_S:
             self.fault = fault
@@ -239,10 +165,10 @@ class FaultTracker:
         is_worthwhile = fault is not None and fault.is_replaceable and lag_s > FRESH_FOR_S
         self.wants_replacing = self._is_due and is_worthwhile
 
-    def _weigh(self, fault: Fault | None, now_s: float, weight: float) -> None:
+    def _weigh(self, fault: Fault | None, now_s: float) -> None:
         passed_s, self._noted_s = now_s - self._noted_s, now_s
         if fault is None:
             self._evidence_s -= passed_s
         elif self._last:
-            self._evidence_s = min(self._evidence_s + weight * passed_s, self._patience_s)
+            self._evidence_s = min(self._evidence_s + passed_s, self._patience_s)
         self._last = fault

@@ -1,35 +1,36 @@
 """A spare's test of itself, before it takes another worker's assignment.
 
-The spare may be the last straggler, or share its trouble. Then it leaves a living worker in its
+The spare may be slow, or share the last straggler's trouble. Then it leaves a living worker in its
 place, since a takeover would only cost time, and gives other spares the first go at a dead one's.
 """
 
 import asyncio
 import time
-from typing import NoReturn, get_args
+from statistics import median
+from typing import NoReturn
 
 from graphtide.log.connection import Log
 from graphtide.metadata.membership import Assignment, Member, Membership
-from graphtide.metadata.worker_faults import Cause, Fault
+from graphtide.metadata.worker_faults import Fault
+from graphtide.node.worker import threads
+from graphtide.node.worker.assignments.machine_speed import SLOW_RATIO, slowness
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.stragglers import bucket, links
 from graphtide.node.worker.stragglers.diagnosis import are_most
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
-from graphtide.node.worker.stragglers.stalls import Stalls
-from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer
+from graphtide.node.worker.stragglers.usage import SPAN_S
 from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, OUTSIDER_PROBES, some_of
+from graphtide.system.linux import boot_id
 
-CPU_ADVANTAGE = 2.0
-LEAST_CPU_SHARE, ENOUGH_CPU_SHARE = 0.1, 0.75
+LEAST_CPU_SHARE, SPIN_S = 0.1, 0.5  # the second is several periods of a cgroup's quota
 LINGERS_S = links.LOSS_SPAN_S + SPAN_S + REQUEST_LIFE_S  # a request, after its cause has gone
 
 
 class LogTrouble:
-    """A spare's watch on its own links to the log, and on its stalls. Keep `watch` running."""
+    """A spare's watch on its own links to the log. Keep `watch` running."""
 
     def __init__(self) -> None:
         self._seen_s = time.monotonic()  # a request may come of trouble from before its time
-        self.stalls = Stalls(time.monotonic())
 
     @property
     def is_recent(self) -> bool:
@@ -41,13 +42,6 @@ class LogTrouble:
             if log_links.trouble(log.sockets, now_s := time.monotonic()):
                 self._seen_s = now_s
             await asyncio.sleep(LOOK_EVERY_S)
-            self.stalls.note(time.monotonic() - now_s - LOOK_EVERY_S, time.monotonic())
-
-
-def former_fault(node: str, membership: Membership) -> Fault | None:
-    """What this node was replaced for, if its successor's record still says so."""
-    causes = {m.replaced_for for m in membership.members.values() if m.replaced_node == node}
-    return next((Fault(cause, True) for cause in get_args(Cause) if cause in causes), None)
 
 
 async def would_do_well(
@@ -63,16 +57,12 @@ async def would_do_well(
     If the holder is silent, leave it out of `membership`, and all others that are.
     """
     holder = membership.members.get(assignment.key)
-    # A quota, or one disk, may trouble only one process of a machine.
-    may_be_local = fault and fault.cause in ("starved", "hung", "stalling")
+    may_be_local = fault and fault.cause == "hung"  # one disk may trouble only one process
     if holder and holder.host == config.host and not may_be_local:
         return False
-    if fault and fault.cause == "stalling" and log_trouble.stalls.count(time.monotonic()):
+    if await asyncio.to_thread(_is_slow, config.host, membership):
         return False
-    needed = LEAST_CPU_SHARE
-    if fault and fault.cause in ("starved", "overworked"):
-        needed = min(max(needed, CPU_ADVANTAGE * fault.cpu_share), ENOUGH_CPU_SHARE)
-    if await cpu_on_offer() < needed or await _could_not_load(log, holder, fault):
+    if await _could_not_load(log, holder, fault):
         return False
     peers = some_of(assignment.replica, membership.members, but=(holder or config).host)
     is_network = fault and fault.cause in ("delayed", "lossy")
@@ -83,6 +73,13 @@ async def would_do_well(
     addresses = (each.exchange_address for each in peers)
     troubles = await links.probe(addresses, OUTSIDER_PROBES, config.token)
     return not are_most(troubles.values())
+
+
+def _is_slow(host: str, membership: Membership) -> bool:
+    kernel = boot_id()
+    others = [m.slowness for m in membership.members.values() if m.slowness and m.kernel != kernel]
+    is_slower = bool(others) and slowness(host) > SLOW_RATIO * median(others)
+    return is_slower or threads.spin(SPIN_S) < LEAST_CPU_SHARE
 
 
 async def _could_not_load(log: Log, holder: Member | None, fault: Fault | None) -> bool:

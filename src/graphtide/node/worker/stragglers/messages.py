@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager
 import msgspec
 
 from graphtide.log.connection import MOST_PATIENCE_S, Log, Message
-from graphtide.log.rpc import answering, if_answered, new_inbox, scatter_gather
+from graphtide.log.rpc import answering, if_answered, scatter_gather
 from graphtide.metadata.membership import Member
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.stragglers.diagnosis import Vitals
@@ -37,30 +37,6 @@ async def gather_vitals(log: Log, nodes: Iterable[str]) -> dict[str, Vitals]:
     answers = await asyncio.gather(*(if_answered(each, wait_s) for each in questions))
     found = (msgspec.msgpack.decode(each.body, type=Vitals) for each in answers if each)
     return {vitals.node: vitals for vitals in found}
-
-
-class VitalsPoll:
-    """For a worker that is too slow to wait for answers: each counts, however late it is read."""
-
-    def __init__(self, log: Log) -> None:
-        self._log = log
-        self._inbox = new_inbox()
-        self._heard: dict[str, Vitals] = {}
-
-    def listening(self) -> AbstractContextManager[None]:
-        return self._log.subscription(self._inbox, self._note)
-
-    def ask_again(self, nodes: Iterable[str]) -> dict[str, Vitals]:
-        """Returns the answers that have come since the last call, by node."""
-        for node in set(nodes):
-            self._log.publish(_vitals_subject(node), b"", self._inbox)
-        heard, self._heard = self._heard, {}
-        return heard
-
-    def _note(self, answer: Message) -> None:
-        if answer.body:  # a server's "nobody is listening" has none
-            vitals = msgspec.msgpack.decode(answer.body, type=Vitals)
-            self._heard[vitals.node] = vitals
 
 
 def _vitals_subject(node: str) -> str:

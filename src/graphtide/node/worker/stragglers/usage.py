@@ -8,16 +8,13 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, NoReturn
 
-from graphtide.metadata.worker_totals import JOIN, REST
 from graphtide.node.worker import threads
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.freshness import FRESH_FOR_S, Lags
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Vitals
-from graphtide.node.worker.stragglers.stalls import Stalls
 
 SPAN_S = 3.0
-SPIN_S = 0.5  # several periods of a cgroup's quota
 CALM_TICK_S = 0.25
 STALE_TICK_S = 0.05
 SIGN_OF_LIFE = 0.001  # of a core. A thread that only looks whether another is done takes less
@@ -28,7 +25,6 @@ class UsageTotals(NamedTuple):
     """Running totals. All but the bytes and the last two are in seconds."""
 
     clock: float
-    working: float
     stalled: float  # timers were late, and the process did not run meanwhile
     process_ran: float
     dataflow_ran: float
@@ -36,8 +32,7 @@ class UsageTotals(NamedTuple):
     stolen: float  # by the host, from as many CPUs as the worker may use
     exchanged_bytes: float
     meeting: float = 0.0  # with no epoch
-    waiting: float = 0.0  # for peers, in an epoch
-    waited: float = 0.0  # the same by the dataflow's own count, to which it adds as it wakes
+    waited: float = 0.0  # for peers, in an epoch
     rounds: float = 0.0
     restored: float = 0.0  # the fraction of its graph
 
@@ -48,7 +43,7 @@ def denied_s(spent: UsageTotals) -> float:
     Waiting behind the worker's own reads does not count: a replacement would get them too.
     """
     behind_others_s = max(0.0, spent.dataflow_queued - (spent.process_ran - spent.dataflow_ran))
-    return max(behind_others_s + spent.stolen, spent.working - spent.process_ran, spent.stalled)
+    return max(behind_others_s + spent.stolen, spent.stalled)
 
 
 def is_hung(spent: UsageTotals) -> bool:
@@ -103,11 +98,6 @@ class HangTest:
         return time.process_time() - time.thread_time() - reads_s
 
 
-async def cpu_on_offer() -> float:
-    """How much of a core a busy thread of normal priority gets."""
-    return await asyncio.to_thread(threads.spin, SPIN_S)
-
-
 def _worst_of(samples: Sequence[Lags]) -> Lags:
     return Lags._make(map(max, zip(*samples, strict=True)))
 
@@ -123,10 +113,9 @@ class UsageMeter:
         self._cores = cores
         self._lags = lags
         self._run_queues = threads.RunQueues()
-        self._working_s = self._meeting_s = self._waiting_s = self._stalled_s = 0.0
+        self._meeting_s = self._stalled_s = 0.0
         self._tick = math.inf, 0.0  # when the current one is due, and how long the process had run
         self._worst = Lags(math.inf, 0.0, 0.0)  # since the last call of `vitals`
-        self._stalls = Stalls(time.monotonic())
         self._history = deque([(self._read(), self._worst)])
 
     async def run(self) -> NoReturn:
@@ -135,22 +124,14 @@ class UsageMeter:
             self._worst = _worst_of([self._worst, self._lags()])
             tick_s = STALE_TICK_S if self._worst.lag_s > FRESH_FOR_S else CALM_TICK_S
             self._tick = began_s + tick_s, ran_s
-            threads_ran_s = list(map(threads.cpu_s, self._native_ids))
             await asyncio.sleep(tick_s)
-            self._note_stall(threads_ran_s)
             passed_s, self._stalled_s = time.monotonic() - began_s, self._stalled_by_now_s()
             if not self._driver.has_mesh:
                 self._meeting_s += passed_s
-            elif self._driver.traffic.is_waiting:
-                self._waiting_s += passed_s
-            elif self._driver.timer.phase not in (REST, JOIN):
-                self._working_s += passed_s
 
     def vitals(self, node: str) -> Vitals:
         """Over the last few seconds, with nothing about links. Call it about once a second."""
         history, now = self._history, self._read()
-        last = history[-1][0]
-        paused_lately = (now.stalled - last.stalled) / (now.clock - last.clock)
         history.append((now, self._worst))
         self._worst = self._lags()
         while now.clock - history[1][0].clock >= SPAN_S:
@@ -164,22 +145,10 @@ class UsageMeter:
             idle_lag_s=worst.idle_lag_s,
             is_recovering=self._driver.worker.recovering,
             is_hung=is_hung(spent),
-            working=spent.working / spent.clock,
-            waiting=(spent.meeting + spent.waiting) / spent.clock,
-            paused=min(spent.stalled / spent.clock, paused_lately),  # one that is over is no cause
-            stalls=self._stalls.count(now.clock),
             used_cores=spent.process_ran / spent.clock,
             denied_cores=denied_s(spent) / spent.clock,
             bytes_per_s=spent.exchanged_bytes / spent.clock,
         )
-
-    def _note_stall(self, threads_ran_s: list[float]) -> None:
-        """Threads that ran side by side, before a stall, explain no more of it than one would."""
-        (due_s, ran_s), now_s = self._tick, time.monotonic()
-        pairs = zip(self._native_ids, threads_ran_s, strict=True)
-        each_s = [threads.cpu_s(thread) - before_s for thread, before_s in pairs]
-        busy_s = time.process_time() - ran_s - sum(each_s) + max(each_s)
-        self._stalls.note(now_s - due_s - busy_s, now_s)
 
     def _stalled_by_now_s(self) -> float:
         """With the tick under way, which takes seconds in a process that hardly runs."""
@@ -190,7 +159,6 @@ class UsageMeter:
         traffic = self._driver.traffic
         return UsageTotals(
             time.monotonic(),
-            self._working_s,
             self._stalled_by_now_s(),
             time.process_time(),
             sum(map(threads.cpu_s, self._native_ids)),
@@ -198,7 +166,6 @@ class UsageMeter:
             threads.stolen_s() * min(1.0, self._cores / len(os.sched_getaffinity(0))),
             traffic.sent_bytes + traffic.received_bytes,
             self._meeting_s,
-            self._waiting_s,
             traffic.waited_s,
             traffic.rounds,
             self._driver.worker.restored,

@@ -2,9 +2,6 @@
 
 While its replica keeps up, it sends nothing. Otherwise it asks about a dozen workers at most, only
 if it has symptoms of its own, and ever more rarely while they say that it is not to blame.
-
-With 1% of a CPU, one turn of the event loop takes a second, and waiting for an answer takes ten.
-So a worker that crawls waits for nothing: it asks in one look, and judges in the next.
 """
 
 import asyncio
@@ -30,10 +27,11 @@ from graphtide.node.worker.stragglers.diagnosis import (
     WORKERS_PER_EXTRA_S,
     FaultTracker,
     Vitals,
+    cpu_fault,
     diagnose,
     has_symptoms,
 )
-from graphtide.node.worker.stragglers.usage import UsageMeter, cpu_on_offer
+from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.protocol.access import Address
 
 LOOK_EVERY_S = 1.0
@@ -74,7 +72,6 @@ class _Others(NamedTuple):
 
     peers: dict[int, Member]  # by partition, from the next on, so that each has its own witnesses
     outsiders: list[Member]  # of other replicas
-    twins: list[Member]  # the outsiders with the same partition
 
     @classmethod
     def of(cls, own: Assignment, members: Mapping[tuple[int, int], Member]) -> "_Others":
@@ -82,7 +79,6 @@ class _Others(NamedTuple):
         return cls(
             {key[1]: members[key] for key in keys if key[0] == own.replica},
             [members[key] for key in keys if key[0] != own.replica],
-            [members[key] for key in keys if key[1] == own.partition],
         )
 
 
@@ -110,17 +106,14 @@ class StragglerWatch:
         self._probe = partial(links.probe, token=token)
         self._own = ownership.member
         self._members: Mapping[tuple[int, int], Member] = {}
-        self._others = _Others({}, [], [])
+        self._others = _Others({}, [])
         self._links = links.LinkWatch()
         self._log_links = links.LogLinkWatch()
         self._losses = messages.ReportedLosses()
-        self._poll = messages.VitalsPoll(log)
-        self._polled_with: Vitals | None = None  # its own, if it asked that way in the last look
         self._lossy_hosts: set[str] = set()  # by its own counts, so that no report comes back
         self._vitals = Vitals(node=self._own.node, is_recovering=True)
         self._spares: list[Address] = []
         self._spares_asked_s = 0.0
-        self._cpu_on_offer: float | None = None  # measured once each time that it is named
         self._longest_pause_s = workers // WORKERS_PER_EXTRA_S
         self._pause_s = self._paused_until_s = 0.0
 
@@ -131,7 +124,6 @@ class StragglerWatch:
             with (
                 messages.answering_with_vitals(self._log, self._own.node, lambda: self._vitals),
                 self._losses.listening(self._log, self._own.node),
-                self._poll.listening(),
             ):
                 while True:
                     await asyncio.sleep(max(0.0, looked_s + LOOK_EVERY_S - time.monotonic()))
@@ -141,52 +133,20 @@ class StragglerWatch:
     async def _look(self) -> None:
         self._follow_members()
         vitals = replace(self._meter.vitals(self._own.node), epoch=self._epochs.joined)
-        may_probe = vitals.lag_s > HELD_UP_LAG_S and not vitals.is_crawling
+        may_probe = vitals.lag_s > HELD_UP_LAG_S and not vitals.is_starved  # it would time out
         found = await self._examine_links(may_probe)
         bad = {host: trouble for host, trouble in found.items() if trouble}
         commonest = Counter(bad.values()).most_common(1)[0][0] if bad else None
         vitals = replace(vitals, links=len(found), bad_links=len(bad), link_trouble=commonest)
         vitals = replace(vitals, log_trouble=found[_LOG])
         self._vitals = vitals
-        if vitals.is_crawling and has_symptoms(vitals):
-            await self._judge_without_waiting()
-        else:
-            self._polled_with = None
-            await self._judge(await self._diagnose_sparingly(bad))
-
-    async def _judge_without_waiting(self) -> None:
-        """Answers are compared with what it had measured when it asked. None is no evidence."""
-        witnesses, twins = self._witnesses(), self._others.twins
-        heard = self._poll.ask_again(each.node for each in [*witnesses, *twins])
-        own, self._polled_with = self._polled_with, self._vitals
-        if not witnesses:
-            await self._judge(diagnose(self._vitals, [], [], []))
-        elif own and (answers := _answers_of(witnesses, heard)):
-            await self._judge(diagnose(own, [], answers, _answers_of(twins, heard)))
-
-    async def _judge(self, fault: Fault | None) -> None:
-        vitals, named = self._vitals, self.verdict.fault
-        may_recover = vitals.is_recovering and not vitals.is_crawling
-        self.verdict.note(fault, vitals.lag_s, time.monotonic(), is_recovering=may_recover)
+        fault, named = await self._diagnose_sparingly(bad), self.verdict.fault
+        self.verdict.note(fault, vitals.lag_s, time.monotonic())
         if self.verdict.fault and not named:
             cause = self.verdict.fault.describe(self._own.node)
             logger.warning("the replica is held up by %s: %s", cause, vitals)
-        fault = await self._with_fair_cpu_share(fault)
         if fault and self.verdict.wants_replacing:
             messages.request_replacement(self._log, self._own.incarnation, fault)
-
-    async def _with_fair_cpu_share(self, fault: Fault | None) -> Fault | None:
-        """A spare tests itself at normal priority, and the dataflow may be at a low one for now.
-
-        Compared with that, even a spare on the same crowded cores would seem to do better.
-        A worker that crawls is slow at normal priority too.
-        """
-        if self.verdict.fault is None:
-            self._cpu_on_offer = None
-        elif fault and fault.cause == "starved" and not self._vitals.is_crawling:
-            self._cpu_on_offer = self._cpu_on_offer or await cpu_on_offer()
-            return replace(fault, cpu_share=max(fault.cpu_share, self._cpu_on_offer))
-        return fault
 
     def _follow_members(self) -> None:
         """Those of retired replicas stay listed until another joins, and would never answer."""
@@ -231,7 +191,7 @@ class StragglerWatch:
         if time.monotonic() - self._spares_asked_s > SPARES_LIFE_S:
             self._spares_asked_s = time.monotonic()
             self._spares = await messages.addresses_of_spares(self._log)
-        peers, outsiders, _ = self._others
+        peers, outsiders = self._others
         ports = dict([*self._spares, *(each.exchange_address for each in outsiders)])
         hosts = sorted(ports.keys() - {each.host for each in [self._own, *peers.values()]})
         return await self._probe(((h, ports[h]) for h in even_sample(hosts)), OUTSIDER_PROBES)
@@ -250,22 +210,22 @@ class StragglerWatch:
         return fault
 
     async def _diagnose(self, bad: dict[str, LinkTrouble]) -> Fault | None:
-        (peers, outsiders, twins), witnesses = self._others, self._witnesses()
+        (peers, outsiders), witnesses = self._others, self._witnesses()
         is_spread = self._elsewhere(peers.values())
         linked = filter(None, map(peers.get, self._epochs.peers)) if is_spread else outsiders
         far_ends = self._elsewhere(each for each in linked if each.host in bad)
         for each in far_ends:
             if each.host in self._lossy_hosts:
                 messages.report_loss(self._log, each.node, self._own.host)
-        asked = far_ends, witnesses, twins
+        asked = far_ends, witnesses
         heard = await messages.gather_vitals(self._log, (m.node for some in asked for m in some))
         if witnesses and not _answers_of(witnesses, heard):
-            return None
+            return cpu_fault(self._vitals, [])  # it may be too slow to hear them
         return diagnose(self._vitals, *(_answers_of(some, heard) for some in asked))
 
     def _witnesses(self) -> list[Member]:
         """Its own replica has the same work, so others are asked only if that is one worker."""
-        peers, outsiders, _ = self._others
+        peers, outsiders = self._others
         return self._elsewhere(peers.values()) or even_sample([*peers.values()] or outsiders)
 
     def _elsewhere(self, members: Iterable[Member]) -> list[Member]:
