@@ -107,7 +107,7 @@ def _divide_cpus(names: dict[str, list[str]]) -> dict[str, list[int]]:
 
 def _host_of(process: psutil.Process) -> str | None:
     with suppress(psutil.NoSuchProcess, psutil.AccessDenied):
-        return process.environ().get("HOST")
+        return str(process.environ().get("HOST"))
     return None
 
 

@@ -97,7 +97,8 @@ class WindowRecord:
                 ms[at, self._phases.setdefault(name, len(self._phases))] = figures
         if new:
             columns = zip(*((w.position, w.ended_s, w.stolen_us / 1e3) for w in new), strict=True)
-            self._windows[replica, node].append(_Windows(*map(np.array, columns), ms / 1e3))
+            positions, ended_s, stolen_ms = map(np.array, columns)
+            self._windows[replica, node].append(_Windows(positions, ended_s, stolen_ms, ms / 1e3))
         return False
 
     def save(self, path: Path) -> None:
@@ -141,15 +142,16 @@ def _table(
     lasts = np.nanargmax(_own(whole), axis=1)
     saving = _own(at_work["snapshot"]) if "snapshot" in at_work else 0 * stolen
     causes = _excesses(whole, stolen, saving)[:, windows, lasts].argmax(axis=0)
-    tails: tuple[Counter[str], ...] = Counter(), Counter()
+    by_cause, by_node = defaultdict[str, float](float), defaultdict[str, float](float)
     for share, cause, node in zip(_shares(last - most), causes, lasts, strict=True):
-        tails[0][CAUSES[cause]] += share
-        tails[1][nodes[node]] += share
+        by_cause[CAUSES[cause]] += share
+        by_node[nodes[node]] += share
     longest = [
         LongWindow(
             round(float(ended_s[at]) - began, 1),
             replica,
-            *(round(float(each[at]), 1) for each in (half, last)),
+            round(float(half[at]), 1),
+            round(float(last[at]), 1),
             nodes[lasts[at]],
             CAUSES[causes[at]],
         )
@@ -160,8 +162,8 @@ def _table(
         len(positions),
         round(float(np.nanmean(ms[..., _WALL].sum(axis=2))), 1),
         {name: _row(each) for name, each in at_work.items()},
-        dict(tails[0].most_common()),
-        dict(tails[1].most_common(_MOST_NAMED)),
+        dict(Counter(by_cause).most_common()),
+        dict(Counter(by_node).most_common(_MOST_NAMED)),
         longest,
     )
 
@@ -181,7 +183,7 @@ def _finished(ms: Float32s) -> Float32s:
 
 def _row(ms: Float32s) -> PhaseRow:
     finished = _finished(ms)
-    wall, cpu, _, peers, moving = np.nanmean(ms, axis=(0, 1), dtype=np.float64)
+    wall, cpu, _, peers, moving = np.asarray(np.nanmean(ms, axis=(0, 1), dtype=np.float64))
     cpu = min(cpu, wall - peers)  # it is summed over a worker's threads
     spent = max(0.0, cpu - moving), moving, wall - peers - cpu, peers
     figures = *finished.mean(axis=1), np.percentile(finished[-1], 99), *spent
