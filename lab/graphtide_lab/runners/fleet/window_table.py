@@ -204,15 +204,16 @@ def _excesses(ms: Float32s, stolen: np.ndarray, saving: np.ndarray) -> Float32s:
 
 def table_figures(tables: list[ReplicaTable]) -> Iterator[tuple[str, str]]:
     """Rows of the report."""
-    heads = "half", "90%", "last", "its p99", "compute", "send", "core", "peers"
+    heads = "half", "90%", "last", "p99", "cpu", "send", "core", "peers"
     for table in tables:
         yield (
             f"replica {table.replica}",
             f"{table.windows:,} windows, one every {table.period_ms:,.0f} ms",
         )
-        yield "  ms until finished; spent", "".join(f"{each:>8}" for each in heads)
+        yield "  ms until finished; spent", "".join(f"{each:>6}" for each in heads)
         for name, row in table.phases.items():
-            yield f"    {name}", "".join(f"{each:8.1f}" for each in msgspec.structs.astuple(row))
+            cells = (f" {each:5.{int(each < 100)}f}" for each in msgspec.structs.astuple(row))
+            yield f"    {name}", "".join(cells)
         for title, shares in ("why last", table.tail_by_cause), ("who", table.tail_by_node):
             named = (f"{name} {share:.0%}" for name, share in shares.items() if share >= 0.01)
             yield f"  {title}, of the tail", ", ".join(named)
