@@ -205,6 +205,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [checking-at-scale.md](checking-at-scale.md): an oracle for 48M edges
 - [the-large-rig.md](the-large-rig.md): a graph that nobody stores, and what its load and its oracle cost
 - [an-oracle-in-slices.md](an-oracle-in-slices.md): checking and judging on machines that share nothing
+- [living-stragglers.md](living-stragglers.md): why no worker is replaced for being slow, and timing machines
 - [on-real-machines.md](on-real-machines.md): from 8 to 1,000 machines, and why the slowest sets the pace
 - [many-cores-on-real-machines.md](many-cores-on-real-machines.md): 16 machines of 8 cores, where the hosts' crowding decided every verdict
 - [kestrelmart.md](kestrelmart.md): the first run at full size, how it was fitted into 25 minutes, and why no step held

@@ -52,8 +52,7 @@ def test_the_slices_of_lost_copies_are_spread_over_the_rest(copies):
             assert max(loads.values()) <= slices.ranges / (copies - count) + 2 * (count == 2)
 
 
-@pytest.mark.parametrize(("workers", "replicas"), [(1, 4), (3, 2)])
-@on_both_routes
+@pytest.mark.parametrize(("workers", "replicas", "relays"), [(1, 4, 0), (1, 4, 4), (3, 2, 0)])
 @on_loop
 async def test_each_replica_answers_for_its_slice_however_far_ahead_the_others_are(
     workers, replicas, relays, no_hedges

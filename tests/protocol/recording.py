@@ -46,6 +46,7 @@ from graphtide.metadata import (
     worker_faults,
 )
 from graphtide.metadata.worker_status import WorkerStatus
+from graphtide.metadata.worker_totals import WindowTrace
 from graphtide.node.exchange import link
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.store.status import StoreStatus
@@ -184,6 +185,7 @@ def _log() -> Format:
         "clock reading": timekeeping.Reading,
         "proxy refusal": streams.ProxyRefusal,
         "worker-status": WorkerStatus,
+        "window-trace": WindowTrace,
         "relay-status": RelayStatus,
         "store-status": StoreStatus,
         "growth": health.Growth,

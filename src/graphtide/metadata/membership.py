@@ -23,6 +23,7 @@ class Member(msgspec.Struct, frozen=True):
     read_index_port: int = msgspec.field(default=0, name="proof_port")
     cores: int = 1
     replaced_for: str = ""  # what was wrong with the last holder, if that was a straggler
+    replaced_node: str = ""  # and that straggler's node
     kernel: str = ""  # its boot id, which the containers of one machine share
     # The replica's epoch at each of the last few changes of holder, up to its own. Oldest first
     restart_epochs: tuple[int, ...] = ()

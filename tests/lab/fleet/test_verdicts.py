@@ -105,7 +105,7 @@ def test_reads_must_be_fresh_within_30_seconds_of_an_overload(tmp_path, last_sta
 
 def test_a_full_run_needs_an_audit_and_a_snapshot_on_every_worker(tmp_path):
     def lacking(*counts):
-        workers = [WorkerRun("w", "h", 1, *each, 0, 0, 0.0, {}, []) for each in counts]
+        workers = [WorkerRun("w", "h", 1, *each, 0, 0, 0.0, {}) for each in counts]
         found = conditions(tmp_path, Workload.STEADY, 180, workers=workers)
         return found["workers with no audit or no snapshot"].found
 

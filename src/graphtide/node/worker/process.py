@@ -184,8 +184,9 @@ class WorkerProcess:
         config, last = self._config, seen.members.get(assignment.key)
         addresses = (config.host, self._rendezvous.port), (config.host, read_port)
         cause, restarts = self._requests.last_cause(last), seen.restart_epochs(assignment.key)
+        replaced = cause, last.node if last and cause else ""
         own = config.node, self._incarnation, *addresses, read_index_port, config.cores
-        return Member(*own, cause, boot_id(), restarts, slowness(config.host))
+        return Member(*own, *replaced, boot_id(), restarts, slowness(config.host))
 
     async def _load_under_watch(
         self, held: HeldAssignment, tasks: asyncio.TaskGroup

@@ -16,7 +16,7 @@ from graphtide.cluster.layout import RunFolder
 from graphtide.cluster.local.options import ClusterOptions
 from graphtide.log.connection import Log, Message
 from graphtide.log.registry import Registry
-from graphtide.metadata.membership import Assignment, Member, set_member
+from graphtide.metadata.membership import Assignment, Member, Membership, set_member
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.assignments import machine_plan, rules, search
@@ -405,3 +405,17 @@ def test_of_two_silent_holders_only_one_whose_port_is_open_is_given_extra_calls(
             assert await seek(log, "a0") == Assignment(1, 0)
 
     with_two_replicas(tmp_path, 1, test)
+
+
+@pytest.mark.parametrize(("workers", "is_fit"), [(3, True), (20, False)])
+def test_a_former_straggler_is_the_last_choice_for_a_large_replica(
+    monkeypatch: pytest.MonkeyPatch, workers: int, is_fit: bool
+) -> None:
+    monkeypatch.setattr(fitness, "_is_slow", lambda *_: False)
+    for name in "_could_not_load", "_is_farther_from_log":
+        monkeypatch.setattr(fitness, name, AsyncMock(return_value=False))
+    monkeypatch.setattr(links, "probe", AsyncMock(return_value={}))
+    successor = Member("b0", "x", ("b", 1), ("b", 2), 0, 1, "hung", "a0")
+    living = Membership({(0, partition): successor for partition in range(1, workers)}, {})
+    given = config_of("a0"), Assignment(0, 0), living, None, fitness.LogTrouble()
+    assert asyncio.run(fitness.would_do_well(AsyncMock(), *given)) == is_fit

@@ -62,7 +62,7 @@ def sound_but_for_s3(monkeypatch):
     monkeypatch.setattr(diagnosis, "REPLACED_AFTER_S", 0.1)
     monkeypatch.setattr(search, "RECONSIDER_S", 0.0)
     monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={"w0"}))
-    monkeypatch.setattr(fitness, "cpu_on_offer", AsyncMock(return_value=1.0))
+    monkeypatch.setattr(fitness.threads, "spin", lambda _: 1.0)
     monkeypatch.setattr(links, "SLOW_ROUND_TRIP_S", NEVER)
     monkeypatch.setattr(bucket, "READ_TIMEOUT_S", NEVER)
 

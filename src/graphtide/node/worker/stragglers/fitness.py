@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from graphtide.log.connection import Log
 from graphtide.metadata.membership import Assignment, Member, Membership
+from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker import threads
 from graphtide.node.worker.assignments.machine_speed import SLOW_RATIO, slowness
@@ -60,6 +61,9 @@ async def would_do_well(
     may_be_local = fault and fault.cause == "hung"  # one disk may trouble only one process
     if holder and holder.host == config.host and not may_be_local:
         return False
+    is_large = sum(key[0] == assignment.replica for key in membership.members) > FEW_WORKERS
+    if is_large and any(each.replaced_node == config.node for each in membership.members.values()):
+        return False  # a second takeover would cost more than any test of it is worth
     if await asyncio.to_thread(_is_slow, config.host, membership):
         return False
     if await _could_not_load(log, holder, fault):
