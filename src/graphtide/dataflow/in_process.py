@@ -69,6 +69,9 @@ class MemoryFeed:
         behind = self.end - position
         return self._clocks[~behind] if behind < len(self._clocks) else NO_TIME
 
+    def is_ahead_at(self, position: int) -> bool:
+        return False
+
 
 class OneAtATime(MemoryFeed):
     """A feed that offers one batch at a time, and has an audit after the last. Its clock is 0."""

@@ -78,6 +78,12 @@ class Feed(Protocol):
         It is `NO_TIME` if the feed does not know it, as at the position of the last `seek`.
         """
 
+    def is_ahead_at(self, position: int) -> bool:
+        """Whether, at such a position, the replica has been given rows of a later batch.
+
+        At the position of the last `seek` it may not know, and then says no.
+        """
+
 
 class EmptyFeed:
     """The `Feed` of a worker that has no share. It goes as far as the others can."""
@@ -101,3 +107,6 @@ class EmptyFeed:
 
     def clock_at(self, position: int) -> int:
         return NO_TIME
+
+    def is_ahead_at(self, position: int) -> bool:
+        return False

@@ -24,6 +24,7 @@ class WorkerReport(NamedTuple):
 
     trust: RecoveryLevel
     is_dense: bool  # whether its last window ended with a dense pass
+    ahead_at: int  # its graph's position, if that is ahead of the log there, or else -1
     dump_id: int
     dump_type: int  # of the vertices that it is for
     split_version: int  # of the newest split list that it knows
@@ -38,6 +39,7 @@ class WindowPlan(NamedTuple):
 
     end: int
     clock: int  # at the end, or `NO_TIME` if no feed knows it
+    is_ahead: bool  # whether any graph then has rows of a later batch
     mark: Audit | None  # the last up to `end`
     is_behind: bool
     tops_up: bool  # whether to take in more before the layers run
@@ -64,18 +66,20 @@ def agree(
     wanted, is_behind = _reach(feed, standing, is_compared=is_compared)
     reach = router.limit(feed, wanted, shares)
     mark = max((mark for mark in feed.marks() if mark.position <= reach), default=_NO_MARK)
-    clock = feed.clock_at(reach)
-    own = announcement(grid, reach, clock, is_behind, reach < wanted, *mark, *standing)
+    there = feed.clock_at(reach), feed.is_ahead_at(reach)
+    own = announcement(grid, reach, *there, is_behind, reach < wanted, *mark, *standing)
     announced, *routed = yield from scatter(grid, own, *router.route(feed, reach))
     router.hold(*routed)
-    reaches, clocks, behind, cut_short, *rest = by_worker(announced)
+    reaches, clocks, ahead, behind, cut_short, *rest = by_worker(announced)
     marks, standings = rest[: len(mark)], rest[len(mark) :]
-    trusts, dense, dump_ids, dump_types, versions, edits, must_gather, *intakes = standings
+    trusts, dense, ahead_ats, dump_ids, dump_types, *of_splits = standings
+    versions, edits, must_gather, *intakes = of_splits
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
     return WindowPlan(
         end,
         max(clock for reach, clock in zip(reaches, clocks, strict=True) if reach == end),
+        bool(ahead[reaches.index(end)]) or end in ahead_ats,
         None if mark == _NO_MARK else mark,
         is_behind=any(behind) or any(cut_short),
         tops_up=(all(dense) or min(trusts) < RecoveryLevel.EVERYTHING) and mark.position != end,

@@ -8,6 +8,10 @@ The graph is changed in one step, between rounds, and only by records beyond its
 right whenever a worker is interrupted. Everything else is derived. After `join`, the first
 complete window sends the rows that a peer may lack (`recovery`), and scans every list. No delta is
 ever replayed, so none can be applied twice or lost. Meanwhile the last view is still read.
+
+A feed may give rows of a giant batch before that has a position. The graph is then *ahead* of the
+log, and is that of no position. Windows go on as ever. But every read, answer, snapshot, dump and
+audit is labelled with a position, and takes that from `exact_position`, which then has none.
 """
 
 import threading
@@ -167,6 +171,8 @@ class Worker:
             tuning.quiet_windows,
         )
         self.position = start.position if start else 0
+        self.is_ahead = False  # at that position
+        self.computed: int | None = None  # the position of the last view, be it read or not
         self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
@@ -217,6 +223,19 @@ class Worker:
         return self.reader.position
 
     @property
+    def exact_position(self) -> int | None:
+        """The position of which the graph is the log's, if it is of any."""
+        return None if self.is_ahead else self.position
+
+    @property
+    def is_stranded(self) -> bool:
+        """Whether it cannot recover until it has ceased to be ahead.
+
+        A peer may have begun from another replica's snapshot, and so lack the early rows.
+        """
+        return self.is_ahead and self.recovering and self.graph.workers > 1
+
+    @property
     def clock(self) -> int:
         """The log's, at `position`. It is `NO_TIME` if edges have no times."""
         return self.graph.clock if self.graph.widths.has_times else NO_TIME
@@ -231,9 +250,10 @@ class Worker:
         return self.reader.read(ids)
 
     def image(self) -> Snapshot:
-        """A copy of the graph at `position`."""
+        """A copy of the graph at its `exact_position`."""
         assert not isinstance(self._unrestored, Start | Repartition)
-        return self._unrestored or take_image(self.graph, self.position)
+        assert self.exact_position is not None
+        return self._unrestored or take_image(self.graph, self.exact_position)
 
     def embeddings(self) -> tuple[int, Int64s, Float32s]:
         """The published position, and the ids and embeddings of all live vertices there.
@@ -250,9 +270,11 @@ class Worker:
     ) -> Dump:
         """As `embeddings`, by `advance_dump`, between which windows may run. It ends any other."""
         assert self._view is not None
+        position = self.exact_position
+        assert position is not None
         self.end_dump()
         sink = Gathered(self.reader.width) if sink is None else sink
-        source = self.graph, self.layers[-1].rows, self._dump_reader, self.position, self._view
+        source = self.graph, self.layers[-1].rows, self._dump_reader, position, self._view
         self.dump = Dump(*source, sink, memory_bytes, vertex_type)
         return self.dump
 
@@ -338,7 +360,7 @@ class Worker:
             self.on_phase("apply")
             self._advance_graph(feed, plan)
             passed = plan.mark or passed
-        if self.recovering and (plan.is_behind or plan.end < self._whole_at):
+        if self.is_stranded or (self.recovering and (plan.is_behind or plan.end < self._whole_at)):
             self._end_replay_window()
             return
         yield from self._run_layers(newcomers(plan.trusts))
@@ -348,8 +370,8 @@ class Worker:
             self.tally.note_window(self._changes.touched)
         self._publish()
         self._sweep()
-        if passed:
-            self._due_audit = passed._replace(position=plan.end)
+        if passed and self.exact_position is not None:
+            self._due_audit = passed._replace(position=self.exact_position)
 
     @property
     def is_auditing(self) -> bool:
@@ -375,8 +397,9 @@ class Worker:
         self.on_phase("route")
         is_dense = self.layers[-1].density.is_dense
         cuts, intake = self.vertex_cuts.announce(), self.budget.intake(self.graph)
+        ahead_at = self.position if self.is_ahead else -1
         dump_id, dump_type = self.due_dump
-        standing = WorkerReport(self._trust, is_dense, dump_id, dump_type, *cuts, *intake)
+        standing = WorkerReport(self._trust, is_dense, ahead_at, dump_id, dump_type, *cuts, *intake)
         audit, self._audit = self._audit, None
         agreeing = agree(
             self.grid, feed, self._router, self._shares, standing, is_compared=self.is_compared
@@ -403,7 +426,6 @@ class Worker:
                 layer.cache.give_back()
 
     def _show_new_cache(self, view: View) -> None:
-        assert self.published is not None
         with self.reader.exclusive():
             self._view = view._replace(cached=(cached := self.layers[-1].cache.publish()))
             self.reader.publish(self.published, self._view, self.reader.clock)
@@ -424,6 +446,8 @@ class Worker:
 
     def _advance_graph(self, feed: Feed, plan: WindowPlan) -> None:
         end = plan.end
+        if end >= self.position:
+            self.is_ahead = plan.is_ahead
         self.graph.between_slices = self._keeps_view
         new = (batches.between(self.position, end) for batches in feed.take(end))
         self.counters.updates += sum(len(batches.updates.op) for batches in new)
@@ -508,7 +532,7 @@ class Worker:
         return needed_bytes <= self._most_bytes
 
     def _withdraw_view(self) -> None:
-        self._view = None
+        self._view = self.computed = None
         with self.publication.switching():
             self.publication.withdraw()
             self.reader.withdraw()
@@ -527,11 +551,11 @@ class Worker:
             inputs = LayerInputs(weights, lists, versions[-1])
             cached = self.layers[-1].cache.publish()
             view = View(0, table, inputs, slots, hubs, cached, self._blank_embeddings)
-            self.reader.publish(self.position, view, self.clock)
-            self.publication.publish(self.position, self.clock, shown, versions)
+            self.reader.publish(self.exact_position, view, self.clock)
+            self.publication.publish(self.exact_position, self.clock, shown, versions)
         self.publication.copy_totals()
-        self._audit_reader.publish(self.position, view._replace(cached=cached.unnoticed()))
-        self._view = view
+        self._audit_reader.publish(self.exact_position, view._replace(cached=cached.unnoticed()))
+        self._view, self.computed = view, self.position
         self._count_window()
         self._trust = RecoveryLevel.EVERYTHING
         self.graph.settle(self._changes)
@@ -556,7 +580,6 @@ class Worker:
                 layer.release(some)
 
     def _release_beside_reads(self, idle: Int64s, view: View) -> None:
-        assert self.published is not None
         with self.reader.exclusive():
             self.graph.release(idle)
             # The index may have moved since, and only its present table has lost these ids.

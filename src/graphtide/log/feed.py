@@ -10,6 +10,9 @@ reported. At most `MAX_HELD_BYTES` are held or on their way, and more for each f
 The record batches of a cut are fetched, checked and held together, as one `Batches`. So a stream of
 thousands of small batches a second takes little of the interpreter lock from the dataflow.
 
+A replica that goes first with giant batches is given their early rows, as a batch of its own at the
+start of the round: see `graphtide.log.sequencer.early_rounds`. Every replay has that batch too.
+
 A replay is paced. After a loss all log readers read old records at the same moment, and the servers
 would queue the sequencer's cuts behind their answers. So while they are far behind, all log readers
 together ask for only `REPLAY_BYTES` of record batches at a time, and as much of cuts.
@@ -30,17 +33,18 @@ from itertools import takewhile
 from operator import itemgetter
 from typing import NamedTuple
 
-from graphtide.dataflow.ports import Audit, Offer
+from graphtide.dataflow.ports import UNLIMITED, Audit, Offer
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
-from graphtide.log.messages import BatchPlacement, OrderRecord
+from graphtide.log.graph_outline import take_early_rows
+from graphtide.log.messages import AnnouncedBatch, BatchPlacement, EarlyRound, OrderRecord
 from graphtide.log.nats.client.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import fetch, unpack
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NO_TIME
-from graphtide.protocol.updates import Op, decode, padding_bytes
+from graphtide.protocol.updates import Op, concatenated, decode, pack, padding_bytes
 from graphtide.system.budget import ByteBudget
 
 MAX_HELD_BYTES = 64 << 20
@@ -121,6 +125,7 @@ class _Stretch:
         self.held: deque[_Held] = deque()
         self.audits: deque[Audit] = deque()
         self.clocks = [(-1, NO_TIME)]  # each position from which on it shows another time
+        self.ahead: deque[range] = deque()  # the positions at which the replica is
         self.recent: deque[_Taken] = deque()  # with no gap, up to `taken`
         self.recent_bytes = 0
         self.trimmed: Trimmed | None = None
@@ -172,6 +177,15 @@ class _Stretch:
         """In `clocks`. A position before them all has the first, which is no time."""
         return bisect_right(self.clocks, position, key=itemgetter(0)) - 1
 
+    def note_round(self, early_round: EarlyRound, first: int) -> None:
+        """It is one of this replica's, in a cut whose positions begin at `first`."""
+        if self.ahead and self.ahead[-1].stop == UNLIMITED:
+            first = self.ahead.pop().start
+        self.ahead.append(range(first, early_round.end or UNLIMITED))
+        oldest = self.recent[0].after if self.recent else self.taken
+        while self.ahead and self.ahead[0].stop <= oldest:
+            self.ahead.popleft()
+
     def is_replay(self, cut: OrderRecord) -> bool:
         return self.newest is None or self.newest.clock_ms - cut.clock_ms >= REPLAY_AGE_MS
 
@@ -191,6 +205,7 @@ class LogFeed:
         self.taken_bytes = 0  # in all
         self.wanted_bytes = math.inf  # an offer goes little beyond that
         self.most_recent_bytes = 0  # any thread may set it
+        self.replica: int | None = None  # whose early rows it is to have
         self.tables = math.inf  # a worker's `Layout.tables`. It is offered no rows of later ones
         # How many log readers share `REPLAY_BYTES`, as of a `seek`.
         self.count_replaying: Callable[[], int] = lambda: log_readers
@@ -307,6 +322,11 @@ class LogFeed:
         with self._changed:
             return stretch.clocks[stretch.clock_place(position)][1]
 
+    def is_ahead_at(self, position: int) -> bool:
+        """Whether a position that was offered is inside a round in which this replica is first."""
+        with self._changed:
+            return any(position in each for each in self._stretch.ahead)
+
     async def run(self) -> None:
         """Fill the feed from wherever it was last told to seek, until cancelled."""
         await self._sought.wait()
@@ -355,6 +375,16 @@ class LogFeed:
             stretch.fetching.limit_bytes = self._replay_bytes if is_replay else _MAX_FETCHING_BYTES
             patience_s = _REPLAY_PATIENCE_S if is_replay else READ_PATIENCE_S
             room_bytes = min(stretch.fetching.limit_bytes, stretch.holding.limit_bytes)
+            early_round = cut.early_round if cut.end > position else None
+            if early_round and self.replica in early_round.replicas:
+                with self._changed:
+                    stretch.note_round(early_round, cut.start + 1)
+                if early_round.start > position and self._index == 0:
+                    group = [(early_round.start, _placement(each)) for each in _early_in(cut)]
+                    await stretch.holding.acquire(_cost_bytes(group))
+                    await stretch.fetching.acquire(_fetch_bytes(group))
+                    early = tasks.create_task(self._fetch(stretch, group, patience_s, cut, True))
+                    await steps.put(_Step(early_round.start, cut.clock_ms, early))
             own = self._own_placements(cut, after=position)
             groups = list(_grouped(own, min(_MAX_GROUP_BYTES, room_bytes // 2)))
             reaches = [group[0][0] - 1 for group in groups] + [cut.end]
@@ -362,7 +392,7 @@ class LogFeed:
             for group, reach in zip(groups, reaches[1:], strict=True):
                 await stretch.holding.acquire(_cost_bytes(group))
                 await stretch.fetching.acquire(_fetch_bytes(group))
-                fetching = self._fetch(stretch, group, patience_s, cut.has_size_limits, cut.time_ms)
+                fetching = self._fetch(stretch, group, patience_s, cut)
                 await steps.put(_Step(reach, cut.clock_ms, tasks.create_task(fetching)))
             position = max(position, cut.end)
 
@@ -378,30 +408,52 @@ class LogFeed:
             first += len(placement.slots)
 
     async def _fetch(
-        self, stretch: _Stretch, group: _Group, patience_s: float, is_limited: bool, time_ms: int
+        self,
+        stretch: _Stretch,
+        group: _Group,
+        patience_s: float,
+        cut: OrderRecord,
+        is_early: bool = False,
     ) -> list[_Held]:
         locations = [placement.location for _, placement in group]
         queued_bytes = stretch.fetching.used_bytes
         records = await fetch(self._log, locations, group[0][0], queued_bytes, patience_s)
         stretch.fetching.release(_fetch_bytes(group))
-        encoded: dict[int, bytes] = {}  # by position
-        for (first, placement), batches in zip(group, map(unpack, records), strict=True):
-            for position, slot in enumerate(placement.slots, first):
-                encoded[position] = batches[slot] if slot < len(batches) else b""
+        encoded = [
+            (position, batches[slot] if slot < len(batches) else b"")
+            for (first, placement), batches in zip(group, map(unpack, records), strict=True)
+            for position, slot in enumerate(placement.slots, first)
+        ]
+        if is_early:
+            parts = self._decode_early(encoded, _early_in(cut))
+        else:
+            parts = await self._decode_or_skip(dict(encoded), cut.has_size_limits)
+        cost_bytes = _cost_bytes(group) // max(1, len(parts))
+        stretch.holding.release(_cost_bytes(group) - cost_bytes * len(parts))
+        if self._schema.has_times:
+            parts = [part._replace(batches=part.batches.at(cut.time_ms)) for part in parts]
+        return [part._replace(cost_bytes=cost_bytes) for part in parts]
+
+    def _decode_early(
+        self, encoded: list[tuple[int, bytes]], announced: list[AnnouncedBatch]
+    ) -> list[_Held]:
+        """A record that will be skipped at its position has no early rows."""
+        schema, rows = self._schema, []
+        for (_, record), batch in zip(encoded, announced, strict=True):
+            with contextlib.suppress(InvalidInput):
+                rows.append(take_early_rows(decode(record, schema), batch.early_rows, schema))
+        return self._decode({encoded[0][0]: pack(concatenated(rows))}, False) if rows else []
+
+    async def _decode_or_skip(self, encoded: dict[int, bytes], is_limited: bool) -> list[_Held]:
         try:
-            parts = self._decode(encoded, is_limited)
+            return self._decode(encoded, is_limited)
         except InvalidInput:
             valid = {
                 at: each for at, each in encoded.items() if self._is_valid(at, each, is_limited)
             }
             if self._report_skipped:
                 await self._report_skipped(sorted(encoded.keys() - valid.keys()))
-            parts = self._decode(valid, is_limited) if valid else []
-        cost_bytes = _cost_bytes(group) // max(1, len(parts))
-        stretch.holding.release(_cost_bytes(group) - cost_bytes * len(parts))
-        if self._schema.has_times:
-            parts = [part._replace(batches=part.batches.at(time_ms)) for part in parts]
-        return [part._replace(cost_bytes=cost_bytes) for part in parts]
+            return self._decode(valid, is_limited) if valid else []
 
     def _decode(self, encoded: dict[int, bytes], is_limited: bool) -> list[_Held]:
         """They are held one by one if together they might be too much for an offer."""
@@ -440,6 +492,15 @@ class LogFeed:
                 if step.position > stretch.offered:
                     stretch.offered = step.position
                     self._changed.notify_all()
+
+
+def _early_in(cut: OrderRecord) -> list[AnnouncedBatch]:
+    """Those of a round that starts in this cut."""
+    return cut.announced[: cut.early_round.batches] if cut.early_round else []
+
+
+def _placement(batch: AnnouncedBatch) -> BatchPlacement:
+    return BatchPlacement(batch.location, [batch.slot])
 
 
 def _at_its_size(held: _Held) -> _Held:

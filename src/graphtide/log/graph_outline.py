@@ -11,9 +11,11 @@ from contextlib import AbstractContextManager
 from typing import Self
 
 import msgspec
+import numpy as np
 
 from graphtide.log.connection import Log
-from graphtide.protocol.updates import vertices_set_or_removed
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Batch, are_edges, take, vertices_set_or_removed
 
 MOST_LISTED = 16_384  # vertices, by all workers of a replica together
 
@@ -66,6 +68,18 @@ class GraphOutline:
             return 0
         listed = self._degrees.keys() & vertices_set_or_removed(*batches)
         return sum(map(self._degrees.__getitem__, listed))
+
+    def listed_rows(self, batch: bytes) -> bytes:
+        """The `AnnouncedBatch.early_rows` of an encoded batch: those of the listed vertices."""
+        are_listed = [vertex in self._degrees for vertex in vertices_set_or_removed(batch)]
+        return np.packbits(are_listed).tobytes()
+
+
+def take_early_rows(batch: Batch, early_rows: bytes, schema: Schema) -> Batch:
+    """The updates that `GraphOutline.listed_rows` has chosen."""
+    places = np.flatnonzero(~are_edges(batch.op))
+    are_early = np.unpackbits(np.frombuffer(early_rows, np.uint8), count=len(places))
+    return take(batch, places[are_early != 0], schema)
 
 
 def publish_outline(log: Log, report: PartitionOutline) -> None:

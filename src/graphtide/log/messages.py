@@ -228,6 +228,7 @@ class Verdict(IntEnum):
     AHEAD = 10  # it adds an edge whose time is too far beyond a real clock
     OTHER_TABLES = 11  # it has rows of other embedding tables than those that serve
     SWITCHING = 12  # it has rows of tables, and must wait until a rollout has switched those
+    ANNOUNCED = 13  # it is an `AnnouncedBatch`: it has no position yet, but is sure to get one
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -293,6 +294,29 @@ class BatchPlacement(msgspec.Struct, frozen=True, array_like=True):
     slots: list[int]
 
 
+class AnnouncedBatch(msgspec.Struct, frozen=True, array_like=True):
+    """A giant batch that has been accepted for good. Whoever leads will give it a position."""
+
+    identity: Identity
+    location: Location
+    slot: int
+    early_rows: bytes  # a bit for each of its updates of op 2 or 3: whether that may go early
+    additions: int
+    has_tables: bool  # whether it has rows of embedding tables
+
+
+class EarlyRound(msgspec.Struct, frozen=True, array_like=True):
+    """Some replicas apply the first announced batches' early rows, as one batch at `start`.
+
+    They are then *ahead* of the log, until those batches have all been applied at their positions.
+    """
+
+    replicas: frozenset[int]
+    batches: int  # how many
+    start: int  # a tick's position. If further replicas join, it moves on to another
+    end: int = 0  # the last of those batches' positions, in the cut that gives them
+
+
 class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     """One record of the order stream. A mark or tick, then each batch, takes the next position."""
 
@@ -328,6 +352,8 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     acceptances: int = 0  # of leaps, so far
     is_overloaded: bool = False  # so the pace holds even while no replica has all its workers
     edge_price: EdgePrice = EdgePrice()  # that goes with `room`
+    announced: list[AnnouncedBatch] = []  # all that have no position after this cut, oldest first
+    early_round: EarlyRound | None = None  # in every cut from its start to its end
 
     @property
     def first_batch(self) -> int:

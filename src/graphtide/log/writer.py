@@ -6,7 +6,8 @@ retries. Every step may be repeated, since the sequencer applies an identity at 
 recorded that no call begun so far, in any process, may apply it.
 
 The sequencer may tell a stored batch to wait for its turn, and to ask again. That is no refusal:
-see `graphtide.log.sequencer.pacing` and `graphtide.log.sequencer.giants`.
+see `graphtide.log.sequencer.pacing` and `graphtide.log.sequencer.giants`. Or it may announce a
+giant batch, which is then sure to be applied: see `graphtide.log.sequencer.early_rounds`.
 """
 
 import asyncio
@@ -80,6 +81,7 @@ _SWITCHING = (
 )
 _HELD = (Verdict.WAIT, Verdict.PACED, Verdict.SWITCHING)
 _ENQUIRY_INTERVAL_S = 0.05
+_ANNOUNCED_INTERVAL_S = 0.1
 _FRAMING_BYTES = 6  # the most that a record batch adds to its only batch
 _TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
@@ -184,8 +186,16 @@ class _Gate:
         answer, place = await group.join(claim)
         return answer.outcomes[place] if answer else None
 
-    async def withdraw(self, identity: Identity) -> Outcome:
-        """Until it is answered. Writes are refused by the thousand, when the log is slowest."""
+    async def withdraw(self, identity: Identity, is_announced: bool = False) -> Outcome:
+        """Until it is answered. An announced batch cannot be, so this waits for its position."""
+        while (outcome := await self._withdraw_once(identity)).verdict is Verdict.ANNOUNCED:
+            is_announced = True
+            await asyncio.sleep(_ANNOUNCED_INTERVAL_S)
+        was_erased = is_announced and outcome.verdict is Verdict.WITHDRAWN  # by an admin, since
+        return Outcome(Verdict.FORGOTTEN) if was_erased else outcome
+
+    async def _withdraw_once(self, identity: Identity) -> Outcome:
+        """Writes are refused by the thousand, when the log is slowest."""
         group = self._withdrawals
         if group is None or not group.is_open or len(group.items) == MAX_BATCHES_PER_RECORD:
             group = self._withdrawals = RequestGroup(
@@ -518,6 +528,10 @@ class LogWriter:
             wait.left_s -= now() - asked_s if outcome and outcome.verdict in _HELD else 0
             if outcome and outcome.verdict in (*_HELD, Verdict.GIANT):
                 write.unrefused_ms = heard_ms  # or the answer would have been `WITHDRAWN`
+            if outcome and outcome.verdict is Verdict.ANNOUNCED:
+                self._gate.give_back_share(write)
+                write.may_be_applied = True
+                outcome = await self._gate.withdraw(claim.identity, is_announced=True)
             write.has_place = outcome is not None and outcome.pause_ms > 0
             if outcome is None:
                 write.may_be_applied = True

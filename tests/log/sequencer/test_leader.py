@@ -31,14 +31,15 @@ from graphtide.log.messages import (
 )
 from graphtide.log.sequencer import leader as leader_limits
 from graphtide.log.sequencer import state as state_limits
+from graphtide.log.sequencer import writers as writer_limits
 from graphtide.log.sequencer.admission import OUTAGE_BYTES_PER_CORE, Admission
 from graphtide.log.sequencer.leader import (
     ANNOUNCEMENT_WAIT_S,
     CROWDED_WAIT_S,
-    STORED_LIFE_S,
     Leader,
 )
 from graphtide.log.sequencer.state import SequencerState
+from graphtide.log.sequencer.stored import STORED_LIFE_S
 
 SHARDS = 2
 
@@ -348,7 +349,7 @@ def commit_as(leader, offset, writers, is_bookmarked=False):
 
 def test_names_and_tombstones_are_refused_at_their_limits(monkeypatch):
     monkeypatch.setattr(state_limits, "MAX_NAMES", 2)
-    monkeypatch.setattr(leader_limits, "MAX_TOMBSTONES", 1)
+    monkeypatch.setattr(writer_limits, "MAX_TOMBSTONES", 1)
     leader, done, no_room = new_leader([]), Verdict.DONE, Verdict.NO_ROOM
     for offset in 1, 2:
         commit_as(leader, offset, ["a", "b", "c", "a", "~0-session"])
@@ -478,7 +479,7 @@ def test_a_run_of_claims_is_decided_as_they_would_be_one_by_one(seed):
         claims = [Claim(*pair) for pair in enumerate(identities)]
         commit = Commit(Location(0, step, 1, 100), claims, rng.randint(0, step))
         request = rng.choice([commit] * 5 + [Withdraw(identities[-2:])])
-        giants, is_cut = [1] * (rng.random() < 0.05), rng.random() < 0.3
+        giants, is_cut = {1: b""} if rng.random() < 0.05 else {}, rng.random() < 0.3
         found = []
         for leader in leaders:
             leader.note_stored(commit.location, 0, [3] * len(claims), giants)

@@ -18,8 +18,8 @@ from graphtide.log.record_batches import Uploader
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
 from graphtide.log.sequencer.checkpoints import load_state, save_state
-from graphtide.log.sequencer.leader import STORED_LIFE_S
 from graphtide.log.sequencer.state import RECENT_WRITES
+from graphtide.log.sequencer.stored import STORED_LIFE_S
 from graphtide.log.sequencer.trimming import STEP_BYTES, trim, trim_in_steps
 from graphtide.log.sequencer_client import probe
 from graphtide.log.stream_replicas import StreamHealth

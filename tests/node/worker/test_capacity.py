@@ -89,10 +89,10 @@ def test_new_features_are_priced_as_reaching_every_worker():
     assert 0 < room.additions * 64 < (950 - 500 - ROUTING_MIB) * MIB
 
 
-def measure(capacity, monkeypatch, *readings, is_compared=True, published=7, reserve=None):
+def measure(capacity, monkeypatch, *readings, is_compared=True, computed=7, reserve=None):
     """Run `keep_measuring` on readings of (resident MiB, scratch MiB, whether it is recovering)."""
     worker = SimpleNamespace(graph=Partition(16), is_compared=is_compared, recovering=False)
-    worker.published = published
+    worker.computed = computed
     driver = SimpleNamespace(worker=worker, feed=EmptyFeed(), fullness={}, chores=SimpleNamespace())
     left = list(readings)
 
@@ -105,7 +105,7 @@ def measure(capacity, monkeypatch, *readings, is_compared=True, published=7, res
     monkeypatch.setattr(capacity_module, "_measure", read)
     monkeypatch.setattr(capacity, "interval_s", lambda _: 0)
     with pytest.raises(IndexError):
-        asyncio.run(keep_measuring(capacity, None, driver, SimpleNamespace(published=7)))
+        asyncio.run(keep_measuring(capacity, None, driver, SimpleNamespace(computed=7)))
     return worker
 
 
@@ -118,7 +118,7 @@ def test_a_survivor_that_fills_up_in_a_replay_starts_over(capacity, monkeypatch)
 
 
 def test_one_that_has_given_up_its_view_does_not(capacity, monkeypatch):
-    measure(capacity, monkeypatch, (500, 0, False), (780, 0, True), published=None)
+    measure(capacity, monkeypatch, (500, 0, False), (780, 0, True), computed=None)
     assert capacity.has_outgrown_its_view
 
 

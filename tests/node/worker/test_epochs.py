@@ -37,7 +37,8 @@ def test_a_worker_hides_its_lag_only_until_it_has_caught_up(monkeypatch):
 
 def test_a_worker_that_has_given_up_its_view_does_not_seem_to_have_gone_back():
     grid = SimpleNamespace(peers=[])
-    worker = SimpleNamespace(index=0, grid=grid, position=7, published=None, recovering=False)
+    worker = SimpleNamespace(index=0, grid=grid, position=7, computed=None, recovering=False)
+    worker.is_stranded = False
     epochs = Epochs(None, None, SimpleNamespace(worker=worker), None)
     epochs.joined = 1
     assert epochs.progress(0, STALE_S, None).position == 7

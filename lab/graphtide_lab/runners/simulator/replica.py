@@ -34,6 +34,11 @@ class Log:
     batches: list[Batch] = field(default_factory=list)
     marks: list[Audit] = field(default_factory=list)
     clocks: list[int] = field(default_factory=list)  # by position, or none if it stays at 0
+    early: dict[int, Batch] = field(default_factory=dict)  # in place of those at these positions
+    ahead: set[int] = field(default_factory=set)  # positions
+
+    def batch_at(self, position: int) -> Batch:
+        return self.early.get(position) or self.batches[position - 1]
 
     def clock_at(self, position: int) -> int:
         return self.clocks[position] if self.clocks else 0
@@ -60,7 +65,7 @@ class _Feed:
         if not self._taken <= position <= self._held:
             raise AssertionError(f"position {position} was not offered")
         positions = range(self._taken + 1, position + 1)
-        own = [(p, self._log.batches[p - 1]) for p in positions if p % self._workers == self._index]
+        own = [(p, self._log.batch_at(p)) for p in positions if p % self._workers == self._index]
         runs = [Batches.of(own[first : first + 2]) for first in range(0, len(own), 2)]
         return [run.at(np.array([self._log.clock_at(p) for p in run.positions])) for run in runs]
 
@@ -70,6 +75,9 @@ class _Feed:
 
     def clock_at(self, position: int) -> int:
         return NO_TIME if position == self._sought else self._log.clock_at(position)
+
+    def is_ahead_at(self, position: int) -> bool:
+        return position != self._sought and position in self._log.ahead
 
 
 def _rounds_of(worker: Worker, feed: Feed) -> Iterator[Round]:
@@ -87,7 +95,7 @@ class ImageInSteps:
         self._save = Save(worker.graph, self._pieces.append, cells)
 
     def advance(self) -> Snapshot | None:
-        if self._save.advance(self._worker.position):
+        if (position := self._worker.exact_position) is not None and self._save.advance(position):
             return Snapshot.of(self._pieces).under(self._worker.graph.split_list)
         return None
 

@@ -354,6 +354,8 @@ class Trial:
 
     def _take_image(self, worker: Worker) -> None:
         """All at once, or in slices between the next windows."""
+        if worker.exact_position is None:
+            return
         if worker.published is None or worker in self._copies or self._chores.random() < 0.7:
             self._save(worker.index, worker.image())
         else:
@@ -370,7 +372,7 @@ class Trial:
     def _advance_dump(self, worker: Worker) -> None:
         """Now and then one begins, and outlasts a few windows. It holds up sweeps meanwhile."""
         if worker not in self._dumps:
-            if worker.position % 7 == 3:
+            if worker.position % 7 == 3 and worker.exact_position is not None:
                 self._dumps[worker] = worker.begin_dump()
             return
         if not self._dumps[worker].has_ended and worker.position % 3 == 0:

@@ -130,10 +130,10 @@ class Publication:
                 self._turn.notify_all()
 
     def publish(
-        self, position: int, clock: int, graph: PublishedGraph, versions: list[Versions]
+        self, position: int | None, clock: int, graph: PublishedGraph, versions: list[Versions]
     ) -> None:
-        """The window is over."""
-        self._published = position, clock, graph, versions
+        """The window is over. What is of no position cannot be visited."""
+        self._published = None if position is None else (position, clock, graph, versions)
         self.begin_quiet()
 
     def copy_totals(self) -> None:

@@ -90,19 +90,22 @@ class Reader:
             yield
             _set_gate(self.gate, True)
 
-    def publish(self, position: int, view: View, clock: int = NO_TIME) -> None:
-        """Switch to a new view, which is given its edition here. It must be `exclusive`."""
+    def publish(self, position: int | None, view: View, clock: int = NO_TIME) -> None:
+        """Switch to a new view, which is given its edition here. It must be `exclusive`.
+
+        A view that is of no position cannot be read.
+        """
         edition = self._view.edition % LAST_EDITION + 1 if self._view else 1
         if edition == 1:
             self._memo.stamps[:] = 0
         self.position, self.clock, self._view = position, clock, view._replace(edition=edition)
-        self.on_publish(self._published())
+        self.on_publish(self._as_published())
 
     def withdraw(self) -> None:
         """Have nothing to read until the next `publish`."""
         with self.exclusive():
-            self.on_publish(self._published()._replace(position=UNPUBLISHED))
             self.position = None
+            self.on_publish(self._as_published())
 
     def read(self, ids: Int64s) -> tuple[int, Float32s]:
         """The position of the view, and the embeddings there of these ids, which it owns."""
@@ -132,6 +135,11 @@ class Reader:
         )
 
     def _published(self) -> Published:
-        if self._view is None or self.position is None:
-            raise AssertionError("read before the first window was published")
-        return Published(self.position, self._view, self._memo, self.clock)
+        if self.position is None:
+            raise AssertionError("read while nothing is published")
+        return self._as_published()
+
+    def _as_published(self) -> Published:
+        assert self._view is not None
+        position = UNPUBLISHED if self.position is None else self.position
+        return Published(position, self._view, self._memo, self.clock)

@@ -33,6 +33,7 @@ from graphtide.log.messages import (
     Verdict,
     least_room,
 )
+from graphtide.log.sequencer.early_rounds import ReplicaReport
 from graphtide.log.sequencer.giants import GiantTurns
 from graphtide.log.sequencer.outage_charges import OutageCharges
 from graphtide.log.sequencer.pacing import FULL_QUEUE_S, QUEUE_S, WritePacer
@@ -264,6 +265,14 @@ class Admission:
         prompt = (each for each in reached if not self._lags(each, now_s))
         return min(prompt, default=max(reached, default=None))
 
+    def replica_reports(self, now_s: float) -> dict[int, ReplicaReport | None]:
+        """For each serving replica, with None unless all its workers report."""
+        reports = dict.fromkeys(self.workers)
+        for replica, live in self._whole(now_s):
+            position, has_rows = min(each.position for each in live), least_room(live) is not None
+            reports[replica] = ReplicaReport(position, self._lag_s(position, now_s), has_rows)
+        return reports
+
     def charges(self, location: Location, batches: Sequence[bytes]) -> list[int]:
         """How much of the `room` each takes. Ids are dear to count, so only an outage does."""
         if self._has_whole_replica or self.price.of_edge == 1:
@@ -349,8 +358,11 @@ class Admission:
         }
 
     def _lags(self, position: int, now_s: float, by_s: float = MAX_LAG_S) -> bool:
+        return self._lag_s(position, now_s) > by_s
+
+    def _lag_s(self, position: int, now_s: float) -> float:
         waiting = self._first_after(position)
-        return waiting < len(self._cuts) and now_s - self._cuts[waiting].at_s > by_s
+        return now_s - self._cuts[waiting].at_s if waiting < len(self._cuts) else 0.0
 
     def _additions_by(self, position: int) -> int:
         return self._totals_before(self._first_after(position))[1]

@@ -1,8 +1,9 @@
 """Taking turns among *giant batches*: those that reach over `GIANT_ARCS` arcs. No I/O.
 
-A few bytes that give a giant vertex new features can be seconds of a whole worker's time. So such
-batches are accepted one at a time, in the order in which they came. The next has its turn once the
-workers have applied the last, and then all that queued up behind it.
+A few bytes that give a giant vertex new features can be seconds of a whole worker's time. Two or
+more replicas hide that: see `early_rounds`. With only one, such batches are accepted one at a time,
+in the order in which they came. The next has its turn once the workers have applied the last, and
+then all that queued up behind it.
 
 A batch that waits has no position, and is in no cut. Its writer keeps asking, and loses its place
 by falling silent. So nothing here has to outlive a sequencer. `journal/pacing-giants.md` has the
@@ -25,12 +26,18 @@ class GiantTurns:
         self._awaited: int | None = position  # that the workers must reach
         self._is_catching_up = False  # they have applied the batch itself
         self._has_accepted = False
+        self.has_round = False  # as `EarlyRounds.is_at_work` says
         self._asked_s: dict[Identity, float] = {}  # in order of arrival
 
     @property
     def is_at_work(self) -> bool:
         """Whether a giant batch is known to explain the workers' lag."""
-        return self._has_accepted and self._awaited is not None
+        return self.has_round or (self._has_accepted and not self.is_free)
+
+    @property
+    def is_free(self) -> bool:
+        """Whether the workers are done with the last."""
+        return self._awaited is None
 
     def note_workers(self, applied: int | None, end: int) -> None:
         """They have reached one position, if any replica is whole, and the log another."""
@@ -48,7 +55,7 @@ class GiantTurns:
         if identity not in places and len(places) >= MAX_PLACES:
             return _LONGEST_PAUSE_S
         places[identity] = now_s
-        ahead = list(places).index(identity) + (self._awaited is not None)
+        ahead = list(places).index(identity) + (not self.is_free)
         return min(ahead * _FIRST_PAUSE_S, _LONGEST_PAUSE_S)
 
     def note_accepted(self, identity: Identity, position: int) -> None:

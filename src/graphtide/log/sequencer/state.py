@@ -20,6 +20,8 @@ import msgspec
 
 from graphtide.log.messages import (
     ANY_ROOM,
+    AnnouncedBatch,
+    EarlyRound,
     EdgePrice,
     Forget,
     Identity,
@@ -146,7 +148,7 @@ class SequencerState(msgspec.Struct):
     active_writers: dict[str, Writer] = {}  # in order of `active_ms`, so a sweep can stop early
     idle_writers: dict[str, Writer] = {}  # named ones, kept apart so that sweeps skip them
     withdrawn_ms: dict[str, dict[int, int]] = {}  # by writer and sequence
-    last_offsets: dict[int, int] = {}  # by shard, the highest that was committed
+    last_offsets: dict[int, int] = {}  # by shard, the highest that was committed or announced
     tombstones: Tombstones = msgspec.field(default_factory=Tombstones)
     sessions_from_ms: int = 0  # as in the last cut that expired sessions early
     sessions: int = 0  # how many of the active writers are automatic
@@ -159,6 +161,8 @@ class SequencerState(msgspec.Struct):
     caught_up_epochs: dict[int, int] = {}  # likewise
     accepted_lead_ms: int = 0  # likewise
     acceptances: int = 0  # likewise
+    announced: list[AnnouncedBatch] = []  # likewise
+    early_round: EarlyRound | None = None  # one that has not ended
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -250,8 +254,9 @@ class SequencerState(msgspec.Struct):
         for run in cut.runs:
             self._remember(run, position, cut.clock_ms)
             position += run.count
-        for placement in cut.placements:
-            shard, offset = placement.location.shard, placement.location.offset
+        placed = (each.location for each in cut.placements)
+        for location in chain(placed, (each.location for each in cut.announced)):
+            shard, offset = location.shard, location.offset
             self.last_offsets[shard] = max(offset, self.last_offsets.get(shard, 0))
         for name, bookmark in cut.bookmarks.items():
             self._activate(name, cut.clock_ms).bookmark = bookmark
@@ -267,8 +272,10 @@ class SequencerState(msgspec.Struct):
         self.is_overloaded, self.edge_price = cut.is_overloaded, cut.edge_price
         self.pace_bytes_per_s, self.backlog_additions = cut.pace_bytes_per_s, cut.backlog_additions
         self.caught_up_epochs, self.accepted_lead_ms = cut.caught_up_epochs, cut.accepted_lead_ms
-        self.acceptances = cut.acceptances
+        self.acceptances, self.announced = cut.acceptances, cut.announced
+        self.early_round = None if cut.early_round and cut.early_round.end else cut.early_round
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
+        entries += len(cut.announced)
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
         self.cut_bytes += len(cut.inherited.writers) if cut.inherited else 0
         self.marks += cut.mark is not None

@@ -58,8 +58,9 @@ from graphtide.log.rpc import is_inbox
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.giants import GIANT_ARCS
-from graphtide.log.sequencer.leader import STORED_LIFE_S, Leader
+from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
+from graphtide.log.sequencer.stored import STORED_LIFE_S
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
 from graphtide.log.sequencer.takeover import TAKEOVER_S, TakeoverPolicy
 from graphtide.log.sequencer.timekeeping import Timekeeper, least_leap_ms
@@ -260,7 +261,11 @@ class Sequencer:
         self._log.stay()  # a move would lose the announcements and commits that are on their way
         batches, reach = unpack(record), self._outline.reach
         suspects = batches if reach(*batches) > GIANT_ARCS else []
-        giants = [slot for slot, batch in enumerate(suspects) if reach(batch) > GIANT_ARCS]
+        giants = {
+            slot: self._outline.listed_rows(batch)
+            for slot, batch in enumerate(suspects)
+            if reach(batch) > GIANT_ARCS
+        }
         times = enumerate(map(times_in, batches))
         latest = {slot: int(each.max()) for slot, each in times if len(each)}
         charges = admission.charges(location, batches)

@@ -277,13 +277,13 @@ async def keep_measuring(
     """Go on until cancelled, or raise `StartOver`."""
     logged = capacity.cache_fraction
     while True:
-        position = None if driver.worker.recovering else view.published
+        position = None if driver.worker.recovering else view.computed
         numbers = len(driver.worker.graph.ids)
         memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(_measure, gauge, driver)
         capacity.note(position, memory, reserve, scratch_bytes, driver.fullness)
         if _is_news(capacity.cache_fraction, logged):
             _log_caches(logged := capacity.cache_fraction, capacity.fullness[MEMORY])
-        has_view = driver.worker.published is not None  # a whole copy may have given it up
+        has_view = driver.worker.computed is not None  # a whole copy may have given it up
         if capacity.has_outgrown_its_view and has_view and driver.worker.is_compared:
             raise StartOver("there is no memory to keep old rows for readers during this replay")
         driver.worker.budget = capacity.budget(numbers)

@@ -62,16 +62,19 @@ class Chores:
         self._on_phase("snapshot")
         outflow, save = self._saving
         while self._saving and outflow.wants_a_step and time.monotonic() < deadline_s:
-            if save.advance(self._worker.position):
+            if self._worker.exact_position is None:
+                return
+            if save.advance(self._worker.exact_position):
                 self._saving = None
 
     def _dump_if_agreed(self, deadline_s: float) -> None:
         worker = self._worker
-        dump_id, vertex_type = worker.due_dump
-        worker.due_dump = self._dumps.take_due(worker.position)
-        if dump_id and not worker.recovering:
-            self._on_phase("dump")
-            self._begin_dump(dump_id, vertex_type)
+        if (position := worker.exact_position) is not None:  # or else it stays due
+            dump_id, vertex_type = worker.due_dump
+            worker.due_dump = self._dumps.take_due(position)
+            if dump_id and not worker.recovering:
+                self._on_phase("dump")
+                self._begin_dump(dump_id, vertex_type)
         if self._dumping and not worker.recovering:
             self._advance_dump(*self._dumping, deadline_s)
 

@@ -163,7 +163,7 @@ class Driver:
 
     def _gather_statistics(self) -> None:
         graph = self.worker.graph
-        if time.monotonic() >= self._hubs_due_s:
+        if time.monotonic() >= self._hubs_due_s and not self.worker.is_ahead:
             self.timer.begin("statistics")
             self.edge_ends = self._edges.count()
             self._list_hubs()

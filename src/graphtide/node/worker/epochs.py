@@ -61,13 +61,13 @@ class Epochs:
 
     def progress(self, replica: int, lag_s: float, room: Room | None) -> Progress | None:
         """What writers should be paced by: nothing during a fault that they need not feel."""
-        if self.joined is None:
+        if self.joined is None or self._worker.is_stranded:
             return None
         if lag_s <= PROMISE_S and self._worker.counters.windows > self._windows_before:
             self._patient_until_s = 0.0  # it has caught up, so any later lag is the load's
         if lag_s > PROMISE_S and time.monotonic() < self._patient_until_s:
             return None
-        position = self._worker.published
+        position = self._worker.computed
         if position is None or self._worker.recovering:  # it may have given up its view
             position = self._worker.position
         return Progress(replica, self._worker.index, position, room=room)

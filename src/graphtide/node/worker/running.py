@@ -179,6 +179,7 @@ class RunningWorker:
         schema, report = held.description.schema, partial(record_skipped, self._registry)
         feed = LogFeed(held.log, schema, partition, readers, held.config.cores, report)
         feed.tables, feed.count_replaying = layout.tables, lambda: worker.replaying_readers
+        feed.replica = held.replica.number
         return feed
 
     def _make_snapshotter(self) -> tuple[CopyWatch, Snapshotter]:

@@ -39,10 +39,16 @@ class ServedView:
     @property
     def published(self) -> int | None:
         """The position that a read would be tagged with, or None if reads are not answered yet."""
-        position = self.worker.published if self.worker else None
-        if position is None or not self._freshness.has_caught_up(position):
-            return None
-        return position
+        return self._if_caught_up(self.worker.published if self.worker else None)
+
+    @property
+    def computed(self) -> int | None:
+        """The same, but also while the worker is ahead of the log, and shows nothing for that."""
+        return self._if_caught_up(self.worker.computed if self.worker else None)
+
+    def _if_caught_up(self, position: int | None) -> int | None:
+        is_current = position is not None and self._freshness.has_caught_up(position)
+        return position if is_current else None
 
     def lag_s(self) -> float:
         """How long ago the published rows provably lacked nothing; infinite if there are none."""
