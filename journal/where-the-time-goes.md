@@ -125,3 +125,7 @@ The promise binds the worst batch, so one slow spell fails a run. The rating is 
 All four have since been done: [waking the read thread less](finding-a-regression.md#the-other-third-of-the-core),
 [auditing in smaller steps](windows.md), [leaving out a ReLU's zeros](the-grid.md), and
 [no longer copying the mirrors](memory-for-mirrors.md).
+
+## At full size
+
+[A table of its own](runs/where-the-time-goes-at-full-size.md) has each phase's long tail, and the limit.

@@ -1,0 +1,80 @@
+# Where the time goes at full size
+
+The main job is all of Kestrelmart on one whole copy: 300M vertices, 6B edges, and 1.5M updates and 5M ids a second. The "machines" that share a phase are the worker's threads.
+A fleet's machines get a table of their own.
+
+```sh
+graphtide-lab yardstick 1000 0.5 64 1 8 --cores 24
+GRAPHTIDE_LAB_TIMELINE=$PWD/timeline graphtide-lab bench steady --rig large --load-cores 8 --seconds 120
+graphtide-lab timeline timeline --since 30 --seconds 90
+```
+
+## Before this round's work on speed
+
+One run, at `a81a80e7` with the timeline added, seed 2176271289, on a Zen 5 with 32 cores and 126 GiB. The worker had 21 cores. TLS was off, the graph was made from its seed,
+and snapshots were discarded. A profiler ran for 5 s of the first 40. **It does not hold.** All 30,019 rows that were checked were right, and no stale row was unmarked.
+
+| | measured | the limit | ratio |
+|---|---|---|---|
+| two minutes of the stream: 180M updates and 600M ids | 305 s, projected from the 590,000 updates a second that it took | 89 s | **3.4** |
+| a window's time for each update, without chores | 1.33 µs | 0.45 µs | 3.0 |
+| rows gathered for each update | 181 | 110 | 1.6 |
+| a celebrity's new features | 3.9 s | 2.1 s | 1.8 |
+| computing every row once, after loading | 41 s | 19 s | 2.2 |
+| loading, before that | 372 s | under 60 s | over 6 |
+
+**How we counted the limit.** It is the yardstick, which does the same work in C on a compact graph, with no log, sockets or old rows for readers. Minutes before, on the same machine, it took 295 ms for 750,000 updates
+and 1.85 s for a celebrity on 24 threads, and 300 ns of a thread for each id read. We scaled those to 21 threads. Its time is nearly all random reads of memory, at about 45 ns each for a thread, so it is the memory's limit for this much work.
+Only less work could beat it. Its loading was not timed by itself: the whole of its run took under three minutes, and the 60 s is an earlier figure.
+
+| single requests, from when they were due | typical | slowest 1% |
+|---|---|---|
+| acknowledgement | 2.6 s | 4.7 s |
+| from sending until visible | 3.8 s | 10.0 s |
+| read | 22 s | 51 s |
+
+The reads' figures are the load's own lateness, and say nothing about the worker: the load wanted more than its eight cores.
+
+### A mean window
+
+These are seconds 30 to 120: 102 windows of about 550,000 updates, with one celebrity and five other giants. With its chores the median window took 753 ms, and the slowest 1% took 3.9 s.
+A phase is a series of kernels, each shared among the threads. So "half done" is how long the phase would take if each kernel ended when half of its threads had. The shares are of all threads' time up to the 90%.
+
+| phase | half done, ms | 90% done | last done | in kernels | of which waiting for a core | waking | behind one thread | out of work |
+|---|---|---|---|---|---|---|---|---|
+| rest | 4.8 | 4.8 | 4.8 | 0% | 0% | 0% | 100% | 0% |
+| route | 54.1 | 54.4 | 56.1 | 22% | 3% | 2% | 75% | 1% |
+| apply | 80.6 | 95.9 | 108.7 | 52% | 8% | 4% | 28% | 16% |
+| layer 1 | 50.6 | 53.0 | 61.8 | 63% | 15% | 11% | 15% | 11% |
+| layer 2 | 431.6 | 442.9 | 472.5 | 86% | 17% | 5% | 4% | 5% |
+| publish | 21.5 | 24.7 | 27.8 | 38% | 8% | 5% | 44% | 13% |
+| audit | 39.6 | 42.7 | 45.4 | 30% | 3% | 5% | 43% | 23% |
+| snapshot | 71.2 | 81.7 | 99.0 | 28% | 10% | 7% | 47% | 17% |
+| statistics | 4.8 | 4.9 | 5.0 | 0% | 0% | 0% | 97% | 3% |
+
+Layer 2 includes the first layer's rows, which are computed as they are needed. "Waiting for a core" also counts threads that were waking.
+The dataflow sent nothing and used no disk. The log wrote 118 MB/s, which kept the disk busy for 36% of the time, and 431 MB/s crossed the loopback. The servers' 24 cores were 74% busy, 1% waited for the disk, and the host stole 0.5%.
+
+| the dearest kernels | half done, ms | 90% done | last done | in kernels |
+|---|---|---|---|---|
+| refolding the first layer's rows (`recompute`) | 220 | 221 | 223 | 99% |
+| finding the last layer's deltas (`queue_pushes`) | 76 | 78 | 85 | 87% |
+| applying them (`apply_queued`) | 63 | 70 | 84 | 67% |
+| changing lists (`_change`) | 35 | 48 | 55 | 74% |
+| packing the snapshot (`_pack_stretches`) | 20 | 28 | 34 | 67% |
+| hubs' embeddings (`write_embeddings`) | 25 | 26 | 27 | 93% |
+
+### Why the last were last
+
+The long tail is 76 ms of 881, or 9%. It is smallest where threads claim small ranges (`recompute`, 1%), and largest where each owns a fixed part: the deltas' queues (17%), lists (12%) and the snapshot's stretches (18%).
+There the last thread had more work, or had waited for its core behind a thread that reads or the log. We did not tell those two apart. No fault happened.
+
+### What follows
+
+1. **The threads are mostly busy, so they need less to do.** They gather 1.6 times the yardstick's rows, since listings of middling size have no state.
+2. **A fifth of all thread time is spent behind one thread,** in Python between kernels. Nearly half of that is in saves and audits, which take 144 ms of each window, and keep under a third of the threads busy.
+3. **Admission swings.** The rate was 300,000 for the first 20 s, and then between 270,000 and 1.3M. Writes were also refused by the worst-case price of memory, at 92%. A third of the reads were refused while they used 2.6 cores.
+4. **The load cannot judge this rig** until it is at least twice as cheap.
+5. Loading kept 66% of the cores busy. Its tasks run outside the calls that the timeline records, so it has no table yet.
+
+The tail is the smallest of these.
