@@ -7,7 +7,7 @@ import numpy as np
 from graphtide.dataflow.counters import Counters
 from graphtide.kernels.atomics import peek
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.threads import Pool, claims
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.metadata.worker_totals import Traffic
 from graphtide.node.worker.phases import PhaseTimer
 from graphtide_lab.runners.bench.time_table import time_table
@@ -22,16 +22,18 @@ from graphtide_lab.runners.bench.timeline import (
 
 
 @kernel
-def _meet(work, arrived):
+def _meet(work: Work, arrived):
     """Each of two threads waits for the other."""
     for some in claims(work):
         arrived[some.start] = 1
-        while not peek(arrived, 1 - some.start):
-            pass
+        for _ in range(1 << 35):
+            if peek(arrived, 1 - some.start):
+                break
 
 
 def test_each_threads_turn_lies_within_its_call_and_its_phase(tmp_path, monkeypatch):
     monkeypatch.setenv(VARIABLE, str(tmp_path / "timeline"))
+    Pool().share(2, 1, _meet, np.ones(2, np.int64))  # a helper would leave while it compiles
     with recording_if_asked():
         timer, pool = PhaseTimer([], Traffic(), Counters()), Pool(2)
         timer.begin("apply")
