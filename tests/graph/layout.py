@@ -19,7 +19,7 @@ def is_wide(block: int) -> bool:
 def cells_of(lists: Adjacency, block: int) -> np.ndarray:
     """[cells, words], in place."""
     length, stride = block & 2**14 - 1, 1 + is_wide(block) + lists.payload
-    return lists.words[(block >> 23) * 4 :][: length * stride].reshape(length, stride)
+    return lists.words[block >> 23 :][: length * stride].reshape(length, stride)
 
 
 def entries_of(lists: Adjacency, block: int) -> np.ndarray:

@@ -44,6 +44,9 @@ class Footprint:
         """A new block for every short list. Hubs' leaves count too, since removals merge them."""
         usages = [self._usage, *(lists.usage() for lists in self._graph.families[1:])]
         lacking_bytes = sum(max(0, int(blocks @ size) - spare) for blocks, size, spare in usages)
+        if (latest := self._graph.latest) and latest.chosen.lender:  # any list may cease to borrow
+            of_all = self._graph.owned_count * int(latest.limits.most.sum())
+            lacking_bytes += min(of_all, self._graph.cell_count) * self._graph.lists.cell_bytes
         begun_bytes = min(self._graph.lists.page_bytes, MOST_DENSE_PAGE_BYTES)
         return lacking_bytes + len(usages) * _BEGUN_PAGES * begun_bytes * self._graph.pool.cores
 

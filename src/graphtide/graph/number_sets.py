@@ -110,6 +110,10 @@ class NumberSet:
     def remove(self, numbers: Int64s) -> None:
         np.bitwise_and.at(self.members.bits, numbers >> _WORD_SHIFT, ~(1 << (numbers & _BIT_MASK)))
 
+    def clear(self) -> None:
+        self.members.bits.reshape(-1, _WORDS_IN_A_BLOCK)[self.members.blocks] = 0
+        self.members.blocks.fill(False)
+
     def has(self, numbers: Int64s) -> Bools:
         return uncompiled(is_member)(self.members, numbers)  # type: ignore[no-any-return]
 

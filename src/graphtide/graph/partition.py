@@ -480,8 +480,8 @@ class Partition:
         else:
             changes.rehashed = self.hubs.update(into_hubs)
         # Among peers, even an arc that does not count may introduce its vertex.
-        lists = self.latest.counted if self.latest and self.workers == 1 else self.lists
-        changes.touched = lists.touched.numbers(self.pool)
+        touched = self.latest.changed if self.latest and self.workers == 1 else self.lists.touched
+        changes.touched = touched.numbers(self.pool)
 
     def encode_again(self, numbers: Int64s) -> None:
         """Compute these owned vertices' first rows from their features."""
@@ -500,6 +500,8 @@ class Partition:
         """Readers have moved on, so reuse what only their last view was made of."""
         for lists in self.families:
             lists.settle(lists.touched.numbers(self.pool) if self.latest else changes.touched)
+        if self.latest:
+            self.latest.settle()
         changes.forget_arcs()
         self.hubs.settle()
 

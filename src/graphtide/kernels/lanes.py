@@ -462,6 +462,17 @@ def store_word(_: Any, data: Any, at: Any, word: Any) -> Any:
 
 
 @_intrinsic
+def move_items(_: Any, array: Any, source: Any, target: Any, count: Any) -> Any:
+    """`array[target:][:count] = array[source:][:count]`, where the two may overlap."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        start, to = (_bytes_at(context, builder, array, (args[0], at), _INT32) for at in args[1:3])
+        cgutils.raw_memmove(builder, to, start, args[3], array.dtype.bitwidth // 8)
+
+    return types.void(array, types.int64, types.int64, types.int64), emit
+
+
+@_intrinsic
 def copy_line(_: Any, target: Any, to: Any, source: Any, at: Any) -> Any:
     """Copy `CACHE_LINE_BYTES` bytes from `source[at:]` to `target[to:]`."""
 

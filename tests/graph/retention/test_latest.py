@@ -102,9 +102,9 @@ def test_an_arc_that_does_not_count_touches_nothing():
 
 
 def test_a_giant_that_keeps_losing_its_latest_arc_is_seldom_scanned(monkeypatch):
-    def noting(self, ranking, vertices, sources, sizes, replace=Shortlists._replace):
+    def noting(self, vertices, sources, sizes, replace=Shortlists._replace):
         scans.append(sources[0] is graph.graph.lists)
-        replace(self, ranking, vertices, sources, sizes)
+        replace(self, vertices, sources, sizes)
 
     graph, scans = Graph([0], [20], 2), []
     arcs = [(1, 2, 0, time, 0) for time in range(40_000)]

@@ -5,7 +5,6 @@ from functools import partial
 import numpy as np
 
 from graphtide.graph.adjacency.cells import (
-    Adjacency,
     attributes_at,
     entry_at,
     length_of,
@@ -23,6 +22,7 @@ from graphtide.graph.number_sets import Members, NumberSet, include, is_member, 
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import is_listed
 from graphtide.graph.records import TAG_MASK
+from graphtide.graph.retention.bars import EVERY_COPY, MUST_SEEK, Counted, copies_that_count
 from graphtide.graph.views import OWNED
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
@@ -76,7 +76,7 @@ class Reach:
         arguments = (walk, self._aggregation.relation_of, marking)
         share = partial(self._graph.pool.share, walk.steps, walk.grain // 2)
         if self._graph.latest:
-            share(_mark_where_counted, *arguments, self._graph.inbound)
+            share(_mark_where_counted, *arguments, self._graph.latest.view)
         else:
             share(_mark_neighbours, *arguments)
 
@@ -120,26 +120,44 @@ def _mark_neighbours(work: Work, walk: Walk, relation_of: Int32s, marking: _Mark
                     _mark(marking, entry >> NUMBER_SHIFT)
 
 
+@inline
+def _arc_out(walk: Walk, block: int, place: int, cell: int) -> tuple[int, Arc]:
+    """A cell of a sender's list as its receiver, and the arc as that one lists it."""
+    entry = entry_at(walk.lists, block, cell)
+    key = walk.numbers[place] << TAG_BITS | (entry >> COPY_BITS ^ 1) & TAG_MASK
+    return entry >> NUMBER_SHIFT, Arc(key, attributes_at(walk.lists, block, cell))
+
+
 @kernel
 def _mark_where_counted(
-    work: Work, walk: Walk, relation_of: Int32s, marking: _Marking, counted: Adjacency
+    work: Work, walk: Walk, relation_of: Int32s, marking: _Marking, counted: Counted
 ) -> None:
     """Searching a neighbour's list costs a few cache lines, and computing it as many rows."""
-    lists = walk.lists
     for steps in claims(work):
         blocks, places = find_blocks(walk, work.thread, steps, EVERY_LIST)
         for block in blocks:
             for cell in range(length_of(block)):
-                prefetch(counted.heads, entry_at(lists, block, cell) >> NUMBER_SHIFT)
+                prefetch(counted.bars, entry_at(walk.lists, block, cell) >> NUMBER_SHIFT)
         for i, block in enumerate(blocks):
-            sender, length = walk.numbers[places[i]], length_of(block)
-            for cell in range(-_LISTS_AHEAD, length):
-                if cell + _LISTS_AHEAD < length:
-                    later = entry_at(lists, block, cell + _LISTS_AHEAD) >> NUMBER_SHIFT
-                    prefetch_list(counted, counted.heads[later], _CELLS_PREFETCHED)
-                if cell >= 0:
-                    entry = entry_at(lists, block, cell)
-                    receiver, tag = entry >> NUMBER_SHIFT, (entry >> COPY_BITS ^ 1) & TAG_MASK
-                    arc = Arc(sender << TAG_BITS | tag, attributes_at(lists, block, cell))
-                    if relation_of[np.uint64(tag)] >= 0 and is_listed(counted, receiver, arc):
+            must_seek = False
+            for cell in range(length_of(block)):
+                receiver, arc = _arc_out(walk, block, places[i], cell)
+                if relation_of[np.uint64(arc.key & TAG_MASK)] >= 0:
+                    copies = copies_that_count(counted, receiver, arc)
+                    if copies == EVERY_COPY:
                         _mark(marking, receiver)
+                    elif copies == MUST_SEEK:
+                        prefetch(counted.lists.heads, receiver)
+                        must_seek = True
+            blocks[i] *= must_seek
+        for i, block in enumerate(blocks):
+            for cell in range(-_LISTS_AHEAD if block else 0, length_of(block)):
+                if cell + _LISTS_AHEAD < length_of(block):
+                    later, arc = _arc_out(walk, block, places[i], cell + _LISTS_AHEAD)
+                    if copies_that_count(counted, later, arc) == MUST_SEEK:
+                        prefetch_list(counted.lists, counted.lists.heads[later], _CELLS_PREFETCHED)
+                receiver, arc = _arc_out(walk, block, places[i], max(0, cell))
+                is_due = cell >= 0 and relation_of[np.uint64(arc.key & TAG_MASK)] >= 0
+                is_due = is_due and copies_that_count(counted, receiver, arc) == MUST_SEEK
+                if is_due and is_listed(counted.lists, receiver, arc):
+                    _mark(marking, receiver)

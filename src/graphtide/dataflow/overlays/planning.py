@@ -44,8 +44,8 @@ from graphtide.graph.adjacency.cells import (
     length_of,
 )
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.adjacency.ranking import TIME_WORDS, Rank, compare
 from graphtide.graph.number_sets import is_member
-from graphtide.graph.retention.recency import TIME_WORDS, Rank, compare
 from graphtide.graph.retention.times import time_in_payload
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import number_at

@@ -33,8 +33,9 @@ from graphtide.graph.adjacency.pages import (
     release,
     words_in,
 )
+from graphtide.graph.adjacency.ranking import compare_arcs, is_ranked
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import number_at
+from graphtide.kernels.lanes import move_items, number_at
 
 MOST_REPEATS = 4  # copies that are added at once as narrow cells. More widen their block
 
@@ -115,6 +116,50 @@ def append(lists: Adjacency, block: int, arc: Arc, copies: int) -> int:
 
 
 @inline
+def _is_late(heap: Heap, block: int, arc: Arc) -> bool:
+    """Whether it belongs before the last cell."""
+    if not is_ranked(heap.ranking) or length_of(block) == 0:
+        return False
+    return compare_arcs(heap.ranking, arc_at(heap.lists, block, length_of(block) - 1), arc) > 0
+
+
+@inline
+def _insert(heap: Heap, block: int, arc: Arc, copies: int) -> int:
+    """As `append`, but in a ranked family at the arc's place."""
+    if _is_late(heap, block, arc):
+        return _insert_late(heap, block, arc, copies)
+    return append(heap.lists, block, arc, copies)
+
+
+@kernel
+def _insert_late(heap: Heap, block: int, arc: Arc, copies: int) -> int:
+    lists, cell, among = heap.lists, 0, length_of(block)
+    while among > 1:
+        half = among >> 1
+        cell += half * (compare_arcs(heap.ranking, arc_at(lists, block, cell + half - 1), arc) <= 0)
+        among -= half
+    stride = stride_of(lists, block)
+    word = start_of(block) + cell * stride
+    move_items(lists.words, word, word + stride, (length_of(block) - cell) * stride)
+    put_cell(lists, word, block, arc, copies)
+    return block + 1
+
+
+@kernel
+def in_order(heap: Heap, block: int) -> int:
+    """A block that was appended to in any order, as its family wants it. It may move."""
+    if block == 0 or not is_ranked(heap.ranking):
+        return block
+    lists, new = heap.lists, allocate(heap, class_of(block)) | block & WIDE
+    for cell in range(length_of(block)):
+        new = _insert(
+            heap, new, arc_at(lists, block, cell), entry_at(lists, block, cell) & MAX_COPIES
+        )
+    release(heap, block)
+    return new
+
+
+@inline
 def _count_more(lists: Adjacency, block: int, cell: int, copies: int) -> None:
     """In a wide cell, whose first word ends in its copies."""
     lists.words[start_of(block) + cell * stride_of(lists, block)] += copies
@@ -168,7 +213,7 @@ def rebuilt(
             if hash_of(lists, arc) & mask == bits:
                 same = find(lists, new, arc, copies) if merges else -1
                 if same < 0:
-                    new = append(lists, new, arc, copies)
+                    new = _insert(heap, new, arc, copies)
                 else:
                     _count_more(lists, new, same, copies)
     if merges:
@@ -186,7 +231,7 @@ def with_copies(heap: Heap, block: int, arc: Arc, copies: int, is_shared: bool) 
     widens = block & WIDE == 0 and not fits
     cells = length + (same < 0) * (1 if block & WIDE else copies)
     is_outgrown = cells * stride_of(lists, block) > words_in(class_of(block))
-    if widens or is_outgrown or (is_shared and same >= 0):
+    if widens or is_outgrown or (is_shared and (same >= 0 or _is_late(heap, block, arc))):
         is_crowded = same < 0 and length >= 1 << lists.short_order
         if widens or is_crowded:
             block = rebuilt(heap, (block, 0), 0, 0, True, is_crowded)
@@ -197,7 +242,7 @@ def with_copies(heap: Heap, block: int, arc: Arc, copies: int, is_shared: bool) 
         _count_more(lists, block, same, copies)
         return block
     for _ in range(1 if block & WIDE else copies):
-        block = append(lists, block, arc, copies)
+        block = _insert(heap, block, arc, copies)
     return block
 
 
@@ -219,8 +264,12 @@ def without_copies(
         if taken < held:
             _count_more(lists, block, cell, -taken)
         else:
-            block, start = block - 1, start_of(block)
-            _copy_words(lists, start + length_of(block) * stride, start + cell * stride, stride)
+            block, word = block - 1, start_of(block) + cell * stride
+            following = (length_of(block) - cell) * stride
+            if is_ranked(heap.ranking):
+                move_items(lists.words, word + stride, word, following)
+            else:
+                _copy_words(lists, word + following, word, stride)
     if removed and (length_of(block) == 0 or _should_shrink(heap, block)):
         old, block = block, _copied(heap, block, length_of(block)) if length_of(block) else 0
         release(heap, old)

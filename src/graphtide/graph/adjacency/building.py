@@ -19,6 +19,7 @@ from graphtide.graph.adjacency.arcs import EVERY_ENTRY, Arcs, Filter, arc_of, is
 from graphtide.graph.adjacency.blocks import (
     MOST_REPEATS,
     append,
+    in_order,
     is_full,
     is_narrow,
     most_repeats,
@@ -26,7 +27,6 @@ from graphtide.graph.adjacency.blocks import (
     with_copies,
 )
 from graphtide.graph.adjacency.cells import (
-    GRAIN,
     LEAST_DIRECTORY_ORDER,
     ORDER_SHIFT,
     START_SHIFT,
@@ -194,12 +194,6 @@ def _staged_words(lists: Adjacency, plan: _Plan, number: int) -> int:
     return np.int64(plan.lengths[number]) * stride_of(lists, WIDE * plan.are_wide[number])  # type: ignore[return-value]
 
 
-@inline
-def _in_grains(words: int) -> int:
-    """A staged list begins where a block could, so that it can be read as one."""
-    return words + GRAIN - 1 & -GRAIN
-
-
 @kernel
 def _count(lists: Adjacency, plan: _Plan, arcs: Arcs, reverse: Filter) -> None:
     """A run of arcs into one list is counted at once, or threads would fight over a hub's count."""
@@ -236,7 +230,7 @@ def _measure(work: Work, lists: Adjacency, plan: _Plan, words: Int64s) -> int:
             for number in _lists_of(plan, stretch):
                 longest = max(longest, plan.cursors[number])
                 plan.lengths[number] = plan.cursors[number]
-                total += _in_grains(_staged_words(lists, plan, number))
+                total += _staged_words(lists, plan, number)
             words[stretch] = total
     return longest
 
@@ -248,7 +242,7 @@ def _set_cursors(work: Work, lists: Adjacency, plan: _Plan, starts: Int64s) -> N
             start = starts[stretch]
             for number in _lists_of(plan, stretch):
                 plan.cursors[number] = 2 * start + plan.are_wide[number]
-                start += _in_grains(_staged_words(lists, plan, number))
+                start += _staged_words(lists, plan, number)
 
 
 @kernel
@@ -317,13 +311,10 @@ def _make_lists(
                     continue
                 heap = heap_for(lists, books, run)
                 for number in range(max(1, run), min(run + _RUN, numbers.stop)):
-                    start, stop = (
-                        _in_grains(plan.cursors[number - 1] >> 1),
-                        plan.cursors[number] >> 1,
-                    )
+                    start, stop = plan.cursors[number - 1] >> 1, plan.cursors[number] >> 1
                     if stop - start != _staged_words(lists, plan, number) or stop > starts[-1]:
                         return False
-                    staged = start // GRAIN << START_SHIFT | WIDE * plan.are_wide[number]
+                    staged = start << START_SHIFT | WIDE * plan.are_wide[number]
                     length = plan.lengths[number]
                     if length > 1 << lists.short_order:
                         lists.heads[number] = _hashed_list(heap, staging, staged, length)
@@ -333,7 +324,7 @@ def _make_lists(
                         for word in range(stop - start):
                             cell = staging.words[np.uint64(start + word)]
                             lists.words[np.uint64(start_of(block) + word)] = cell
-                        lists.heads[number] = block | staged & WIDE | length
+                        lists.heads[number] = in_order(heap, block | staged & WIDE | length)
                     if length and lists.heads[number] == 0:
                         return False
     return True
@@ -377,7 +368,10 @@ def _hashed_list(heap: Heap, staging: Adjacency, staged: int, length: int) -> in
             lists.directories[at] = _with_more_copies(heap, block, arc, copies)
         else:
             return 0
-    for block in directory:
+    for leaf, block in enumerate(directory):
+        if not has_room(heap, 0):
+            return 0
+        directory[leaf] = in_order(heap, block)
         head += length_of(block)
     return head
 

@@ -1,6 +1,6 @@
 """How lists lie in memory, and the view through which kernels read them.
 
-A list is a multiset of arcs. A *short* one is a single *block* of cells, in no order. A *hashed*
+A list is a multiset of arcs. A *short* one is a single *block* of cells. A *hashed*
 one is a *directory* of such blocks, its *leaves*, among which a keyed hash spreads its arcs. A
 list's *head* says where it is, and is 0 if the list is empty. A directory holds its leaves' heads.
 
@@ -16,6 +16,9 @@ itself when it gets any other arc, or many copies of one, and no other block pay
 
 The *payload* is a fixed number of 32-bit words, which are part of the arc's identity, and move with
 its cell. They are its edge's attributes, and then its time: see `graphtide.graph.retention.times`.
+
+Cells are in no order, unless the family is *ranked*: see `graphtide.graph.adjacency.ranking`. A
+short list of size class 0 is *borrowed*: it is the last cells of a block of another family.
 
 Directories grow by linear hashing. With n leaves, 2^level <= n < 2^(level + 1), leaf i has the arcs
 whose hash ends in the bits of i. Leaves i and i + 2^level are *segment* i. An arc stays in its
@@ -82,7 +85,7 @@ def length_of(head: int) -> int:
 @inline
 def start_of(block: int) -> int:
     """Its first word."""
-    return (block >> START_SHIFT) * GRAIN
+    return block >> START_SHIFT
 
 
 @inline
@@ -92,9 +95,28 @@ def stride_of(lists: Adjacency, block: int) -> int:
 
 
 @inline
+def is_borrowed(head: int) -> bool:
+    return (head > 0) & (head & (1 << START_SHIFT) - (1 << CLASS_SHIFT) == 0)
+
+
+@inline
+def tail_of(lists: Adjacency, block: int, cells: int) -> int:
+    """Up to so many of its last cells, as a borrowed block."""
+    cells = min(cells, length_of(block))
+    start = start_of(block) + (length_of(block) - cells) * stride_of(lists, block)
+    return start << START_SHIFT | block & WIDE | cells
+
+
+@inline
 def entry_at(lists: Adjacency, block: int, cell: int) -> int:
     """A cell of a block, as an entry."""
-    at = np.uint64(start_of(block) + cell * stride_of(lists, block))
+    return entry_in(lists, block, start_of(block) + cell * stride_of(lists, block))
+
+
+@inline
+def entry_in(lists: Adjacency, block: int, first_word: int) -> int:
+    """Likewise."""
+    at = np.uint64(first_word)
     word = np.int64(lists.words[at])
     if block & WIDE:
         return np.int64(lists.words[at + np.uint64(1)]) << 32 | word  # type: ignore[return-value]

@@ -5,9 +5,13 @@ graph's size and not its history. Number 0 is nobody's: arcs into it are ignored
 
 Readers have the heads as they were last published. The short lists that those point to are copied
 on write, and freed after the next publication. Hashed lists change in place, and are never read.
+
+A family may share the pages of a *lender*, and `borrow` the tails of its short lists. Those last as
+long as the lender's blocks do, so the two are published together, and before that each list whose
+lender's has changed must borrow again. `change` must not be given a list that is borrowed.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +48,7 @@ from graphtide.graph.adjacency.cells import (
     count_blocks,
     count_segments,
     entry_at,
+    is_borrowed,
     is_hashed,
     length_of,
     prefetch_block,
@@ -68,6 +73,7 @@ from graphtide.graph.adjacency.pages import (
     prefetch_release,
     release,
 )
+from graphtide.graph.adjacency.ranking import UNRANKED, Ranking
 from graphtide.graph.checksums import Checksums, Sums, note_arc
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import (
@@ -107,7 +113,9 @@ class Bookkeeping(NamedTuple):
 
     pages: Int32s
     page_order: int
-    tops: Int64s
+    page_top: Int64s
+    directory_top: Int64s
+    ranking: Ranking
     allocators: Int64s  # [cores, ALLOCATOR_CELLS]
     published: Int64s  # heads
     is_published: bool
@@ -132,7 +140,9 @@ class Lists:
         assert FIRST_LEVEL <= short_order < MOST_CELLS_IN_A_BLOCK.bit_length() - 1
         self.short_order, self.attribute_width = short_order, attribute_width
         self.leaf_order = min(short_order - FIRST_LEVEL, _MOST_LEAF_ORDER)
-        self.copies = 0  # of all arcs, in all lists
+        self.ranking: Callable[[], Ranking] = lambda: UNRANKED  # set it while the lists are empty
+        self.lender: Lists | None = None
+        self.copies = 0  # of all arcs, in all lists. A family that borrows does not know
         self.emptied = 0  # how often a list has lost its last arc
         self.checksums = Checksums(threads)
         self.touched = NumberSet()  # the lists that have changed since a `publish`, if any
@@ -147,7 +157,8 @@ class Lists:
         self._words = Column(np.uint32, reserved=self._reserved)
         self._pages = Column(np.int32, pages.PAGE_CELLS)
         self._allocators = np.zeros((threads.cores, pages.ALLOCATOR_CELLS), np.int64)
-        self._tops = np.array(pages.FIRST_TOPS)
+        self._page_top = np.array([pages.FIRST_PAGE])
+        self._directory_top = np.array([pages.FIRST_DIRECTORY])
 
     @property
     def heads(self) -> Int64s:
@@ -169,9 +180,9 @@ class Lists:
 
     @property
     def size_bytes(self) -> int:
-        """Of all pages and directories that have ever been given out."""
-        page_count, cells = self._tops.tolist()
-        return int(page_count * self.page_bytes + cells * self.heads.itemsize)
+        """Of all pages and directories that have ever been given out, except a lender's."""
+        page_count = 0 if self.lender else self._page_top[0]
+        return int(page_count * self.page_bytes + self._directory_top[0] * self.heads.itemsize)
 
     @property
     def page_bytes(self) -> int:
@@ -195,11 +206,17 @@ class Lists:
     @property
     def fullness(self) -> float:
         """Of the one limit that all the lists have together, if every directory were to double."""
-        return 3 * int(self._tops[pages.DIRECTORY_CELLS]) / MAX_DIRECTORY_CELLS
+        return 3 * int(self._directory_top[0]) / MAX_DIRECTORY_CELLS
 
-    def empty_like(self) -> "Lists":
-        """Another family, with no lists yet, for the same kind of arcs."""
-        return Lists(self.short_order, self._threads, self._hash_key, self.attribute_width)
+    def empty_like(self, short_order: int = 0) -> "Lists":
+        """Another family, with no lists yet, for the same kind of arcs. It is not ranked."""
+        order = short_order or self.short_order
+        return Lists(order, self._threads, self._hash_key, self.attribute_width)
+
+    def borrow_from(self, lender: "Lists") -> None:
+        """While this family has no lists: share the pages of one like it."""
+        self.lender, self._page_top = lender, lender._page_top
+        self._words, self._pages = lender._words, lender._pages
 
     def usage(self) -> BlockUsage:
         """Any thread may ask."""
@@ -248,9 +265,8 @@ class Lists:
             self._balance(busy, merges=is_done)
             if is_done:
                 return
-            if self._allocators[:, pages.WANTED].any() or self._tops[pages.PAGES] >= len(
-                self._pages.array
-            ):
+            is_out_of_pages = self._page_top[0] >= len(self._pages.array)
+            if is_out_of_pages or self._allocators[:, pages.WANTED].any():
                 self.make_room()
 
     def lengths(self, lists: Int64s) -> Int64s:
@@ -327,7 +343,8 @@ class Lists:
 
     @property
     def bookkeeping(self) -> Bookkeeping:
-        of_memory = (self._pages.array, self._page_order, self._tops, self._allocators)
+        tops = self._page_top, self._directory_top
+        of_memory = (self._pages.array, self._page_order, *tops, self.ranking(), self._allocators)
         of_changes = (self.touched.members, self.rehashed.members, self.checksums.sums)
         return Bookkeeping(*of_memory, self._published.array, self._is_published, *of_changes)
 
@@ -342,7 +359,8 @@ class Lists:
 
     def make_room(self, words: int = 0, directory_cells: int = 0) -> None:
         """For some more changes, and at least so much. It takes no memory until it is used."""
-        (page_count, cells), wanted = self._tops.tolist(), self._allocators[:, pages.WANTED]
+        page_count, cells = int(self._page_top[0]), int(self._directory_top[0])
+        wanted = self._allocators[:, pages.WANTED]
         if cells + wanted.sum() > MAX_DIRECTORY_CELLS:
             raise MemoryError("a partition has more hubs' edges than it can address")
         more = (words >> self._page_order) + min(words, pages.CLASSES * len(wanted))
@@ -361,8 +379,30 @@ def heap_for(lists: Adjacency, books: Bookkeeping, number: int) -> Heap:
 
 @inline
 def _heap_of(lists: Adjacency, books: Bookkeeping, owner: int) -> Heap:
-    every = books.allocators
-    return Heap(lists, books.pages, books.page_order, books.tops, every[owner], every, owner)
+    (table, order, page_top, directory_top, ranking), every = books[:5], books.allocators
+    return Heap(lists, table, order, page_top, directory_top, ranking, every[owner], every, owner)
+
+
+@inline
+def lasting_head(lists: Adjacency, books: Bookkeeping, number: int) -> int:
+    """A list's head, or 0 if it is borrowed and unpublished: the lender may have freed that."""
+    head: int = lists.heads[number]
+    return 0 if is_borrowed(head) and head != books.published[number] else head
+
+
+@inline
+def may_borrow(lists: Adjacency, books: Bookkeeping, number: int) -> bool:
+    """Whether the list has no memory of its own but what `settle` would free."""
+    head: int = lists.heads[number]
+    return is_borrowed(head) or head == 0 or (head > 0 and head == books.published[number])
+
+
+@inline
+def borrow(lists: Adjacency, books: Bookkeeping, number: int, tail: int) -> None:
+    """Make a list that `may_borrow` this tail of the lender's, or empty. Any thread may."""
+    if books.is_published and lists.heads[number] != tail:
+        include(books.touched, number)
+    lists.heads[number] = tail
 
 
 @inline

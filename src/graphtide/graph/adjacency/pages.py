@@ -23,6 +23,7 @@ from graphtide.graph.adjacency.cells import (
     Adjacency,
     start_of,
 )
+from graphtide.graph.adjacency.ranking import Ranking
 from graphtide.graph.columns import MACHINE_BYTES, Reservation
 from graphtide.kernels.atomics import compare_and_swap, fetch_add, swap
 from graphtide.kernels.compiling import inline, uncompiled
@@ -50,8 +51,7 @@ ALLOCATOR_CELLS = _SPARE + 24
 _FREE, _FRESH, _BLOCKS, _NEXT, _PREVIOUS, _OWNER = range(6)
 PAGE_CELLS = 16  # a cache line, since the next page is another thread's
 
-PAGES, DIRECTORY_CELLS = range(2)  # the cells of `Heap.tops`
-FIRST_TOPS = (1, 1 << LEAST_DIRECTORY_ORDER)  # nothing starts at 0, which means "none"
+FIRST_PAGE, FIRST_DIRECTORY = 1, 1 << LEAST_DIRECTORY_ORDER  # since 0 means "none"
 
 _EXACT_CLASSES = 16
 
@@ -62,7 +62,9 @@ class Heap(NamedTuple):
     lists: Adjacency
     pages: Int32s  # [pages, PAGE_CELLS]
     page_order: int  # a page has 2^this words
-    tops: Int64s  # how much has been given to any allocator
+    page_top: Int64s  # [1]: how many have been given to any allocator
+    directory_top: Int64s  # likewise, in cells
+    ranking: Ranking
     allocator: Int64s
     allocators: Int64s
     owner: int  # which of them that is
@@ -170,7 +172,7 @@ def allocate(heap: Heap, size_class: int) -> int:
     if _is_full(heap, page, words):
         _unlink(heap, page, size_class)
     _prefetch_next(heap, size_class, words)
-    return start // GRAIN << START_SHIFT | size_class << CLASS_SHIFT  # type: ignore[no-any-return]
+    return start << START_SHIFT | size_class << CLASS_SHIFT  # type: ignore[no-any-return]
 
 
 @inline
@@ -192,8 +194,8 @@ def prefetch_release(heap: Heap, block: int) -> None:
 
 @inline
 def release(heap: Heap, block: int) -> None:
-    """Free a block, unless it is 0."""
-    if block == 0:
+    """Free a block, unless it is 0 or borrowed."""
+    if class_of(block) == 0:
         return
     start, size_class = start_of(block), class_of(block)
     page = start >> heap.page_order
@@ -245,13 +247,13 @@ def release_directory(heap: Heap, start: int, order: int) -> None:
 
 
 @inline
-def _take(tops: Int64s, which: int, amount: int, limit: int) -> int:
+def _take(given: Int64s, amount: int, limit: int) -> int:
     """The start of so much that no allocator has had, or 0 if that would pass the limit."""
     while True:
-        top: int = fetch_add(tops, which, 0)
+        top: int = fetch_add(given, 0, 0)
         if top + amount > limit:
             return 0
-        if compare_and_swap(tops, which, top, top + amount):
+        if compare_and_swap(given, 0, top, top + amount):
             return top
 
 
@@ -261,14 +263,14 @@ def has_room(heap: Heap, directory_order: int) -> bool:
     if heap.allocator[_RETURNED]:
         _free_returned(heap)
     while heap.allocator[SPARES] < SPARE_PAGES:
-        page = _take(heap.tops, PAGES, 1, len(heap.lists.words) >> heap.page_order)
+        page = _take(heap.page_top, 1, len(heap.lists.words) >> heap.page_order)
         if page == 0:
             return False
         heap.pages[page, _OWNER] = heap.owner
         _add_spare(heap, page)
     if directory_order and not heap.allocator[_DIRECTORIES + directory_order]:
         cells = 1 << directory_order
-        start = _take(heap.tops, DIRECTORY_CELLS, cells, len(heap.lists.directories))
+        start = _take(heap.directory_top, cells, len(heap.lists.directories))
         if start == 0:
             heap.allocator[WANTED] = cells
             return False

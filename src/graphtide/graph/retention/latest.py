@@ -2,7 +2,8 @@
 
 The stored lists have every arc, and are what snapshots, expiry and mirrors go by. Operators gather
 from the `counted` ones, and are told of changes to those, so they know nothing of times. Counted
-lists are not symmetric, since an edge may count at only one of its ends.
+lists are not symmetric, since an edge may count at only one of its ends. Most take no memory: the
+stored lists are ranked, and the counted ones borrow their tails.
 
 Before the layers run, each vertex whose stored list has changed *chooses* its latest arcs again,
 from that list if it is short, or else from its shortlist. Only the difference is applied, so an arc
@@ -10,16 +11,19 @@ that comes and goes within a window, or never counts, costs the operators nothin
 none. A part of a split vertex chooses its share, as set by `graphtide.dataflow.split_latest`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.lists import Lists
+from graphtide.graph.adjacency.ranking import TIME_WORDS, Ranking
 from graphtide.graph.columns import Column, places_in
 from graphtide.graph.index import Index
+from graphtide.graph.number_sets import NumberSet
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.retention.recency import TIME_WORDS, Ranking, changes_to_latest
+from graphtide.graph.retention.bars import FULL_BAR, Counted
+from graphtide.graph.retention.recency import Selection, changes_to_latest
 from graphtide.graph.retention.shortlists import Shortlists
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.threads import Pool
@@ -35,28 +39,49 @@ class Latest:
     def __init__(
         self, limits: LatestLimits, stored: Lists, index: Index, flags: Column, pool: Pool
     ) -> None:
-        self.limits, self.counted = limits, stored.empty_like()
+        width = stored.attribute_width - TIME_WORDS
+        stored.ranking = lambda: Ranking(limits.group_of, index.ids, width)
         # The counted arcs of the types that have a limit. A giant's others must not be searched.
-        self.chosen = stored.empty_like() if UNLIMITED in limits.group_of else self.counted
+        self.chosen = stored.empty_like()
+        self.limits, self.counted, self.chosen.ranking = limits, self.chosen, stored.ranking
+        if UNLIMITED in limits.group_of:  # it follows their changes, so they may lose none
+            self.counted = stored.empty_like()
+        else:
+            self.chosen.borrow_from(stored)
         self.published = list(dict.fromkeys([self.counted, self.chosen]))
+        self.bars = Column(np.int64)  # by vertex
         self.shortlists = Shortlists(stored, limits.most, pool)
         # The owned split vertices, in order, and the lengths of all their parts together.
         self.split_lengths: tuple[Int64s, Int64s] = (np.zeros(0, np.int64), np.zeros(0, np.int64))
         self._stored, self._index, self._flags = stored, index, flags
-        self._width, self._pool = stored.adjacency.payload - TIME_WORDS, pool
+        self._pool, self._changed = pool, NumberSet()  # of the chosen lists
         self._empty = stored.empty_like()
         self._allotted: tuple[Int64s, Int64s] | None = None
         self._has_begun = False  # by choosing. Until then the counted lists are empty
 
+    @property
+    def changed(self) -> NumberSet:
+        """The vertices whose counted arcs have changed since they were published."""
+        return self._changed if self.chosen is self.counted else self.counted.touched
+
+    @property
+    def view(self) -> Counted:
+        return Counted(self.counted.adjacency, self.bars.array, self.limits.group_of)
+
+    def settle(self) -> None:
+        """The lists have been published."""
+        self._changed.clear()
+
     def extend_to(self, count: int) -> None:
         """Make room for so many vertices."""
-        self.shortlists.places.extend_to(count)
+        for by_vertex in (self.shortlists.places, self.bars, self._changed):
+            by_vertex.extend_to(count)
         for lists in self.published:
             lists.extend_to(count)
 
     def follow(self, arcs: Arcs) -> Arcs:
         """The stored lists have had these changes. Returns those that the counted have had too."""
-        self.shortlists.follow(self._ranking, arcs)
+        self.shortlists.follow(arcs)
         return self._count_unlimited(arcs) if self._has_begun else arcs.first(0)
 
     def whole_lengths(self, vertices: Int64s) -> Int64s:
@@ -74,11 +99,11 @@ class Latest:
 
     def offers(self, split: Int64s) -> Arcs:
         """The arcs into these split vertices that would count if there were no other parts."""
-        self._empty.extend_to(len(split))
-        most, places = self.limits.most[np.newaxis], np.arange(len(split))
+        self._empty.extend_to(1 + len(split))
+        most, places = self.limits.most[np.newaxis], 1 + np.arange(len(split))
         none = Arcs.empty(0, self._stored.adjacency.payload)
-        arcs = Arcs.join(none, *self._changes(split, most, self._empty, places))
-        return arcs._replace(vertices=split[arcs.vertices])
+        arcs = Arcs.join(none, *self._foresee(self._selections(split, most, self._empty, places)))
+        return arcs._replace(vertices=split[arcs.vertices - 1])
 
     def allot(self, split: Int64s, most: Int64s) -> None:
         """For the next `choose`: so many of these parts' latest arcs count, in each group."""
@@ -103,17 +128,18 @@ class Latest:
     def count_wrong(self, owned: Int64s) -> int:
         """For an audit: how many arcs would change if these chose from all that they store."""
         whole = owned.compress(self._flags.array.take(owned) & SPLIT == 0)
-        lists, most = ((self._stored, whole), (self.chosen, whole)), self.limits.most[np.newaxis]
-        changes = changes_to_latest(self._pool, self._ranking, *lists, most)
-        return sum(len(arcs.copies) for arcs in changes)
+        selection = Selection(
+            (self._stored, whole), (self.chosen, whole), self.limits.most[np.newaxis]
+        )
+        return sum(len(arcs.copies) for arcs in self._foresee([selection]))
 
     def distrust(self) -> None:
         """Before all choose again: have them scan all that they store."""
         self.shortlists.close(np.flatnonzero(self.shortlists.places.array))
 
-    @property
-    def _ranking(self) -> Ranking:
-        return Ranking(self.limits.group_of, self._index.ids, self._width)
+    def _foresee(self, selections: Iterable[Selection]) -> Iterator[Arcs]:
+        for selection in selections:
+            yield from changes_to_latest(self._pool, selection, is_applied=False)
 
     def _every(self) -> Iterator[Int64s]:
         count, size = len(self._index.ids), _VERTICES_IN_A_SLICE * self._pool.cores
@@ -138,26 +164,26 @@ class Latest:
                 mirrors.compress(self.chosen.heads.take(mirrors) != 0), 0 * most
             )
             self.shortlists.close(mirrors)
+            self.bars.array[mirrors] = FULL_BAR
 
     def _choose(self, vertices: Int64s, most: Int64s) -> Iterator[Arcs]:
-        for changes in self._changes(vertices, most, self.chosen, vertices):
-            for lists in self.published:
-                lists.change(changes)
-            yield changes
+        for selection in self._selections(vertices, most, self.chosen, vertices):
+            selection = selection._replace(bars=self.bars.array, changed=self._changed.members)
+            for changes in changes_to_latest(self._pool, selection, is_applied=True):
+                if self.chosen is not self.counted:
+                    self.counted.change(changes)
+                yield changes
 
-    def _changes(
+    def _selections(
         self, vertices: Int64s, most: Int64s, lists: Lists, numbers: Int64s
-    ) -> Iterator[Arcs]:
+    ) -> Iterator[Selection]:
         """Those that leave the vertices' latest arcs in these lists."""
-        is_long, ranking = self._stored.are_hashed(vertices), self._ranking
+        is_long = self._stored.are_hashed(vertices)
         self.shortlists.close(short := vertices.compress(~is_long))
         sources = [(~is_long, (self._stored, short))]
         if is_long.any():
-            places = self.shortlists.prepare(ranking, vertices.compress(is_long))
+            places = self.shortlists.prepare(vertices.compress(is_long))
             sources.append((is_long, (self.shortlists.lists, places)))
         for which, source in sources:
-            targets, its_most = (
-                (lists, numbers.compress(which)),
-                most[which] if most[1:].size else most,
-            )
-            yield from changes_to_latest(self._pool, ranking, source, targets, its_most)
+            its_most = most[which] if most[1:].size else most
+            yield Selection(source, (lists, numbers.compress(which)), its_most)

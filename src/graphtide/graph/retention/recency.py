@@ -1,11 +1,11 @@
-"""The order of arcs under `Keep(latest=k)`, and finding the latest of a list.
+"""Finding the latest arcs of ranked lists, and how they differ from those that counted before.
 
-Of two arcs into one vertex, the later has the later time. Ties go to the higher id of the sender,
-then the higher kind, then the higher attributes, the first of them first. The two arcs of a pair of
-opposite edges, or of a self loop, may be equal in all that. Then the forward one is the later.
+Each block is in order, so a short list is read from its end, and a hashed one by merging its leaves
+with a heap. The old arcs and the new are then compared in one pass. So choosing takes time in
+proportion to k and to the number of leaves, and not to the length of the list.
 
-Nothing is sorted. The latest are found with a heap, and compared with the old ones by hashing, so
-choosing again takes time in proportion to the lists, plus log k for each arc that is new.
+The latest arcs of a short list are nearly always its *tail*. A target that shares the source's
+pages then *borrows* that tail, so that those arcs are neither copied nor stored twice.
 """
 
 from collections.abc import Iterator
@@ -13,57 +13,65 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs, arc_of
 from graphtide.graph.adjacency.cells import (
+    WIDE,
     Adjacency,
-    attributes_at,
-    block_at,
+    arc_at,
     count_blocks,
+    directory_of,
     entry_at,
-    hash_of,
+    entry_in,
+    is_borrowed,
+    is_hashed,
     length_of,
-    prefetch_list,
+    prefetch_block,
+    start_of,
+    stride_of,
+    tail_of,
 )
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, TAG_BITS, Arc, copy_attributes
-from graphtide.graph.adjacency.lists import Lists
+from graphtide.graph.adjacency.lists import Bookkeeping, Lists, borrow, lasting_head, may_borrow
+from graphtide.graph.adjacency.ranking import TIME_WORDS, Ranking, compare_arcs, time_of_arc
+from graphtide.graph.adjacency.walks import EVERY_LIST
+from graphtide.graph.number_sets import Members, include
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.retention.times import time_at, time_of
+from graphtide.graph.retention.bars import END_OF_TIME, NO_BAR, bar_of
+from graphtide.graph.retention.times import time_at
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import address_of, number_at, prefetch
+from graphtide.kernels.lanes import load_word, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
-from graphtide.protocol.arrays import Float32s, Int32s, Int64s
-from graphtide.protocol.schema import KINDS
+from graphtide.model.latest import UNUSED
+from graphtide.protocol.arrays import Float32s, Int64s
 
-TIME_WORDS = 2  # of a payload
 CHANGES_IN_A_SLICE = 1 << 19  # at most, for each core, unless one list has more
 
-_LISTS_AT_ONCE = 64
-_CELLS_FOR_A_THREAD = 1 << 12
-_AHEAD = 4
-_CELLS_PREFETCHED = 64
+_LISTS_AT_ONCE = 256
+_CELLS_FOR_A_THREAD = 1 << 14
+_WRITTEN_AT_ONCE = 256  # changes, so that threads seldom meet at the counter
+_AHEAD = 6
+_CELLS_PREFETCHED = 24
 _SPARE = 16  # rows, so that no two threads write to one cache line
 _EARLIEST = -(1 << 63)
-_TIME, _KEY, _ATTRIBUTES, _COPIES = range(4)  # the columns of a candidate
+# The columns of a row, which is a cell, a change, or in a heap what is left of a block.
+_KEY, _ATTRIBUTES, _COPIES, _REPORTED, _APPLIED = range(5)
+_TIME, _BLOCK = _COPIES, _REPORTED
+_COLUMNS = 5
 
-_Candidate = tuple[int, int, int, int]
-
-
-class Rank(NamedTuple):
-    """All of an arc that its place in the order depends on."""
-
-    time: int
-    sender: int  # an id
-    tag: int
-    attributes: int  # their address
+_Row = tuple[int, int, int, int]
 
 
-class Ranking(NamedTuple):
-    """What it takes to rank the cells of a list."""
+class Selection(NamedTuple):
+    """Each target is to have just the latest arcs of its source."""
 
-    group_of: Int32s  # by tag
-    ids: Int64s  # by number
-    width: int  # of the attributes
+    sources: tuple[Lists, Int64s]
+    targets: tuple[Lists, Int64s]
+    most: Int64s  # [lists, groups], or one row for all
+    # It gets an arc for each list and group: the oldest of those latest, if they are the most.
+    cutoffs: Arcs = NO_ARCS
+    bars: Int64s = np.zeros(0, np.int64)  # by target, to be set
+    changed: Members = EVERY_LIST  # with `bars`: it gets the targets whose arcs change
 
 
 class _SomeLists(NamedTuple):
@@ -76,49 +84,41 @@ class _Task(NamedTuple):
     sources: _SomeLists
     targets: _SomeLists
     most: Int64s
+    books: Bookkeeping  # of the targets
+    is_applied: bool
+    sources_lend: bool
     cutoffs: Arcs
-    changes: Arcs
+    bars: Int64s
+    changed: Members
+    changes: Arcs  # with vertex 0 where one is only to be applied
+    unapplied: Int64s  # the same vertices, with 0 where it needs no applying
     filled: Int64s  # [1]: how many of the changes
 
 
 class _Space(NamedTuple):
-    """Each is by thread."""
+    """Each thread has a row of `pending`, and two of the others: for a source and a target."""
 
-    candidates: Int64s
-    table: Int64s  # of candidates, by hash
-    held: Int64s  # copies by group, in a source and in its target
+    rows: Int64s
+    heap: Int64s
+    room: Int64s
+    pending: Int64s  # changes
 
 
-class _Group(NamedTuple):
-    """The arcs of one list that compete."""
+class _Side(NamedTuple):
+    """For reading a source or a target, the latest arc first."""
 
     ranking: Ranking
     lists: Adjacency
-    head: int
-    number: int
+    room: Int64s  # by group less `UNUSED`: how many more copies to take
+    heap: Int64s  # of leaves
+    rows: Int64s  # the arcs that the other side lacks
 
 
-@inline
-def _sign(difference: int) -> int:
-    return (difference > 0) - (difference < 0)
-
-
-@inline
-def compare(width: int, one: Rank, other: Rank) -> int:
-    """1 if the first is the later, -1 if the other is, or 0. Each has `width` attributes."""
-    if one.time != other.time:
-        return 1 if one.time > other.time else -1
-    if one.sender != other.sender:
-        return 1 if one.sender > other.sender else -1
-    kinds = (one.tag >> 1 & KINDS - 1) - (other.tag >> 1 & KINDS - 1)
-    if kinds:
-        return _sign(kinds)
-    for column in range(width):
-        own = number_at(one.attributes, column, np.float32(0))
-        others = number_at(other.attributes, column, np.float32(0))
-        if own != others:
-            return 1 if own > others else -1
-    return _sign(other.tag - one.tag)
+class _Difference(NamedTuple):
+    gains: int  # rows
+    losses: int
+    tail: int  # how many of the source's last cells its latest are, or -1 if they are not those
+    bar: int
 
 
 def count_latest(
@@ -132,272 +132,337 @@ def count_latest(
     groups, senders, copies, most = (np.array(x, np.int64) for x in (groups, senders, copies, most))
     arcs = Arcs(groups, places << TAG_BITS | tags, copies, np.array(payloads, order="C"))
     ranking = Ranking(np.zeros(0, np.int32), senders, payloads.shape[1] - TIME_WORDS)
-    heap = np.empty((len(groups), _COPIES + 1), np.int64)
-    _count_latest(ranking, arcs, np.argsort(groups), most, heap, counted)
+    _count_latest(ranking, arcs, most, np.empty((len(groups), _COLUMNS), np.int64), counted)
     return counted
 
 
-def changes_to_latest(
-    pool: Pool,
-    ranking: Ranking,
-    sources: tuple[Lists, Int64s],
-    targets: tuple[Lists, Int64s],
-    most: Int64s,
-    cutoffs: Arcs | None = None,
-) -> Iterator[Arcs]:
-    """Those that leave in each target just the latest of its source. Apply each before the next.
-
-    `most` is [lists, groups], or one row for all. `cutoffs` gets an arc for each list and group:
-    the oldest of those latest, with no copies unless the group has more than its most.
-    """
-    count, payload = len(sources[1]), ranking.width + TIME_WORDS
-    if count == 0:
+def changes_to_latest(pool: Pool, selection: Selection, *, is_applied: bool) -> Iterator[Arcs]:
+    """What the targets gain and lose, in slices. Each is made before it is yielded, or never."""
+    (sources, of_sources), (targets, of_targets), most = selection[:3]
+    if (count := len(of_sources)) == 0:
         return
-    lengths, old = (family.lengths(numbers) for family, numbers in (sources, targets))
-    room = old + np.minimum(lengths, most.sum(axis=1))
-    rows, groups = room.max() + _SPARE, most.shape[1] + _SPARE
-    shapes = (rows, _COPIES + 1), (4 * rows,), (2, groups)
-    space = _Space._make(np.empty((pool.cores, *shape), np.int64) for shape in shapes)
-    cutoffs = cutoffs or Arcs.empty(0, payload)
-    cutoffs.copies[:] = 0
-    grain = int(np.clip(_CELLS_FOR_A_THREAD * count // (lengths.sum() + 1), 1, _LISTS_AT_ONCE))
-    slices = room.cumsum() // (CHANGES_IN_A_SLICE * pool.cores // sources[0].arc_size)
-    firsts = np.flatnonzero(np.diff(slices, prepend=-1)).tolist()
-    for first, stop in zip(firsts, [*firsts[1:], count], strict=True):
-        changes, filled = Arcs.empty(int(room[first:stop].sum()), payload), np.zeros(1, np.int64)
-        read, written = (_SomeLists(each.adjacency, some) for each, some in (sources, targets))
-        task = _Task(ranking, read, written, most, cutoffs, changes, filled)
+    cores, payload, lengths = pool.cores, sources.attribute_width, sources.lengths(of_sources)
+    old, new = targets.lengths(of_targets), np.minimum(lengths, most.sum(axis=1))
+    room = (old + 2 * new).cumsum()
+    longest, leaves = int(max(old.max(), new.max())), int(max(lengths.max(), old.max()))
+    rows, heap = (np.empty((2 * cores, n + _SPARE, _COLUMNS), np.int64) for n in (longest, leaves))
+    pending = np.empty((cores, 3 * longest + _WRITTEN_AT_ONCE + _SPARE, _COLUMNS), np.int64)
+    space = _Space(rows, heap, np.zeros((2 * cores, most.shape[1] + _SPARE), np.int64), pending)
+    space.room[1::2] = 1
+    selection.cutoffs.copies[:] = 0
+    cells = int(room[-1] + (lengths.sum() >> sources.leaf_order))
+    grain = min(max(1, _CELLS_FOR_A_THREAD * count // (cells + 1)), _LISTS_AT_ONCE)
+    size, first = CHANGES_IN_A_SLICE * cores // sources.arc_size, 0
+    while first < count:
+        before = int(room[first - 1]) if first else 0
+        stop = max(first + 1, int(room.searchsorted(before + size)))
+        changes = Arcs.empty(int(room[stop - 1]) - before, payload)
+        unapplied, filled = np.empty_like(changes.vertices), np.zeros(1, np.int64)
+        lists = _SomeLists(sources.adjacency, of_sources), _SomeLists(targets.adjacency, of_targets)
+        ways = targets.bookkeeping, is_applied, is_applied and targets.lender is sources
+        outputs = selection.cutoffs, selection.bars, selection.changed, changes, unapplied, filled
+        task = _Task._make((sources.ranking(), *lists, most, *ways, *outputs))
         pool.share(stop - first, grain, _find_changes, first, task, space)
-        yield changes.first(int(filled[0]))
+        changes, unapplied, first = changes.first(int(filled[0])), unapplied[: filled[0]], stop
+        if is_applied and unapplied.any():
+            targets.change(changes._replace(vertices=unapplied))
+        yield changes if changes.vertices.all() else changes.select(changes.vertices != 0)
 
 
 @inline
-def _group_of(ranking: Ranking, entry: int) -> int:
-    return ranking.group_of[np.uint64(entry >> COPY_BITS & TAG_MASK)]  # type: ignore[no-any-return]
-
-
-@kernel
-def count_by_group(ranking: Ranking, lists: Adjacency, head: int, copies: Int64s) -> None:
-    """Set how many a list has in each group."""
-    for group in range(len(copies)):
-        copies[group] = 0
-    for index in range(count_blocks(lists, head)):
-        block = block_at(lists, head, index)
-        for cell in range(length_of(block)):
-            entry = entry_at(lists, block, cell)
-            if _group_of(ranking, entry) >= 0:
-                copies[np.uint64(_group_of(ranking, entry))] += entry & MAX_COPIES
-
-
-@inline
-def _candidate(rows: Int64s, i: int) -> _Candidate:
+def _row(rows: Int64s, i: int) -> _Row:
     at = np.uint64(i)
-    return rows[at, _TIME], rows[at, _KEY], rows[at, _ATTRIBUTES], rows[at, _COPIES]
+    return rows[at, 0], rows[at, 1], rows[at, 2], rows[at, 3]
 
 
 @inline
-def _put(rows: Int64s, i: int, candidate: _Candidate) -> None:
+def _put(rows: Int64s, i: int, row: _Row) -> None:
     at = np.uint64(i)
-    rows[at, _TIME], rows[at, _KEY], rows[at, _ATTRIBUTES], rows[at, _COPIES] = candidate
+    rows[at, 0], rows[at, 1], rows[at, 2], rows[at, 3] = row
 
 
 @inline
-def _candidate_at(lists: Adjacency, block: int, cell: int) -> _Candidate:
-    entry, attributes = entry_at(lists, block, cell), attributes_at(lists, block, cell)
-    return time_at(lists, block, cell), entry >> COPY_BITS, attributes, entry & MAX_COPIES
+def _arc_in(row: _Row) -> Arc:
+    return Arc(row[_KEY], row[_ATTRIBUTES])
 
 
 @inline
-def _is_older(ranking: Ranking, one: _Candidate, other: _Candidate) -> bool:
-    """Only a tie in time costs the cache misses of the ids."""
-    if one[_TIME] != other[_TIME]:
-        return one[_TIME] < other[_TIME]
-    return _break_tie(ranking, one, other) < 0
+def _is_later(ranking: Ranking, one: _Row, other: _Row) -> bool:
+    if one[_TIME] != other[_TIME] or one[_TIME] == _EARLIEST:
+        return one[_TIME] > other[_TIME]
+    return compare_arcs(ranking, _arc_in(one), _arc_in(other)) > 0
 
 
 @inline
-def _break_tie(ranking: Ranking, one: _Candidate, other: _Candidate) -> int:
-    (_, key, attributes, _), (_, other_key, others, _) = one, other
-    ids, differ = ranking.ids, key != other_key
-    first = Rank(0, ids[(key >> TAG_BITS) * differ], key & TAG_MASK, attributes)
-    second = Rank(0, ids[(other_key >> TAG_BITS) * differ], other_key & TAG_MASK, others)
-    return compare(ranking.width, first, second)
-
-
-@kernel
-def _sift_down(ranking: Ranking, heap: Int64s, size: int, at: int) -> None:
-    moving, child = _candidate(heap, at), 2 * at + 1
+def _sift_down(ranking: Ranking, heap: Int64s, size: int, at: int, moving: _Row) -> None:
+    """The latest is on top."""
+    child = 2 * at + 1
     while child < size:
         if child + 1 < size:
-            child += _is_older(ranking, _candidate(heap, child + 1), _candidate(heap, child))
-        if not _is_older(ranking, _candidate(heap, child), moving):
+            child += _is_later(ranking, _row(heap, child + 1), _row(heap, child))
+        if not _is_later(ranking, _row(heap, child), moving):
             break
-        _put(heap, at, _candidate(heap, child))
+        _put(heap, at, _row(heap, child))
         at, child = child, 2 * child + 1
     _put(heap, at, moving)
 
 
 @kernel
-def _drop_oldest(ranking: Ranking, heap: Int64s, size: int, excess: int) -> int:
-    """After the last candidate has filled the heap, with so many copies over. Returns its size."""
-    at, last = size - 1, _candidate(heap, size - 1)
-    if excess < last[_COPIES]:  # it was not full before, and so in no order
-        for parent in range(size // 2 - 1, -1, -1):
-            _sift_down(ranking, heap, size, parent)
-    else:
-        while at and _is_older(ranking, last, _candidate(heap, at - 1 >> 1)):
-            _put(heap, at, _candidate(heap, at - 1 >> 1))
-            at = at - 1 >> 1
-        _put(heap, at, last)
-    while excess >= heap[0, _COPIES]:
-        excess, size = excess - heap[0, _COPIES], size - 1
-        _put(heap, 0, _candidate(heap, size))
-        _sift_down(ranking, heap, size, 0)
-    heap[0, _COPIES] -= excess
-    return size
-
-
-@inline
-def _offer(
-    ranking: Ranking, heap: Int64s, size: int, room: int, new: _Candidate
-) -> tuple[int, int]:
-    """The heap's size and its room for copies after that. Once full, it has its oldest on top."""
-    if room == 0 and not _is_older(ranking, _candidate(heap, 0), new):
-        return size, room
-    _put(heap, size, new)
-    if new[_COPIES] < room:
-        return size + 1, room - new[_COPIES]
-    return _drop_oldest(ranking, heap, size + 1, new[_COPIES] - room), 0
+def _heapify(ranking: Ranking, heap: Int64s, size: int) -> None:
+    for parent in range(size // 2 - 1, -1, -1):
+        _sift_down(ranking, heap, size, parent, _row(heap, parent))
 
 
 @kernel
 def _count_latest(
-    ranking: Ranking, arcs: Arcs, by_group: Int64s, most: Int64s, heap: Int64s, counted: Int64s
+    ranking: Ranking, arcs: Arcs, room: Int64s, heap: Int64s, counted: Int64s
 ) -> None:
-    at = 0
-    while at < len(by_group):
-        group = arcs.vertices[by_group[at]]
-        size, room = 0, most[group]
-        while at < len(by_group) and arcs.vertices[by_group[at]] == group:
-            i, at = by_group[at], at + 1
-            time, attributes = time_of(arcs.attributes, i), address_of(arcs.attributes, i)
-            if most[group] and arcs.copies[i]:
-                arc = time, arcs.keys[i], attributes, arcs.copies[i]
-                size, room = _offer(ranking, heap, size, room, arc)
-        for row in heap[:size]:
-            counted[row[_KEY] >> TAG_BITS] = row[_COPIES]
-
-
-@kernel
-def _select(
-    group: _Group, bar: _Candidate, below: bool, heap: Int64s, room: int
-) -> tuple[int, int]:
-    """Offer an empty heap the arcs that are older than the bar, or else all the others."""
-    (ranking, lists, head, number), size = group, 0
-    for index in range(count_blocks(lists, head) if room else 0):
-        block = block_at(lists, head, index)
-        for cell in range(length_of(block)):
-            if _group_of(ranking, entry_at(lists, block, cell)) == number:
-                arc = _candidate_at(lists, block, cell)
-                if _is_older(ranking, arc, bar) == below:
-                    size, room = _offer(ranking, heap, size, room, arc)
-    return size, room
-
-
-@kernel
-def _oldest(ranking: Ranking, rows: Int64s) -> _Candidate:
-    """Of no candidates, it is one that is older than any arc."""
-    oldest = _candidate(rows, 0) if len(rows) else (_EARLIEST, 0, 0, 0)
-    for i in range(1, len(rows)):
-        if _is_older(ranking, _candidate(rows, i), oldest):
-            oldest = _candidate(rows, i)
-    return oldest
+    for i in range(len(heap)):
+        arc = arc_of(arcs, i)
+        _put(heap, i, (arc.key, arc.attributes, time_of_arc(ranking, arc), i))
+    _heapify(ranking, heap, len(heap))
+    for size in range(len(heap) - 1, -1, -1):
+        i = heap[0, _BLOCK]
+        counted[i] = min(arcs.copies[i], room[arcs.vertices[i]])
+        room[arcs.vertices[i]] -= counted[i]
+        _sift_down(ranking, heap, size, 0, _row(heap, size))
 
 
 @inline
-def _are_same(ranking: Ranking, one: _Candidate, other: _Candidate) -> bool:
-    are_alike = one[_TIME] == other[_TIME] and one[_KEY] == other[_KEY]
-    return are_alike and (ranking.width == 0 or _break_tie(ranking, one, other) == 0)
+def _place_in_room(ranking: Ranking, key: int) -> np.uint64:
+    return np.uint64(ranking.group_of[np.uint64(key & TAG_MASK)] - UNUSED)
+
+
+@inline
+def _rest_of(ranking: Ranking, lists: Adjacency, block: int, room: Int64s) -> _Row:
+    """A leaf as a row of a heap, without those last cells whose groups are full."""
+    while length_of(block):
+        arc = arc_at(lists, block, length_of(block) - 1)
+        if room[_place_in_room(ranking, arc.key)]:
+            return arc.key, arc.attributes, time_of_arc(ranking, arc), block
+        block -= 1
+    return 0, 0, _EARLIEST, 0
 
 
 @kernel
-def _subtract(group: _Group, rows: Int64s, old: int, table: Int64s) -> None:
-    """The first so many rows are old. Leave each arc's gain in one of its rows, and 0 in others."""
-    mask = 1
-    while mask < 2 * len(rows):
-        mask = 2 * mask + 1
-    for place in range(mask + 1):
-        table[place] = -1
+def _heap_of_leaves(
+    ranking: Ranking, lists: Adjacency, head: int, room: Int64s, heap: Int64s
+) -> int:
+    """Returns its size, which is at most the list's length."""
+    leaves, size = lists.directories[directory_of(head) + 1 :][: count_blocks(lists, head)], 0
+    for index in range(-2 * _AHEAD, len(leaves)):
+        prefetch_block(
+            lists, tail_of(lists, leaves[min(index + 2 * _AHEAD, len(leaves) - 1)], 1), 1
+        )
+        if index >= 0:
+            _put(heap, size, _rest_of(ranking, lists, leaves[index], room))
+            size += heap[size, _BLOCK] != 0
+    _heapify(ranking, heap, size)
+    return size
+
+
+@kernel
+def _next_leaf(
+    ranking: Ranking, lists: Adjacency, top: int, room: Int64s, heap: Int64s, size: int
+) -> int:
+    """Given what is left of the top one."""
+    _sift_down(ranking, heap, size, 0, _rest_of(ranking, lists, top, room))
+    return heap[0, _BLOCK]  # type: ignore[no-any-return]
+
+
+@inline
+def _begin(side: _Side, head: int) -> tuple[int, int]:
+    """The block that ends in a list's latest arc, and the size of its heap if it needs one."""
+    if not is_hashed(head):
+        return head, 0
+    leaves = _heap_of_leaves(side.ranking, side.lists, head, side.room, side.heap)
+    return side.heap[0, _BLOCK] * (leaves > 0), leaves
+
+
+@inline
+def _pop(side: _Side, block: int, leaves: int) -> tuple[Arc, int, int]:
+    """The block's last arc, its copies, and the block that ends in the list's next."""
+    ranking, lists, room, heap, _ = side
+    cell = length_of(block) - 1
+    rest = _next_leaf(ranking, lists, block - 1, room, heap, leaves) if leaves else block - 1
+    return arc_at(lists, block, cell), entry_at(lists, block, cell) & MAX_COPIES, rest
+
+
+@inline
+def _pass_common(source: _Side, block: int, target: _Side, other: int) -> tuple[int, int]:
+    """Take the last cells of two blocks while they are equal, and leave room in their groups.
+
+    Returns how many, and their copies. Most cells go no further than this.
+    """
+    words, others, stride = source.lists.words, target.lists.words, stride_of(source.lists, block)
+    at, to = (
+        start_of(block) + length_of(block) * stride,
+        start_of(other) + length_of(other) * stride,
+    )
+    most, cells, total = (
+        min(length_of(block), length_of(other)) * ((block ^ other) & WIDE == 0),
+        0,
+        0,
+    )
+    while cells < most:
+        at, to = at - stride, to - stride
+        differs = load_word(words, at) ^ load_word(others, to)
+        differs |= load_word(words, at + stride - 2) ^ load_word(others, to + stride - 2)
+        word = 2
+        while word < stride - 2:
+            differs, word = (
+                differs | load_word(words, at + word) ^ load_word(others, to + word),
+                word + 2,
+            )
+        entry = entry_in(source.lists, block, at)
+        group, copies = _place_in_room(source.ranking, entry >> COPY_BITS), entry & MAX_COPIES
+        if differs or source.room[group] <= copies:
+            break
+        source.room[group] -= copies
+        cells, total = cells + 1, total + copies
+    return cells, total
+
+
+@inline
+def _bar_at(source: _Side, arc: Arc, rest: int, is_sharp: bool) -> int:
+    """For the arc that fills a group. Unless it ties with the next, it need not be searched for."""
+    time, following = time_of_arc(source.ranking, arc), length_of(rest) - 1
+    if is_sharp and following >= 0 and time_at(source.lists, rest, following) < time:
+        time -= 1
+    return bar_of(time, is_sharp)
+
+
+@inline
+def _differ(source: _Side, head: int, target: _Side, old_head: int, left: int) -> _Difference:
+    """Between the target's arcs and the source's latest, `left` of which there is room for."""
+    (block, leaves), (other, old_leaves) = _begin(source, head), _begin(target, old_head)
+    new = old = Arc(0, 0)
+    wanted = had = gains = losses = 0  # the first two are copies of those
+    kept, is_tail, bar = block, leaves == 0, NO_BAR
+    while True:
+        if wanted | had | leaves | old_leaves == 0 and kept == block:
+            cells, copies = _pass_common(source, block, target, other)
+            block, other, left, kept = block - cells, other - cells, left - copies, block - cells
+        while wanted == 0 and left and length_of(block):
+            new, copies, rest = _pop(source, block, leaves)
+            group = _place_in_room(source.ranking, new.key)
+            wanted = min(copies, source.room[group])
+            if wanted:
+                source.room[group], left = source.room[group] - wanted, left - wanted
+                is_tail, kept = is_tail and wanted == copies and kept == block, rest
+                if source.room[group] == 0 and bar == NO_BAR:
+                    bar = _bar_at(source, new, rest * (wanted == copies), left == 0)
+            block = rest
+        if had == 0 and length_of(other):
+            old, had, other = _pop(target, other, old_leaves)
+        if wanted | had == 0:
+            return _Difference(gains, losses, head - kept if is_tail else -1, bar)
+        order = compare_arcs(source.ranking, new, old) if wanted and had else wanted - had
+        if order > 0:
+            _put(source.rows, gains, (new.key, new.attributes, wanted, 0))
+            gains, wanted = gains + 1, 0
+        elif order < 0:
+            _put(target.rows, losses, (old.key, old.attributes, -had, 0))
+            losses, had = losses + 1, 0
+        else:
+            wanted, had = max(0, wanted - had), max(0, had - wanted)
+
+
+@inline
+def _note(pending: Int64s, count: int, rows: Int64s, reported: int, applied: int) -> int:
+    """As changes, the oldest first. Returns the new count."""
     for i in range(len(rows)):
-        arc = _candidate(rows, i)
-        place = hash_of(group.lists, Arc(arc[_KEY], arc[_ATTRIBUTES])) & mask
-        first = table[np.uint64(place)]
-        while first >= 0 and not _are_same(group.ranking, _candidate(rows, first), arc):
-            place = place + 1 & mask
-            first = table[np.uint64(place)]
-        first = table[np.uint64(place)] = i if first < 0 else first
-        rows[i, _COPIES] = 0
-        rows[np.uint64(first), _COPIES] += -arc[_COPIES] if i < old else arc[_COPIES]
+        key, attributes, copies, _ = _row(rows, len(rows) - 1 - i)
+        _put(pending, count + i, (key, attributes, copies, reported))
+        pending[np.uint64(count + i), _APPLIED] = applied
+    return count + len(rows)
 
 
 @inline
-def _write(arcs: Arcs, at: int, number: int, candidate: _Candidate, copies: int) -> None:
-    arcs.vertices[at], arcs.keys[at], arcs.copies[at] = number, candidate[_KEY], copies
-    copy_attributes(candidate[_ATTRIBUTES], arcs.attributes, at)
+def _write(arcs: Arcs, at: int, number: int, row: _Row) -> None:
+    arcs.vertices[at], arcs.keys[at], arcs.copies[at] = number, row[_KEY], row[_COPIES]
+    copy_attributes(row[_ATTRIBUTES], arcs.attributes, at)
 
 
 @inline
-def _write_gains(task: _Task, number: int, rows: Int64s) -> None:
-    """Removals come first, so that the list never grows beyond what it ends as."""
-    count = changed = 0
-    for i in range(len(rows)):
-        if rows[i, _COPIES]:
-            count += 1 + (abs(rows[i, _COPIES]) - 1) // MAX_COPIES
-            _put(rows, changed, _candidate(rows, i))
-            changed += 1
-    at = fetch_add(task.filled, 0, count) if count else 0
-    for sign in range(-1, 2, 2):
-        for i in range(changed):
-            for left in range(sign * rows[i, _COPIES], 0, -MAX_COPIES):
-                _write(task.changes, at, number, _candidate(rows, i), sign * min(left, MAX_COPIES))
-                at += 1
+def _write_cutoffs(task: _Task, i: int, rows: Int64s, room: Int64s) -> None:
+    for at in range(len(rows)):
+        place = np.int64(_place_in_room(task.ranking, rows[at, _KEY]))
+        if room[place] == 0:
+            _write(task.cutoffs, i * task.most.shape[1] + place + UNUSED, 0, _row(rows, at))
 
 
 @inline
-def _change_group(task: _Task, i: int, number: int, space: _Space, thread: int) -> None:
-    """The target's oldest arc is a good guess at which of the source's are too old to look at."""
-    ranking, (sources, of_source), (targets, of_target) = task.ranking, task.sources, task.targets
-    source = _Group(ranking, sources, sources.heads[of_source[i]], number)
-    target = _Group(ranking, targets, targets.heads[of_target[i]], number)
-    rows, most = space.candidates[thread], task.most[min(i, len(task.most) - 1), number]
-    is_cut, bar = space.held[thread, 0, number] > most, _oldest(ranking, rows[:0])
-    old, _ = _select(target, bar, False, rows, space.held[thread, 1, number] + 1)
-    bar = _oldest(ranking, rows[: old * is_cut])
-    later, room = _select(source, bar, False, rows[old:], most if is_cut else most + 1)
-    count = old + later + _select(source, bar, True, rows[old + later :], room * is_cut)[0]
-    if is_cut and count > old and len(task.cutoffs.copies):
-        at = i * task.most.shape[1] + number
-        _write(task.cutoffs, at, of_target[i], _oldest(ranking, rows[old:count]), 1)
-    if old:
-        _subtract(source, rows[:count], old, space.table[thread])
-    _write_gains(task, of_target[i], rows[:count])
+def _compare_lists(task: _Task, i: int, source: _Side, target: _Side, old_head: int) -> _Difference:
+    most, left, is_shut = task.most[np.uint64(min(i, len(task.most) - 1))], 0, False
+    for group in range(len(most)):
+        source.room[np.uint64(group - UNUSED)] = most[np.uint64(group)]
+        left, is_shut = left + most[np.uint64(group)], is_shut or most[np.uint64(group)] == 0
+    found = _differ(source, source.lists.heads[task.sources.numbers[i]], target, old_head, left)
+    gains, losses, tail, bar = found
+    return _Difference(gains, losses, tail, bar_of(END_OF_TIME, left == 0) if is_shut else bar)
+
+
+@kernel
+def _note_all(
+    task: _Task, i: int, source: _Side, target: _Side, pending: Int64s, count: int
+) -> int:
+    """For a list that can borrow no longer, and so is made anew."""
+    gains = _compare_lists(task, i, source, target, 0).gains
+    return _note(pending, count, source.rows[:gains], 0, task.targets.numbers[i])
 
 
 @inline
-def _survey(ranking: Ranking, some: _SomeLists, i: int, last: int, held: Int64s) -> None:
-    lists, numbers = some
-    prefetch(lists.heads, numbers[min(i + 2 * _AHEAD, last)])
-    prefetch_list(lists, lists.heads[numbers[min(i + _AHEAD, last)]], _CELLS_PREFETCHED)
-    count_by_group(ranking, lists, lists.heads[numbers[i]], held)
+def _choose(task: _Task, i: int, source: _Side, target: _Side, pending: Int64s, count: int) -> int:
+    """For one list. Removals come first, so that it never grows beyond what it ends as."""
+    targets, books, number = target.lists, task.books, task.targets.numbers[i]
+    old_head = lasting_head(targets, books, number)
+    gains, losses, tail, bar = _compare_lists(task, i, source, target, old_head)
+    borrows = task.sources_lend and tail >= 0 and may_borrow(targets, books, number)
+    is_made_anew = task.is_applied and not borrows and is_borrowed(targets.heads[number])
+    unapplied = 0 if borrows or is_made_anew else number
+    count = _note(pending, count, target.rows[:losses], number, unapplied)
+    count = _note(pending, count, source.rows[:gains], number, unapplied)
+    if len(task.cutoffs.copies):
+        _write_cutoffs(task, i, source.rows[:gains], source.room)
+    if len(task.bars):
+        task.bars[number] = bar
+        if gains + losses and books.is_published:
+            include(task.changed, number)
+    if borrows or is_made_anew:
+        head = source.lists.heads[task.sources.numbers[i]]
+        borrow(targets, books, number, tail_of(source.lists, head, tail) if borrows and tail else 0)
+    return _note_all(task, i, source, target, pending, count) if is_made_anew else count
+
+
+@inline
+def _prefetch_for(task: _Task, i: int, last: int) -> None:
+    far, near = np.uint64(min(i + 3 * _AHEAD, last)), np.uint64(min(i + _AHEAD, last))
+    for lists, numbers in (task.sources, task.targets):
+        prefetch(lists.heads, numbers[far])
+        head = max(0, lists.heads[np.uint64(numbers[near])])
+        prefetch_block(lists, tail_of(lists, head, _CELLS_PREFETCHED), _CELLS_PREFETCHED)
+    prefetch(task.books.published, task.targets.numbers[np.uint64(min(i + 2 * _AHEAD, last))])
+    prefetch(task.bars, task.targets.numbers[near])
+
+
+@inline
+def _side_of(task: _Task, lists: Adjacency, space: _Space, place: int) -> _Side:
+    return _Side(task.ranking, lists, space.room[place], space.heap[place], space.rows[place])
 
 
 @kernel
 def _find_changes(work: Work, first: int, task: _Task, space: _Space) -> None:
-    held, groups = space.held[work.thread], task.most.shape[1]
+    source = _side_of(task, task.sources.family, space, 2 * work.thread)
+    target = _side_of(task, task.targets.family, space, 2 * work.thread + 1)
+    pending, count = space.pending[work.thread], 0
     for some in claims(work):
         for i in range(first + some.start, first + some.stop):
-            _survey(task.ranking, task.sources, i, first + some.stop - 1, held[0][:groups])
-            _survey(task.ranking, task.targets, i, first + some.stop - 1, held[1][:groups])
-            for number in range(groups):
-                if held[0, number] or held[1, number]:
-                    _change_group(task, i, number, space, work.thread)
+            _prefetch_for(task, i, first + work.count - 1)
+            count = _choose(task, i, source, target, pending, count)
+            if count >= _WRITTEN_AT_ONCE or i + 1 == first + some.stop:
+                at = fetch_add(task.filled, 0, count)
+                for row in range(count):
+                    _write(task.changes, at + row, pending[row, _REPORTED], _row(pending, row))
+                    task.unapplied[at + row] = pending[row, _APPLIED]
+                count = 0

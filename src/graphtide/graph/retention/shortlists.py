@@ -12,18 +12,12 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.graph.adjacency.arcs import Arcs
-from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.adjacency.lists import Lists
+from graphtide.graph.adjacency.ranking import Rank, Ranking, compare
 from graphtide.graph.columns import Column
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.retention.recency import (
-    Rank,
-    Ranking,
-    changes_to_latest,
-    compare,
-    count_by_group,
-)
+from graphtide.graph.retention.recency import Selection, changes_to_latest
 from graphtide.graph.retention.times import time_of
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, prefetch
@@ -31,7 +25,8 @@ from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 
 _ARCS_AT_ONCE = 1 << 11
-_LISTS_AT_ONCE = 64
+_LONGER = 2  # orders, than stored lists: most shortlists are then one block
+_LONGEST_ORDER = 10
 _AHEAD = 16
 
 
@@ -48,39 +43,47 @@ class Shortlists:
     """Those of some of the `stored` lists. Each has a *place* in `lists`, which is never 0."""
 
     def __init__(self, stored: Lists, most: Int64s, pool: Pool) -> None:
-        self.lists = stored.empty_like()
+        self.lists = stored.empty_like(min(stored.short_order + _LONGER, _LONGEST_ORDER))
+        self.lists.ranking = stored.ranking
         self.places = Column(np.int32)  # by vertex
         self._stored, self._most, self._pool = stored, most, pool
         payloads = Column(np.float32, stored.adjacency.payload)
         self._columns = (Column(np.bool_), Column(np.int64), Column(np.int64), payloads)
+        self._held = Column(np.int64)  # copies, by shortlist and group
         self._free = np.zeros(0, np.int64)
         self._extend_to(1)
 
-    def follow(self, ranking: Ranking, arcs: Arcs) -> None:
+    def follow(self, arcs: Arcs) -> None:
         """The stored lists have had these changes."""
         if len(self.lists.heads) == 1:  # there has been no shortlist yet, as during a restore
             return
         places = np.empty(len(arcs.copies), np.int64)
-        arguments = (ranking, self.places.array, self._floors, len(self._most), arcs, places)
+        arguments = (
+            self.lists.ranking(),
+            self.places.array,
+            self._floors,
+            len(self._most),
+            arcs,
+            places,
+        )
         self._pool.share(len(places), _ARCS_AT_ONCE, _admit, *arguments)
         if places.any():
-            self.lists.change(arcs._replace(vertices=places).select(places != 0))
+            self.lists.change(arcs := arcs._replace(vertices=places).select(places != 0))
+            self._count(arcs)
 
-    def prepare(self, ranking: Ranking, vertices: Int64s) -> Int64s:
+    def prepare(self, vertices: Int64s) -> Int64s:
         """Give these vertices shortlists that have all that counts. Returns the places."""
         places = self._places_of(vertices)
-        held = np.empty((len(places), len(self._most)), np.int64)
-        counting = (_count_held, ranking, self.lists.adjacency, places, held)
-        self._pool.share(len(places), _LISTS_AT_ONCE, *counting)
+        held = self._held.array[rows := self._rows_of(places)]
         spare = 2 * np.sqrt(self._stored.lengths(vertices)).astype(np.int64)
         sizes = 2 * self._most + spare[:, np.newaxis]
-        has_floors = self._floors.are_set[self._rows_of(places)]
+        has_floors = self._floors.are_set[rows]
         is_drained = (places == 0) | (has_floors & (held < self._most)).any(axis=1)
         is_crowded = (held > 2 * sizes).any(axis=1) & ~is_drained
         sources = (self._stored, vertices, is_drained), (self.lists, places, is_crowded)
         for lists, numbers, due in sources:
             if due.any():
-                self._replace(ranking, vertices[due], (lists, numbers[due]), sizes[due])
+                self._replace(vertices[due], (lists, numbers[due]), sizes[due])
         return self._places_of(vertices)
 
     def close(self, vertices: Int64s) -> None:
@@ -99,6 +102,10 @@ class Shortlists:
     def _places_of(self, vertices: Int64s) -> Int64s:
         return self.places.array.take(vertices).astype(np.int64)
 
+    def _count(self, changes: Arcs) -> None:
+        groups = self.lists.ranking().group_of.take(changes.keys & TAG_MASK)
+        np.add.at(self._held.array, changes.vertices * len(self._most) + groups, changes.copies)
+
     def _take_places(self, count: int) -> Int64s:
         reused, self._free = np.split(self._free, [count])
         unused = len(self.lists.heads) + np.arange(count - len(reused))
@@ -108,21 +115,21 @@ class Shortlists:
     def _give_up(self, places: Int64s) -> None:
         for arcs in self.lists.arcs_in_slices(places):
             self.lists.change(arcs.negated())
+        self._held.array[self._rows_of(places)] = 0
         self._free = np.append(self._free, places[places != 0])
 
     def _extend_to(self, places: int) -> None:
         self.lists.extend_to(places)
-        for column in self._columns:
+        for column in (*self._columns, self._held):
             column.extend_to(places * len(self._most))
 
-    def _replace(
-        self, ranking: Ranking, vertices: Int64s, sources: tuple[Lists, Int64s], sizes: Int64s
-    ) -> None:
+    def _replace(self, vertices: Int64s, sources: tuple[Lists, Int64s], sizes: Int64s) -> None:
         """Make new shortlists of the stored lists, or of the old ones, whose floors then stay."""
         old, new = self._places_of(vertices), self._take_places(len(vertices))
         cutoffs, targets = Arcs.empty(sizes.size, self.lists.adjacency.payload), (self.lists, new)
-        for changes in changes_to_latest(self._pool, ranking, sources, targets, sizes, cutoffs):
-            self.lists.change(changes)
+        selection, ranking = Selection(sources, targets, sizes, cutoffs), self.lists.ranking()
+        for changes in changes_to_latest(self._pool, selection, is_applied=True):
+            self._count(changes)
         self.places.array[vertices] = new
         self._give_up(old)
         floors, rows = self._floors, self._rows_of(new).ravel()
@@ -166,12 +173,3 @@ def _admit(
             if is_admitted and floors.are_set[row]:
                 is_admitted = not _is_below(ranking, floors, row, arcs, i)
             admitted[i] = place * is_admitted
-
-
-@kernel
-def _count_held(
-    work: Work, ranking: Ranking, lists: Adjacency, places: Int64s, held: Int64s
-) -> None:
-    for some in claims(work):
-        for i in some:
-            count_by_group(ranking, lists, lists.heads[places[i]], held[i])
