@@ -84,7 +84,7 @@ JsonFile = Annotated[Path | None, typer.Option("--json", help="Also write the fi
 def bench(
     workload: Annotated[Workload, typer.Argument(help="`overload` sends twice the rate.")],
     size: Annotated[
-        RigSize, typer.Option("--rig", help="`large` is one whole copy on all of this machine.")
+        RigSize, typer.Option("--rig", help="`large` is whole copies on all of this machine.")
     ] = RigSize.STANDARD,
     shares: Annotated[
         int | None,
@@ -124,6 +124,12 @@ def bench(
             rich_help_panel=LARGE,
         ),
     ] = None,
+    removal: Annotated[
+        bool,
+        typer.Option(
+            "--removal", help="A celebrity is removed, at three quarters.", rich_help_panel=LARGE
+        ),
+    ] = False,
     then: Annotated[
         list[Workload] | None,
         typer.Option(help="A further run, on the graph that is loaded.", rich_help_panel=LARGE),
@@ -179,15 +185,16 @@ def bench(
 
     is_large = size is RigSize.LARGE
     shares, seconds = shares or (1000 if is_large else 8), seconds or (180 if is_large else 60)
-    if is_large and (workers * replicas > 1 or cores or cpus or model or victim):
+    if is_large and (workers > 1 or cores or cpus or model or victim):
         raise typer.BadParameter(
-            "the large rig has one worker, the stand-in and no fault, and divides the cores that "
-            "it may run on: leave out --workers, --replicas, --cores, --cpus, --model and --fault"
+            "the large rig has whole copies, the stand-in and no fault, and divides the cores that "
+            "it may run on: leave out --workers, --cores, --cpus, --model and --fault"
         )
     for_large = celebrities is not None or slowdown != 1 or load_cores or real_stores or then
-    if for_large and not is_large:
+    if (for_large or removal) and not is_large:
         raise typer.BadParameter(
-            "--celebrities, --then, --slowdown, --load-cores and --real-stores need --rig large"
+            "--celebrities, --removal, --then, --slowdown, --load-cores and --real-stores "
+            "need --rig large"
         )
     if victim and fault_at + fault_for >= seconds:
         raise typer.BadParameter("the fault must be over before the run is")
@@ -209,8 +216,12 @@ def bench(
     scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
         famous = 1 if celebrities is None else celebrities
-        scenarios = [_on_the_large_rig(each, famous, slowdown) for each in scenarios]
-        rig = plan_large_rig(scenarios[0], load_cores, discards_snapshots=not real_stores)
+        removed_at = scenario.warm_up_seconds + 0.75 * seconds if removal else None
+        scenarios = [
+            replace(each, celebrity_removed_at=removed_at, is_paired=replicas > 1)
+            for each in (_on_the_large_rig(each, famous, slowdown) for each in scenarios)
+        ]
+        rig = plan_large_rig(scenarios[0], load_cores, not real_stores, replicas)
     else:
         rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores)
     at_second = scenario.warm_up_seconds + fault_at

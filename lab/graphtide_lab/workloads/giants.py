@@ -31,6 +31,7 @@ _MOST_GIANTS = 4096  # 1,000 shares have 65
 class GiantWriter(NamedTuple):
     vertex: int
     ticks: list[int]  # rising
+    removal: int | None = None  # the one at which it removes the vertex instead
 
 
 @lru_cache(1)
@@ -71,7 +72,11 @@ def writers(scenario: Scenario) -> dict[int, GiantWriter]:
     for vertex in apart:
         count = random.poisson(updates * FEATURE_FRACTION / scenario.market.vertices)
         ticks[vertex] += random.integers(scenario.ticks, size=count).tolist()
-    changing = [GiantWriter(vertex, sorted(ticks[vertex])) for vertex in apart if ticks[vertex]]
+    removals = {}
+    if (second := scenario.celebrity_removed_at) is not None:
+        removals[first := int(celebrities()[0])] = math.ceil(second * TICKS_PER_SECOND)
+        ticks[first].append(removals[first])
+    changing = [GiantWriter(v, sorted(ticks[v]), removals.get(v)) for v in apart if ticks[v]]
     return dict(enumerate(changing, scenario.writers))
 
 

@@ -58,9 +58,9 @@ class _Readable:
 
     def __init__(self, scenario: Scenario, ids: Slice) -> None:
         self._scenario, self._number = scenario, ids.number
-        self.copies = ids.of if scenario.is_large else 1
+        self.copies = ids.of if scenario.is_large and not scenario.is_paired else 1
         self._listings = np.zeros(0, np.int32)
-        if scenario.is_large:
+        if self.copies > 1:
             end, step = scenario.market.vertices, _LISTINGS_AT_ONCE * LISTING_STRIDE
             runs = (
                 np.arange(first, min(first + step, end), LISTING_STRIDE, dtype=np.int32)

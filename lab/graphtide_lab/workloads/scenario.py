@@ -58,6 +58,7 @@ class Scenario:
     recovery_seconds: float = 0.0  # at the base rate
     newcomers: int = 0  # the numbers that earlier runs on the same cluster have used up
     celebrity_changes_at: tuple[float, ...] = ()  # seconds at which they get features, by turns
+    celebrity_removed_at: float | None = None  # the first one, by its own writer
     partitioner: Partitioner = UNKEYED  # the cluster's, by which sales and probes are aimed
     model_file: str | None = None  # to serve in place of the stand-in
     latest: int | None = None  # the stand-in's. The market must then have times
@@ -67,6 +68,7 @@ class Scenario:
     # The large rig's traffic: fewer writers, reads within an eighth of the ids, a purge that needs
     # no search, and giants' features from writers of their own.
     is_large: bool = False
+    is_paired: bool = False  # it has several copies, so reads are of all ids, and none is marked
     slowdown: float = 1.0  # the rates have been divided by it, and giants get so much more time
     is_on_fleet: bool = False
     assumed_per_second: float = 0.0  # reads that each assume one new edge

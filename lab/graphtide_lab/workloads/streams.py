@@ -206,13 +206,18 @@ class FlashSaleStream(CrowdStream):
 
 
 class GiantStream:
-    """One giant's new features, and nothing else. It is asked only for its own ticks."""
+    """One giant's new features, or its removal. It is asked only for its own ticks."""
 
     def __init__(self, scenario: Scenario, writer: int) -> None:
         self._vertex = np.array([giants.writers(scenario)[writer].vertex], np.int32)
         self._random = scenario.random(Purpose.UPDATES, writer)
-        self._shape = 1, scenario.market.width
+        self._shape, self._removal = (
+            (1, scenario.market.width),
+            giants.writers(scenario)[writer].removal,
+        )
 
     def batch(self, tick: int) -> Changes:
+        if tick == self._removal:
+            return vertex_changes(Op.REMOVE_VERTEX, self._vertex)
         features = self._random.standard_normal(self._shape, np.float32)
         return vertex_changes(Op.SET_FEATURES, self._vertex, features)

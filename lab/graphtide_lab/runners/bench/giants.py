@@ -1,7 +1,7 @@
 """How a cluster came through each giant's new features, which have limits of their own.
 
 A giant's batch may wait long for its acknowledgement. Rows may be marked for a few seconds after
-it, but only if the vertex is very large, and the lag is then limited instead.
+it, but only if the vertex is very large and there is one replica. The lag is then limited instead.
 """
 
 import msgspec
@@ -79,7 +79,7 @@ def may_be_marked(scenario: Scenario, recording: Recording, reads: Table) -> Boo
     marked = np.flatnonzero(reads["marked"] > 0)
     marked_reads = reads[marked]
     for write in freshness.saved(sent_apart(scenario, recording)):
-        if _arcs(scenario, write) > MAY_MARK_ARCS:
+        if _arcs(scenario, write) > MAY_MARK_ARCS and not scenario.is_paired:
             excused[marked[_overlaps(marked_reads, *_aftermath(scenario, write))]] = True
     return excused
 

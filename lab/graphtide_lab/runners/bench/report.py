@@ -87,8 +87,9 @@ def describe(scenario: Scenario, rig: Rig) -> str:
         apart += f", and the load on {len(rig.load_cpus)}"
     notes = [f"TLS is {'on' if rig.tls else 'off'}"]
     if scenario.is_large:
+        notes.append("the graph is made from its seed")
+    if scenario.is_large and not scenario.is_paired:
         notes += [
-            "the graph is made from its seed",
             "reads are whole requests within an eighth of the ids, where one of eight real copies "
             "would get five times as many, each smaller",
         ]
@@ -257,7 +258,7 @@ def _large(large: Large) -> Iterator[tuple[str, str]]:
         yield "snapshots discarded", f"{found.sound} sound, with the loaded graph; {largest}"
     yield "the load used", f"{large.load_cores:.2f} cores and {large.load_mib:,.0f} MiB"
     changes = large.giant_changes
-    yield "features sent apart", f"{len(changes)} batches; those with the worst lags:"
+    yield "giants' batches", f"{len(changes)} batches; those with the worst lags:"
     for each in sorted(changes, key=lambda each: -each.worst_lag_s)[:_GIANTS_LISTED]:
         fate = "saved" if each.is_saved else "refused"
         yield (

@@ -14,7 +14,8 @@ from graphtide_lab.workloads.scenario import Scenario
 FEWEST_LOAD_CORES = 2
 IDS_PER_READER_SECOND = 100_000  # keeps a reader's process well under half busy
 LARGE_CORES, LARGE_LOG_CORES, LARGE_LOAD_CORES = 32, 3, 5  # the worker has the rest
-LARGE_IDS_PER_READER_SECOND = 850_000
+PAIRED_LOAD_CORES = 7  # which leaves 11 for each of two copies
+LARGE_IDS_PER_READER_SECOND, PAIRED_IDS_PER_READER_SECOND = 850_000, 500_000
 LARGE_WRITERS_PER_PROCESS = 25
 LARGE_READER_NAP_S = 0.002  # the client then takes a third less CPU
 FLOOD_READERS_PER_CORE = 2  # of the worker's
@@ -60,22 +61,25 @@ def plan_rig(
     return Rig(replicas, cores, max(scenario.market.shares, readers), cpus, others or cpus)
 
 
-def plan_large_rig(scenario: Scenario, load_cores: int | None, discards_snapshots: bool) -> Rig:
+def plan_large_rig(
+    scenario: Scenario, load_cores: int | None, discards_snapshots: bool, replicas: int = 1
+) -> Rig:
     """Divide this process's cores as the large rig divides 32. Each part gets at least one.
 
-    If the load is given more `load_cores`, the worker has so many fewer.
+    If the load is given more `load_cores`, the workers have so many fewer.
     """
     available = tuple(sorted(os.sched_getaffinity(0)))[: allowed_cores()]
     log, load = (
         max(1, round(len(available) * each / LARGE_CORES))
-        for each in (LARGE_LOG_CORES, LARGE_LOAD_CORES)
+        for each in (LARGE_LOG_CORES, LARGE_LOAD_CORES if replicas == 1 else PAIRED_LOAD_CORES)
     )
-    cores = max(1, len(available) - log - (load_cores or load))
-    servers = available[: cores + log]
+    cores = max(1, (len(available) - log - (load_cores or load)) // replicas)
+    servers = available[: replicas * cores + log]
+    of_a_reader = LARGE_IDS_PER_READER_SECOND if replicas == 1 else PAIRED_IDS_PER_READER_SECOND
     return Rig(
-        replicas=1,
+        replicas=replicas,
         cores=cores,
-        readers=max(1, math.ceil(scenario.reads_per_second / LARGE_IDS_PER_READER_SECOND)),
+        readers=max(1, math.ceil(scenario.reads_per_second / of_a_reader)),
         server_cpus=servers,
         load_cpus=available[len(servers) :] or servers,
         writers_per_process=LARGE_WRITERS_PER_PROCESS,

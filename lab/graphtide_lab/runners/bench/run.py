@@ -153,7 +153,9 @@ def exercise(
         clock = load.board.clock()
         with (
             sabotage(faults, folder, clock, watcher.doing, network) as inflicting,
-            collecting_windows(folder) if scenario.is_large else nullcontext(()) as windows_s,
+            collecting_windows(folder, rig.replicas)
+            if scenario.is_large
+            else nullcontext(()) as windows_s,
         ):
             for second in range(int(scenario.total_seconds) + 1):
                 time.sleep(max(0.0, second - clock.now()))

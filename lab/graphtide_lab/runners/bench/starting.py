@@ -71,7 +71,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
     with ExitStack() as stack:
         store = None
         if rig.discards_snapshots:
-            with pinned(rig.server_cpus[rig.cores :] or rig.server_cpus):
+            with pinned(rig.server_cpus[rig.replicas * rig.cores :] or rig.server_cpus):
                 store = stack.enter_context(discarding_store(root, partial(as_recorded, folder)))
             options = replace(options, bucket=store.bucket)
         began = time.monotonic()

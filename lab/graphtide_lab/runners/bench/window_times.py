@@ -1,4 +1,4 @@
-"""The lengths of a lone worker's windows, collected while the load is on."""
+"""The lengths of whole copies' windows, collected while the load is on."""
 
 import asyncio
 import threading
@@ -16,18 +16,19 @@ _ASK_EVERY_S = 0.5  # a status has the last 32 windows, so those under 16 ms are
 
 
 @contextmanager
-def collecting_windows(folder: Path) -> Iterator[list[float]]:
+def collecting_windows(folder: Path, copies: int) -> Iterator[list[float]]:
     """Once the block has ended, the list has the seconds that each window took in it."""
     windows_s: list[float] = []
 
     async def collect(has_ended: threading.Event) -> None:
-        seen = None
+        seen: dict[str, int] = {}
         async with connected(load_config(ClusterFolder.at(folder).config_file).access) as log:
             while not has_ended.is_set():
-                for worker in await gather_status(log, 1, _ASK_EVERY_S):
-                    if new := worker.counters.windows - (seen or worker.counters.windows):
+                for worker in await gather_status(log, copies, _ASK_EVERY_S):
+                    windows = worker.counters.windows
+                    if new := windows - seen.get(worker.incarnation, windows):
                         windows_s.extend(worker.timings.recent_windows_s[-new:])
-                    seen = worker.counters.windows
+                    seen[worker.incarnation] = windows
                 await asyncio.sleep(_ASK_EVERY_S)
 
     with in_background(lambda has_ended: asyncio.run(collect(has_ended))):

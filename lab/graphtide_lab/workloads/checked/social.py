@@ -204,6 +204,12 @@ class Workload:
     def trifle(self) -> Batch:
         return self.with_receipt([self._features(self._random.choice(CROWD, 2))])
 
+    def for_a_celebrity(self) -> Batch:
+        """Beside a giant's row, these go early too. So a read that showed them would be wrong."""
+        star = self._random.choice(CELEBRITIES, 1)
+        comeback = [vertices(REMOVE_VERTEX, star), edges(ADD, self._edges(CROWD, star, 2500))]
+        return self.with_receipt([*comeback * (self._random.random() < 0.1), self._features(star)])
+
     def flood(self) -> Iterator[Batch]:
         """Large batches that leave little but their receipts."""
         triples = self._edges(CROWD, CROWD, 20_000)

@@ -288,6 +288,10 @@ class Sequencer:
             return False
         self._patience.note_cut(self._now())
         leader.confirm(cut, self._now())
+        if (early := cut.early_round) and (early.end or early.start > cut.start):
+            step, position = ("ends", early.end) if early.end else ("starts", early.start)
+            about = early.batches, sorted(early.replicas), step, position
+            logger.info("a round of %d giant batches, with replicas %s first, %s at %d", *about)
         for reply, answer in answers:
             self._log.publish(reply.subject, encode_answer(answer, reply.nonce))
         return True

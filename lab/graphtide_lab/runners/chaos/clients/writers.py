@@ -134,12 +134,13 @@ async def waiting_writer(caller: Caller) -> None:
     name, numbers = caller.stage.name, itertools.count()
     caller.workload.rider = RIDERS[name]
     tasks, pause_s = {"glut": (100, 0.1), "surplus": (100, 0.7), "giants": (8, 0.1)}[name]
+    draw = caller.workload.for_a_celebrity if name == "giants" else caller.workload.trifle
 
     async def keep_writing() -> None:
         async for _ in caller.turns(pause_s):
             if caller.stage.says(name):
                 number = next(numbers)
-                request = caller.request(number, caller.workload.trifle(), named=number % 2 == 1)
+                request = caller.request(number, draw(), named=number % 2 == 1)
                 if await caller.settle(request) and number % 4 == 1:
                     await caller.settle(request)
 
