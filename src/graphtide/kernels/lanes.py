@@ -25,6 +25,7 @@ LANES = 16
 CACHE_LINE_BYTES = 64
 ROUNDER = 1.5 * 2.0**52  # a float64 of this size has no fraction, and room for 51 bits either way
 BIAS = 1 << 51
+STACK_NUMBERS = 17 * LANES
 Lanes = Any  # such values exist only in compiled code
 
 _INT32 = ir.IntType(32)
@@ -213,6 +214,35 @@ def number_at(_: Any, address: Any, column: Any, example: Any) -> Any:
         return builder.load(builder.gep(row, [args[1]]))
 
     return example(types.int64, types.int64, example), emit
+
+
+@_intrinsic
+def put_at(_: Any, address: Any, column: Any, number: Any) -> Any:
+    """As `store_at`, for one number."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        row = builder.inttoptr(args[0], args[2].type.as_pointer())
+        builder.store(args[2], builder.gep(row, [args[1]]))
+
+    return types.void(types.int64, types.int64, number), emit
+
+
+@_intrinsic
+def stack_space(_: Any) -> Any:
+    """The address of room for `STACK_NUMBERS` float64, until the calling function returns."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        space = cgutils.alloca_once(builder, ir.DoubleType(), STACK_NUMBERS)
+        space.align = CACHE_LINE_BYTES
+        return builder.ptrtoint(space, ir.IntType(64))
+
+    return types.int64(), emit
+
+
+@_intrinsic
+def count_bits(_: Any, number: Any) -> Any:
+    """How many bits of an int64 are set."""
+    return types.int64(types.int64), lambda context, builder, signature, args: builder.ctpop(*args)
 
 
 @_intrinsic
@@ -428,8 +458,12 @@ def _halving(name: str, join: Callable[..., Any]) -> Callable[..., Any]:
     return _intrinsic(typed)
 
 
-# Of float lanes, in an order that is the same on every processor.
-add_lanes = _halving("add_lanes", lambda builder, a, b: builder.fadd(a, b))
+def _add(builder: Any, a: Any, b: Any) -> Any:
+    return (builder.add if isinstance(a.type.element, ir.IntType) else builder.fadd)(a, b)
+
+
+# In an order that is the same on every processor. The second is for floats only.
+add_lanes = _halving("add_lanes", _add)
 largest_lane = _halving(
     "largest_lane", lambda builder, a, b: builder.select(builder.fcmp_ordered(">", a, b), a, b)
 )

@@ -26,13 +26,12 @@ from graphtide.protocol.schema import KINDS
 
 LIMB = 2.0**32  # what one unit of a sum's limb is worth in the limb below
 DIGIT_BITS = 31  # and of a digit. Two digits for each of 2^32 arcs add up within an int64
-LARGEST_WEIGHT = 2.0**17  # of attention, within a bin. None is below its reciprocal
-ATTENTION_DIGITS = 4  # the fewest, which are added in registers
+WORD_BITS = 50  # and of attention's digits
 
 # A tag is (is a self loop, kind, side), as in `graphtide.graph.records`. Side 0 is src to dst.
 _IS_LOOP, _KIND, _SIDE = np.indices((2, KINDS, 2), np.int32).reshape(3, -1)
-_ARC_BITS = 32
-_MOST_DIGITS = LANES - 2  # attention keeps those of its weights in one set of lanes
+_MOST_DIGITS, _MOST_WORDS = 14, 9
+_TOO_WIDE = "the model's values range too widely to keep attention or var exact"
 _FINEST_FLOAT32 = 2.0**149  # as a scale
 _LARGEST_TOP_LIMB = 2.0**50
 _LOGIT_MARGIN = 2.0**32  # an error in a logit is multiplied by the values
@@ -76,7 +75,7 @@ class Functions(NamedTuple):
     edge_values: Float64s  # [sources * attributes, columns]: what each adds to a value, or to GINE
     has_var: bool
     has_std: bool
-    first_moment: Digits  # of var and std; or the format of attention's sums
+    first_moment: Digits  # of var and std; or of attention's terms, for a weight of 1
     second_moment: Digits  # of var and std; or the format of the attributes' sums, for self loops
     # The rest is attention's.
     heads: int
@@ -329,10 +328,11 @@ class AggregationPlan:
     def _formats(self, finest: float, largest: float, limit: float) -> tuple[Digits, Digits]:
         none = Digits(0, 1.0)
         if self._heads:
-            # Rounding errors add up over all arcs, and are then divided by the sum of the weights.
-            needed = finest * 2.0 ** (_ARC_BITS - 1) * LARGEST_WEIGHT
-            weighted = _digits(largest * LARGEST_WEIGHT, needed)
-            weighted = weighted._replace(length=max(weighted.length, ATTENTION_DIGITS))
+            # With two digits the error is `largest` / 2^51, and a trifle for what is dropped.
+            length = max(2, 1 + math.ceil(math.log2(0.51 * largest * finest) / WORD_BITS))
+            if length > _MOST_WORDS:
+                raise InvalidInput(_TOO_WIDE)
+            weighted = Digits(length, 1 / largest)
             has_mean = any(each.has_loop and each.loop_attributes is None for each in self._sources)
             return weighted, _digits(limit, finest * _LOGIT_MARGIN) if has_mean else none
         if self._has_spread:
@@ -400,7 +400,7 @@ def _digits(largest: float, finest: float) -> Digits:
     top = math.ceil(math.log2(largest)) + 1  # a digit has a sign
     count = math.ceil((top + math.log2(finest)) / DIGIT_BITS)
     if count > _MOST_DIGITS:
-        raise InvalidInput("the model's values range too widely to keep attention or var exact")
+        raise InvalidInput(_TOO_WIDE)
     return Digits(count, 2.0 ** (DIGIT_BITS - top))
 
 

@@ -26,6 +26,7 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 
 MOST_ARCS = 2.0**32
+PLAIN_SIZE = 8.0  # the tolerance is in proportion to magnitudes beyond it
 LARGEST = 2.0**480  # of any value, so that a row's squares add up within a float64
 
 _LEAST_FLOAT32 = 2.0**-149
@@ -93,16 +94,26 @@ class Bounds:
     def spread(self, of_values: Mapping[Value, float], of_terms: Sequence[Value] = ()) -> float:
         """The largest error of an embedding, if these values have these errors, or if each term of
         these gathers is off by 1. It is infinite where a value is at a jump or a pole."""
+        errors = self._errors(of_values, of_terms, None)
+        if not of_values:  # they may be in proportion to the tolerance already
+            errors = self._errors(of_values, of_terms, errors)
+        return max(self._flat(errors[each]) for each in self._graph.outputs if each is not None)
+
+    def _errors(
+        self, of_values: Mapping[Value, float], of_terms: Sequence[Value], whole: list[Bound] | None
+    ) -> list[Bound]:
+        """By value. Given the `whole` ones, these are divided by the growth of the tolerance."""
         errors: list[Bound] = []
         for value, node in enumerate(self._graph.nodes):
-            is_reached = any(errors[each].size for each in inputs_of(node))
-            error = self._error(node, value, errors) if is_reached else Bound(0.0)
+            error = Bound(0.0)
+            if is_reached := any(errors[each].size for each in inputs_of(node)):
+                error = self._error(node, value, errors, whole)
             if value in of_values:
                 error = self._total([error, Bound(of_values[value])])
             elif value in of_terms and not is_reached:  # which covers an error in each sent row
                 error = self._rounding(node)
             errors.append(error)
-        return max(self._flat(errors[each]) for each in self._graph.outputs if each is not None)
+        return errors
 
     def _flat(self, bound: Bound) -> float:
         if bound.degree is None or not bound.size:
@@ -210,7 +221,9 @@ class Bounds:
             return Bound(math.sqrt(MOST_ARCS / least), 0.5, degrees[0])
         return Bound(MOST_ARCS)
 
-    def _error(self, node: Node, value: Value, errors: list[Bound]) -> Bound:
+    def _error(
+        self, node: Node, value: Value, errors: list[Bound], whole: list[Bound] | None
+    ) -> Bound:
         match node:
             case Affine():
                 return self._through_affine(node, errors, 0 * node.bias)
@@ -220,7 +233,7 @@ class Bounds:
             case Aggregate(_, int(sent), "sum"):
                 return self._summed(node, errors[sent])
             case Attend():
-                return Bound(self._attention_error(node, errors))
+                return Bound(self._attention_error(node, errors, whole))
         largest = max(self._flat(errors[each]) for each in inputs_of(node))
         return Bound(largest * max(self._slope(node, value), _LEAST_FLOAT32))
 
@@ -245,12 +258,19 @@ class Bounds:
                 return weight * (4 * self.largest_message(node) if aggregator == "var" else 1.0)
         return 1.0
 
-    def _attention_error(self, attend: Attend, errors: list[Bound]) -> float:
-        """A change of e in every logit moves a weighted mean by at most 2e of its terms' size."""
-        of_keys = max(self._flat(errors[each.key]) for each in attend.sources)
+    def _attention_error(
+        self, attend: Attend, errors: list[Bound], whole: list[Bound] | None
+    ) -> float:
+        """If logits change by up to e either way, a weighted mean moves by at most e times its
+        terms' size. The tolerance grows with that size, beyond `PLAIN_SIZE`."""
         of_values = max(self._flat(errors[each.value]) for each in attend.sources)
-        of_logits = self._logit_change(attend, self._flat(errors[attend.query]), of_keys)
-        return of_values + 2 * of_logits * self.largest_message(attend)
+        given, size = whole or errors, self.largest_message(attend)
+        of_keys = max(self._flat(given[each.key]) for each in attend.sources)
+        of_query = self._flat(given[attend.query])
+        if attend.logit == "gat" and 0 <= attend.slope <= 1:  # what moves all logits alike cancels
+            of_query *= (1 - attend.slope) / 2
+        of_logits = self._logit_change(attend, of_query, of_keys)
+        return of_values + of_logits * (min(size, PLAIN_SIZE) if whole else size)
 
     def _largest_logit(self, attend: Attend) -> float:
         return self._logit_change(attend, self.spans[attend.query].size, self._largest_key(attend))

@@ -1,27 +1,30 @@
 """Attention: the sum of values weighted by the softmax of their logits, in any order.
 
 The usual way subtracts the largest logit, so a new largest would round every term anew. Here
-logits fall into fixed *bins*, each so wide that its weights are `digits.BASE` times the last one's.
-Terms are counted relative to the *top* bin that has any. A new top then only moves every sum by
-whole digits, and drops the last, which gives the very bits that counting anew would. This is Demmel
-and Nguyen's reproducible summation, with integers in place of their floats.
+logits fall into fixed *bins*, each so wide that its weights are `_BASE` times the last one's. A
+term is rounded within its own bin, to two integer *digits* or more, whatever the other arcs are.
 
-    state   int64 [relations, heads, 1 + value width / LANES * digits, LANES]
+Digits are added up exactly, in *words*. Word 0 has the first digits of the *top* bin that has any
+logit, word 1 their second digits and the first of the bin below, and so on. There is one more word
+than a term has digits, and what falls beyond is dropped. So a new top only moves every sum by whole
+words, which gives the very bits that counting anew would. See journal/attention-in-two-words.md.
+
+    state   int64 [relations, heads, header + value width / LANES * words * 2 * LANES]
             and for each relation the sums of the attributes, if a self loop takes their mean
 
-A head's first lanes hold the digits of its weights' sum, its top, and how many logits are there.
-When the last of those goes, the dropped digits would be needed again, so the vertex is scanned. So
-it is when its own row changes. Logits from -10.7 to 10.7 share a bin. The self loop is in no state:
-it is added at the end.
+A word is a low half, from 0 to 2^31, and a high half. A head's header has its top, how many logits
+are there, and the words of its weights' sum. When the last of those logits goes, what was dropped
+would be needed again, so the vertex is scanned. So it is when its own row changes. Logits from
+-17.3 to 17.3 share a bin. The self loop is in no state: it is added at the end.
 """
 
 import math
 from typing import NamedTuple
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from graphtide.dataflow.operators.aggregators import digits
-from graphtide.dataflow.operators.aggregators.digits import BASE, add_to
 from graphtide.dataflow.operators.aggregators.logits import (
     Head,
     activated,
@@ -29,69 +32,75 @@ from graphtide.dataflow.operators.aggregators.logits import (
     logit_of,
     self_loop,
     value_of,
+    write_logits,
 )
 from graphtide.dataflow.operators.aggregators.messages import (
     ATTRIBUTE,
+    RUN,
     ArcMessage,
     Inbox,
     message_at,
+    prefetch_rows,
     tag_of,
 )
-from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.functions import exp
 from graphtide.kernels.lanes import (
-    CACHE_LINE_BYTES,
     LANES,
     ROUNDER,
+    STACK_NUMBERS,
     Lanes,
     add_lanes,
-    any_lane,
     convert,
+    count_bits,
     first_lanes,
     fixed_point,
-    lane,
+    floating_point,
+    lane_bits,
     lane_numbers,
     largest_lane,
     load,
+    load_at,
     maximum,
     minimum,
     multiply_add,
     number_at,
     padded,
-    prefetch_near,
+    put_at,
     rounded,
     splat,
+    stack_space,
     store,
     store_at,
     where,
 )
-from graphtide.model.aggregation import (
-    ATTENTION_DIGITS,
-    DIGIT_BITS,
-    LARGEST_WEIGHT,
-    Aggregation,
-    Functions,
-)
+from graphtide.model.aggregation import WORD_BITS, Aggregation, Functions
 from graphtide.protocol.arrays import Int64s
 
-_BIN = math.log(BASE)
-_HALF_BIN = _BIN / 2 + 0.5  # with room for the rounding of a huge logit's bin
+_BASE = 2.0**WORD_BITS
+_BIN = math.log(_BASE)
+_MIDDLE_WEIGHT = math.sqrt(_BASE) * (1 - 2.0**-20)  # so no rounded term reaches `_BASE`
+_SECOND_ROUNDER = ROUNDER / _BASE  # a whole number, so it can be added to `ROUNDER`
+_HALF_BITS = 31  # a low half can be multiplied by 2^32 copies
+_HALF_MASK = (1 << _HALF_BITS) - 1
+_WORD = 2 * LANES  # cells, for `LANES` columns
+_TOP, _IN_TOP, _WEIGHTS = range(3)  # in a header. The top is a float64's bits
 _NO_LOGIT = -1e300
-_TOP, _IN_TOP = LANES - 1, LANES - 2  # among a head's first lanes. The top is a float64's bits
-_AHEAD = 2 * LANES  # messages
-_PREFETCHED_BYTES = 2 * LANES * 8  # for each set of lanes that is added: a value's and a key's
-_Cursor = tuple[int, int]  # the next message to prefetch, and the byte of its row
-_FURTHEST = 16.0  # bins apart, beyond which the lower weight is as good as none
+_HEADS_AT_ONCE = (STACK_NUMBERS - LANES) // RUN  # they share exponentials
+_FURTHEST = 10.0  # bins apart, beyond which the lower weight is as good as none
 
 
 class _Run(NamedTuple):
-    """Up to `LANES` messages of one source, with their weights for one head."""
+    """Up to `RUN` messages of one source. The last three are addresses, of one head's."""
 
     inbox: Inbox
     arcs: range
-    weights: Lanes
     copies: int
     row_bytes: int  # to prefetch
+    rows_at_once: int  # likewise
+    bins: int
+    weights: int
+    factors: int  # the weights, in the unit that the values are multiplied by
 
 
 @inline
@@ -100,38 +109,43 @@ def _whole_lanes(width: int) -> int:
 
 
 @inline
-def _head_cells(functions: Functions) -> int:
-    return LANES + _whole_lanes(functions.value_width) * functions.first_moment.length
+def _words(functions: Functions) -> int:
+    return functions.first_moment.length + 1
+
+
+@inline
+def _word_at(functions: Functions, column: int, word: int) -> int:
+    """Where in a head's state `LANES` columns have a word."""
+    words = functions.first_moment.length + 1
+    return ((_WEIGHTS + 2 * words + LANES - 1) & -LANES) + 2 * column * words + word * _WORD
 
 
 @inline
 def _cell(functions: Functions, relation: int, head: int) -> int:
     """Where a head's state begins. That of the attributes is where another head's would be."""
+    of_head = _word_at(functions, _whole_lanes(functions.value_width), 0)
     of_attributes = _whole_lanes(functions.attributes) * functions.second_moment.length
-    of_relation = functions.heads * _head_cells(functions) + of_attributes
-    return relation * of_relation + head * _head_cells(functions)
+    return relation * (functions.heads * of_head + of_attributes) + head * of_head
 
 
 def state_width(aggregation: Aggregation, functions: Functions) -> int:
     """The length of one vertex's state."""
-    of_head = LANES + padded(functions.value_width) * functions.first_moment.length
+    of_head: int = uncompiled(_word_at)(functions, padded(functions.value_width), 0)
     of_attributes = padded(functions.attributes) * functions.second_moment.length
     return aggregation.relations * (functions.heads * of_head + of_attributes)
 
 
 @inline
-def _in_bins(logits: Lanes) -> tuple[Lanes, Lanes]:
-    """Each logit's bin, and its weight within that, which is less than `LARGEST_WEIGHT`."""
-    bins = rounded(logits * splat(1 / _BIN)) + splat(0.0)
-    within = multiply_add(bins, splat(-_BIN), logits)
-    return bins, exp(minimum(maximum(within, splat(-_HALF_BIN)), splat(_HALF_BIN)))
-
-
-@inline
-def _worth(bins: Lanes) -> Lanes:
-    """`BASE ** bins`, for whole numbers within `_FURTHEST`."""
-    exponents = multiply_add(bins, splat(np.float64(DIGIT_BITS)), splat(ROUNDER + 1023))
-    return convert(convert(exponents, np.int64) << splat(52), np.float64)
+def _weigh(functions: Functions, bins: int, weights: int, count: int) -> None:
+    """Replace the logits at `bins` by their bins, and write their weights there: 1 to `_BASE`."""
+    for at in range(0, count, LANES):
+        logits = where(first_lanes(count - at), load_at(bins, at, 0.0), splat(0.0))
+        logits = activated(functions, logits)
+        numbers = rounded(logits * splat(1 / _BIN)) + splat(0.0)
+        within = multiply_add(numbers, splat(-_BIN), logits)  # beyond it only by rounding
+        weight = exp(minimum(maximum(within, splat(-_BIN / 2)), splat(_BIN / 2)))
+        store_at(bins, at, numbers)
+        store_at(weights, at, weight * splat(_MIDDLE_WEIGHT))
 
 
 @inline
@@ -140,89 +154,176 @@ def _top_of(state: Int64s, row: int, cell: int) -> float:
 
 
 @inline
-def _digits_between(higher: float, lower: float, length: int) -> int:
+def _words_between(higher: float, lower: float, words: int) -> int:
     """No more than there are, even where damage has made a top NaN."""
-    return int(higher - lower) if higher - lower < length else length
+    return int(higher - lower) if 0 <= higher - lower < words else words
 
 
 @inline
 def _raise_top(functions: Functions, state: Int64s, row: int, cell: int, top: float) -> float:
     """Make the head's top at least this, and return it."""
-    length, old = functions.first_moment.length, _top_of(state, row, cell)
+    words, old = _words(functions), _top_of(state, row, cell)
     if state[row, cell + _IN_TOP] and top <= old:
         return old
     if state[row, cell + _IN_TOP]:
-        shift = _digits_between(top, old, length)
-        for digit in range(length - 1, -1, -1):
-            is_kept = digit >= shift
-            state[row, cell + digit] = state[row, cell + digit - shift] if is_kept else 0
-            for at in range(LANES + digit * LANES, _head_cells(functions), length * LANES):
-                moved = load(state, row, cell + at - shift * LANES) if is_kept else splat(0)
-                store(state, row, cell + at, moved)
+        shift = _words_between(top, old, words)
+        for half in range(2 * words - 1, -1, -1):
+            is_kept, at = half >= 2 * shift, cell + _WEIGHTS + half
+            state[row, at] = state[row, at - 2 * shift] if is_kept else 0
+            for column in range(0, functions.value_width, LANES):
+                at = cell + _word_at(functions, column, 0) + half * LANES
+                store(state, row, at, load(state, row, at - shift * _WORD) if is_kept else splat(0))
     state[row, cell + _TOP], state[row, cell + _IN_TOP] = np.float64(top).view(np.int64), 0
     return top
 
 
 @inline
-def _add_weights(
-    functions: Functions, state: Int64s, row: int, cell: int, logits: Lanes, copies: int
+def _add_to_word(state: Int64s, row: int, cell: int, sums: Lanes, copies: int) -> None:
+    high = load(state, row, cell + LANES)
+    if copies != 1:  # seldom, and multiplying int64 lanes is slow
+        high = high + (sums >> splat(_HALF_BITS)) * splat(copies)
+        sums = (sums & splat(_HALF_MASK)) * splat(copies)
+    low = load(state, row, cell) + sums
+    store(state, row, cell, low & splat(_HALF_MASK))
+    store(state, row, cell + LANES, high + (low >> splat(_HALF_BITS)))
+
+
+@inline
+def _add_to_weights(state: Int64s, row: int, cell: int, total: int, copies: int) -> None:
+    """The same for a word of one number."""
+    low = state[row, cell] + (total & _HALF_MASK) * copies
+    state[row, cell] = low & _HALF_MASK
+    state[row, cell + 1] += (total >> _HALF_BITS) * copies + (low >> _HALF_BITS)
+
+
+@inline
+def _bins_at(run: _Run, at: int) -> Lanes:
+    return where(first_lanes(len(run.arcs) - at), load_at(run.bins, at, 0.0), splat(_NO_LOGIT))
+
+
+@inline
+def _weight_digits(run: _Run, chosen_bin: float, digit: int) -> int:
+    """The sum of one digit of the weights in a bin."""
+    total = splat(0)
+    for at in range(0, len(run.arcs), LANES):
+        is_chosen = _bins_at(run, at) == splat(chosen_bin)
+        rest = where(is_chosen, load_at(run.weights, at, 0.0), splat(0.0))
+        for _ in range(digit):
+            rest = (rest - rounded(rest)) * splat(_BASE)
+        total = total + fixed_point(rest, 1.0)
+    return add_lanes(total)  # type: ignore[no-any-return]
+
+
+@inline
+def _first_digits(values: Lanes, weights: Lanes) -> tuple[Lanes, Lanes]:
+    """Of their exact product, in the low bits of `ROUNDER` and of `_SECOND_ROUNDER`."""
+    first = multiply_add(values, weights, splat(ROUNDER))
+    return first, multiply_add(values, weights, splat(ROUNDER + _SECOND_ROUNDER) - first)
+
+
+@inline
+def _term(
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int, is_plain: bool
+) -> tuple[Lanes, Lanes]:
+    """The values and the weight of the first of the arcs whose bits are set."""
+    i = trailing_zeros(chosen)
+    message = message_at(run.inbox, run.arcs.start + i)
+    values = value_of(functions, head, message, column, ATTRIBUTE, is_plain)
+    return values, splat(number_at(run.factors, i, 0.0))
+
+
+@inline
+def _sum_first_digits(
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int, is_plain: bool
+) -> tuple[Lanes, Lanes]:
+    """This is the innermost loop. Its sums wrap, until the rounders are taken off."""
+    count = -count_bits(chosen)
+    firsts = splat(count * np.float64(ROUNDER).view(np.int64))
+    seconds = splat(count * np.float64(_SECOND_ROUNDER).view(np.int64))
+    while chosen:
+        first, second = _first_digits(*_term(functions, head, run, chosen, column, is_plain))
+        firsts, seconds = firsts + convert(first, np.int64), seconds + convert(second, np.int64)
+        chosen &= chosen - 1
+    return firsts, seconds
+
+
+@inline
+def _sum_further_digit(
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int, digit: int
 ) -> Lanes:
-    """Returns the weights, in the unit that the values are to be multiplied by."""
-    length, (bins, weights) = functions.first_moment.length, _in_bins(logits)
-    top = _raise_top(functions, state, row, cell, largest_lane(bins))
-    weights = weights * _worth(maximum(bins - splat(top), splat(np.float64(-length))))
-    in_top = add_lanes(where(bins == splat(top), splat(1.0), splat(0.0)))
-    state[row, cell + _IN_TOP] += copies * int(in_top)
-    term = weights * splat(BASE / 2 / LARGEST_WEIGHT)
-    for digit in range(length):
-        state[row, cell + digit] += copies * int(add_lanes(rounded(term)))
-        term = (term - rounded(term)) * splat(BASE)
-    return weights * splat(functions.first_moment.scale)
-
-
-@inline
-def _prefetch_next(run: _Run, cursor: _Cursor) -> _Cursor:
-    """A few lines at a time, whole row by whole row, so that memory works while the sums do."""
-    ahead, offset = cursor
-    if run.row_bytes == 0 or ahead >= run.arcs.stop + _AHEAD:
-        return cursor
-    for line in range(0, _PREFETCHED_BYTES, CACHE_LINE_BYTES):
-        prefetch_near(run.inbox.rows[np.uint64(ahead)] + min(offset + line, run.row_bytes - 1))
-    offset += _PREFETCHED_BYTES
-    return (ahead, offset) if offset < run.row_bytes else (ahead + 1, 0)
-
-
-@inline
-def _term(functions: Functions, head: Head, run: _Run, i: int, column: int) -> Lanes:
-    value = value_of(functions, head, message_at(run.inbox, i), column, ATTRIBUTE)
-    return value * splat(lane(run.weights, i - run.arcs.start))
+    total = splat(0)
+    while chosen:
+        values, weight = _term(functions, head, run, chosen, column, False)
+        first, second = _first_digits(values, weight)
+        rest = multiply_add(values, weight, splat(ROUNDER) - first)
+        rest = (rest - (second - splat(_SECOND_ROUNDER))) * splat(_BASE * _BASE)
+        for _ in range(2, digit):
+            rest = (rest - rounded(rest)) * splat(_BASE)
+        total, chosen = total + fixed_point(rest, 1.0), chosen & chosen - 1
+    return total
 
 
 @inline
 def _add_values(
-    functions: Functions, head: Head, run: _Run, state: Int64s, row: int, cell: int, cursor: _Cursor
-) -> _Cursor:
-    """As `digits.add`, with the first digits in registers. Only a tiny term has any further."""
-    length, down = functions.first_moment.length, splat(-BASE)
+    functions: Functions,
+    head: Head,
+    run: _Run,
+    chosen: int,
+    depth: int,
+    state: Int64s,
+    row: int,
+    cell: int,
+    ahead: int,
+) -> int:
+    """Those of the chosen arcs, whose bin is so deep below the top.
+
+    It prefetches whole rows from `ahead` on, a few at a time, and returns the next.
+    """
+    kept = min(functions.first_moment.length, _words(functions) - depth)
     for column in range(0, functions.value_width, LANES):
-        a = b = c = d = splat(0.0)
-        has_more = first_lanes(0)
-        for i in run.arcs:
-            cursor, term = _prefetch_next(run, cursor), _term(functions, head, run, i, column)
-            first, second = rounded(term), rounded(term * splat(BASE))
-            third, fourth = rounded(term * splat(BASE**2)), rounded(term * splat(BASE**3))
-            a, b = a + first, b + multiply_add(first, down, second)
-            c, d = c + multiply_add(second, down, third), d + multiply_add(third, down, fourth)
-            has_more = has_more | (fourth != term * splat(BASE**3))
-        at = cell + LANES + column * length
-        for digit, summed in enumerate((a, b, c, d)):
-            add_to(state, row, at + digit * LANES, fixed_point(summed, 1.0), run.copies)
-        if length > ATTENTION_DIGITS and any_lane(has_more):
-            for i in run.arcs:
-                term = _term(functions, head, run, i, column) * splat(BASE**3)
-                further, rest = at + ATTENTION_DIGITS * LANES, (term - rounded(term)) * splat(BASE)
-                digits.add(state, row, further, length - ATTENTION_DIGITS, rest, run.copies)
-    return cursor
+        stop = min(ahead + run.rows_at_once, run.arcs.stop + RUN)
+        prefetch_rows(run.inbox, range(ahead, stop), run.row_bytes)
+        if functions.has_edge_values:
+            firsts, seconds = _sum_first_digits(functions, head, run, chosen, column, False)
+        else:
+            firsts, seconds = _sum_first_digits(functions, head, run, chosen, column, True)
+        ahead, at = stop, cell + _word_at(functions, column, depth)
+        used = where(first_lanes(functions.value_width - column), splat(-1), splat(0))
+        _add_to_word(state, row, at, firsts & used, run.copies)
+        if kept > 1:
+            _add_to_word(state, row, at + _WORD, seconds & used, run.copies)
+        for digit in range(2, kept):
+            further = _sum_further_digit(functions, head, run, chosen, column, digit)
+            _add_to_word(state, row, at + digit * _WORD, further & used, run.copies)
+    return ahead
+
+
+@inline
+def _add_head(
+    functions: Functions, head: Head, run: _Run, state: Int64s, row: int, cell: int, ahead: int
+) -> int:
+    """First the top is found, and then each bin's terms are added. Returns as `_add_values`."""
+    count, highest, words = len(run.arcs), splat(_NO_LOGIT), _words(functions)
+    for at in range(0, count, LANES):
+        highest = maximum(highest, _bins_at(run, at))
+        scaled = load_at(run.weights, at, 0.0) * splat(functions.first_moment.scale)
+        store_at(run.factors, at, scaled)
+    top, left = _raise_top(functions, state, row, cell, largest_lane(highest)), count
+    for depth in range(words):
+        chosen = 0
+        for at in range(0, count, LANES):
+            chosen |= lane_bits(splat(top) - _bins_at(run, at) == splat(np.float64(depth))) << at
+        if chosen == 0:
+            continue
+        state[row, cell + _IN_TOP] += 0 if depth else run.copies * count_bits(chosen)
+        for word in range(depth, min(depth + words - 1, words)):
+            total = _weight_digits(run, top - depth, word - depth)
+            _add_to_weights(state, row, cell + _WEIGHTS + 2 * word, total, run.copies)
+        ahead = _add_values(functions, head, run, chosen, depth, state, row, cell, ahead)
+        left -= count_bits(chosen)
+        if left == 0:
+            break
+    return ahead
 
 
 @inline
@@ -240,23 +341,13 @@ def _add_attributes(
 
 @inline
 def _next_run(functions: Functions, inbox: Inbox, span: range) -> tuple[int, range]:
-    """The first message's source, and up to `LANES` messages from there on that all have it."""
-    sources, stop = functions.source_of, span.start + 1
+    """The first message's source, and up to `RUN` messages from there on that all have it."""
+    sources, last = functions.source_of, min(span.start + RUN, span.stop)
     source = sources[tag_of(inbox.entries[span.start])]
-    last = min(span.start + LANES, span.stop)
+    stop = span.start + 1 if len(functions.offsets) > 1 else last
     while stop < last and sources[tag_of(inbox.entries[np.uint64(stop)])] == source:
         stop += 1
     return np.int64(source), range(span.start, stop)  # type: ignore[return-value]
-
-
-@inline
-def _logits_of(functions: Functions, head: Head, inbox: Inbox, arcs: range) -> Lanes:
-    """One in each lane, so that they share the cost of an exponential."""
-    logits = splat(0.0)
-    for i in arcs:
-        logit = logit_of(functions, head, message_at(inbox, i), ATTRIBUTE)
-        logits = where(lane_numbers() == splat(i - arcs.start), splat(logit), logits)
-    return where(first_lanes(len(arcs)), activated(functions, head, logits), splat(_NO_LOGIT))
 
 
 @kernel
@@ -273,20 +364,31 @@ def add(
 ) -> bool:
     """Take in messages, or with negative copies retract them. Says whether a top is left empty.
 
-    Meanwhile it prefetches so many bytes of the rows that come next.
+    Meanwhile it prefetches so many bytes of the rows that come `RUN` later.
     """
     is_emptied, arcs = False, range(span.start, span.start)
+    bins, weights, factors = stack_space(), stack_space(), stack_space()
+    strips = functions.heads * _whole_lanes(functions.value_width) // LANES
     while arcs.stop < span.stop:
         source, arcs = _next_run(functions, inbox, range(arcs.stop, span.stop))
-        cursor = arcs.start + _AHEAD, 0
-        for number in range(functions.heads):
-            head, cell = head_of(functions, source, number, own), _cell(functions, relation, number)
-            logits = _logits_of(functions, head, inbox, arcs)
-            weights = _add_weights(functions, state, row, cell, logits, copies)
-            run = _Run(inbox, arcs, weights, copies, row_bytes)
-            cursor = _add_values(functions, head, run, state, row, cell, cursor)
-            if state[row, cell + _IN_TOP] == 0:
-                state[row, cell + _TOP], is_emptied = 0, True
+        count, ahead = len(arcs), arcs.start + RUN
+        at_once = (count + strips - 1) // strips if row_bytes else 0
+        for first in range(0, functions.heads, _HEADS_AT_ONCE):
+            heads = range(first, min(first + _HEADS_AT_ONCE, functions.heads))
+            for number in heads:
+                head = head_of(functions, source, number, own)
+                write_logits(functions, head, inbox, arcs, bins + 8 * count * (number - first))
+            _weigh(functions, bins, weights, count * len(heads))
+            for number in heads:
+                head, at = head_of(functions, source, number, own), 8 * count * (number - first)
+                run = _Run(
+                    inbox, arcs, copies, row_bytes, at_once, bins + at, weights + at, factors
+                )
+                cell = _cell(functions, relation, number)
+                ahead = _add_head(functions, head, run, state, row, cell, ahead)
+                if state[row, cell + _IN_TOP] == 0:
+                    state[row, cell + _TOP], is_emptied = 0, True
+        prefetch_rows(inbox, range(ahead, arcs.stop + RUN if row_bytes else 0), row_bytes)
         if functions.second_moment.length:
             cell = _cell(functions, relation, functions.heads)
             for i in arcs:
@@ -299,21 +401,26 @@ def merge(
     functions: Functions, state: Int64s, row: int, relation: int, other: Int64s, other_row: int
 ) -> None:
     """Take in another state of one relation."""
-    length = functions.first_moment.length
+    words = _words(functions)
     for head in range(functions.heads):
         cell = _cell(functions, relation, head)
         if other[other_row, cell + _IN_TOP] == 0:
             continue
         top = _top_of(other, other_row, cell)
-        shift = _digits_between(_raise_top(functions, state, row, cell, top), top, length)
+        shift = _words_between(_raise_top(functions, state, row, cell, top), top, words)
         state[row, cell + _IN_TOP] += 0 if shift else other[other_row, cell + _IN_TOP]
-        for digit in range(shift, length):
-            state[row, cell + digit] += other[other_row, cell + digit - shift]
-            for at in range(LANES + digit * LANES, _head_cells(functions), length * LANES):
-                add_to(state, row, cell + at, load(other, other_row, cell + at - shift * LANES), 1)
+        for word in range(words - shift):
+            at = cell + _WEIGHTS + 2 * word
+            state[row, at + 2 * shift + 1] += other[other_row, at + 1]
+            _add_to_weights(state, row, at + 2 * shift, other[other_row, at], 1)
+            for column in range(0, functions.value_width, LANES):
+                at = cell + _word_at(functions, column, word)
+                to = at + shift * _WORD
+                digits.add_to(state, row, to + LANES, load(other, other_row, at + LANES), 1)
+                _add_to_word(state, row, to, load(other, other_row, at), 1)
     of_attributes = _cell(functions, relation, functions.heads)
     for cell in range(of_attributes, _cell(functions, relation + 1, 0), LANES):
-        add_to(state, row, cell, load(other, other_row, cell), 1)
+        digits.add_to(state, row, cell, load(other, other_row, cell), 1)
 
 
 @inline
@@ -343,29 +450,35 @@ def _finish_head(
     cell: int,
     head: Head,
     loop: ArcMessage,
+    of_loop: float,
     target: int,
 ) -> None:
-    """Write it to the row at `target`. The self loop may be none."""
-    length, scale = functions.first_moment
-    summed, of_loop = 0.0, 0.0
-    for digit in range(length - 1, -1, -1):
-        summed = summed / BASE + state[row, cell + digit]
-    summed *= 2 * LARGEST_WEIGHT / BASE
-    if loop.row:
-        bins, weights = _in_bins(
-            activated(functions, head, splat(logit_of(functions, head, loop, 0.0)))
-        )
-        above = bins - splat(_top_of(state, row, cell))
-        above = minimum(maximum(above, splat(-_FURTHEST)), splat(_FURTHEST))
-        of_loop = lane(weights * _worth(above), 0)
+    """Write it to the row at `target`. The self loop may be none, with a weight of 0."""
+    words, summed = _words(functions), 0.0
+    for at in range(cell + _WEIGHTS + 2 * words - 2, cell + _WEIGHTS - 1, -2):
+        summed = summed * (1 / _BASE) + (state[row, at + 1] * 2.0**_HALF_BITS + state[row, at])
     share = 1 / (summed + of_loop) if summed + of_loop else 0.0
+    of_words = splat(share / functions.first_moment.scale if summed else 0.0)
     for column in range(0, functions.value_width, LANES):
-        value = digits.total(state, row, cell + LANES + column * length, length) * splat(1 / scale)
+        value = splat(0.0)
+        for word in range(words - 1, -1, -1):
+            at = cell + _word_at(functions, column, word)
+            low, high = load(state, row, at), load(state, row, at + LANES)
+            whole = multiply_add(floating_point(high), splat(2.0**_HALF_BITS), floating_point(low))
+            value = multiply_add(value, splat(1 / _BASE), whole)
+        value = value * of_words
         if loop.row:
-            value = multiply_add(
-                value_of(functions, head, loop, column, 0.0), splat(of_loop), value
-            )
-        store_at(target, head.first_value + column, value * splat(share))
+            own = value_of(functions, head, loop, column, 0.0, False)
+            own = where(first_lanes(functions.value_width - column), own, splat(0.0))
+            value = multiply_add(own, splat(of_loop * share), value)
+        store_at(target, head.first_value + column, value)
+
+
+@inline
+def _worth(bins: float) -> float:
+    """`_BASE ** bins`, for a whole number. Beyond `_FURTHEST` it changes no more."""
+    exponent = int(min(_FURTHEST, max(-_FURTHEST, bins))) * WORD_BITS
+    return np.int64(exponent + 1023 << 52).view(np.float64)
 
 
 @kernel
@@ -382,16 +495,25 @@ def finish(
     """Write the heads side by side from an address on. Returns how many columns that takes."""
     last_head = (functions.heads - 1) * functions.value_width
     width = _whole_lanes(last_head + _whole_lanes(functions.value_width))
-    spare, source = target + 8 * width, -1
+    spare, source, bins, weights = target + 8 * width, -1, stack_space(), stack_space()
     if vertex_type < len(functions.loop_sources):
         source = functions.loop_sources[vertex_type, relation]
     cell = _cell(functions, relation, functions.heads)
     _stage_loop_attributes(functions, state, row, cell, max(source, 0), count, spare)
     loop = self_loop(functions, source, own, spare) if source >= 0 else ArcMessage(0, 0, 0)
     store_at(target, width - LANES, splat(0.0))
-    for head in range(functions.heads):
-        cell = _cell(functions, relation, head)
-        _finish_head(
-            functions, state, row, cell, head_of(functions, max(source, 0), head, own), loop, target
-        )
+    for first in range(0, functions.heads, LANES):
+        heads = range(first, min(first + LANES, functions.heads))
+        if loop.row:
+            for number in heads:
+                logit = logit_of(functions, head_of(functions, source, number, own), loop, 0.0)
+                put_at(bins, number - first, logit)
+            _weigh(functions, bins, weights, len(heads))
+        for number in heads:
+            cell, of_loop = _cell(functions, relation, number), 0.0
+            if loop.row:
+                above = number_at(bins, number - first, 0.0) - _top_of(state, row, cell)
+                of_loop = number_at(weights, number - first, 0.0) * _worth(above)
+            head = head_of(functions, max(source, 0), number, own)
+            _finish_head(functions, state, row, cell, head, loop, of_loop, target)
     return width + _whole_lanes(functions.attributes)

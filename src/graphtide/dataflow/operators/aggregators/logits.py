@@ -10,7 +10,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators.messages import (
+    ATTRIBUTE,
     ArcMessage,
+    Inbox,
+    message_at,
     plus_attributes,
     rows_of_source,
 )
@@ -23,6 +26,7 @@ from graphtide.kernels.lanes import (
     load,
     load_at,
     number_at,
+    put_at,
     splat,
     where,
 )
@@ -59,15 +63,18 @@ def self_loop(functions: Functions, source: int, own: int, attributes: int) -> A
 
 @inline
 def value_of(
-    functions: Functions, head: Head, message: ArcMessage, column: int, example: Any
+    functions: Functions, head: Head, message: ArcMessage, column: int, example: Any, is_plain: bool
 ) -> Lanes:
-    """Some columns of the head. Attributes have the type of `example`: a mean is float64."""
+    """Some columns of the head, and junk beyond it. `is_plain` promises that edges add nothing.
+
+    Attributes have the type of `example`: a mean is float64.
+    """
     at = head.first_value + column
     value = load_at(message.row, head.values + at, 0.0)
-    if functions.has_edge_values:
+    if not is_plain and functions.has_edge_values:
         rows, weights = rows_of_source(functions, head.source), functions.edge_values
         value = plus_attributes(value, weights, rows, at, message.attributes, example)
-    return where(first_lanes(functions.value_width - column), value, splat(0.0))
+    return value
 
 
 @inline
@@ -79,7 +86,7 @@ def logit_of(functions: Functions, head: Head, message: ArcMessage, example: Any
         for row in rows:
             attribute = number_at(message.attributes, row - rows.start, example)
             logit += attribute * functions.edge_keys[np.uint64(row), np.uint64(first)]
-        return logit
+        return logit + number_at(head.queries, first, 0.0)  # type: ignore[no-any-return]
     total, end = splat(0.0), first + functions.key_width
     for at in range(first, end, LANES):
         key, query = load_at(message.row, head.keys + at, 0.0), load_at(head.queries, at, 0.0)
@@ -94,11 +101,21 @@ def logit_of(functions: Functions, head: Head, message: ArcMessage, example: Any
 
 
 @inline
-def activated(functions: Functions, head: Head, logits: Lanes) -> Lanes:
+def write_logits(functions: Functions, head: Head, inbox: Inbox, arcs: range, target: int) -> None:
+    """Each of these messages' `logit_of`, from an address on."""
+    if functions.function == Function.GAT and functions.attributes == 0:
+        key, query = head.keys + head.first_key, number_at(head.queries, head.first_key, 0.0)
+        for i in arcs:
+            put_at(target, i - arcs.start, number_at(inbox.rows[np.uint64(i)], key, 0.0) + query)
+        return
+    for i in arcs:
+        put_at(target, i - arcs.start, logit_of(functions, head, message_at(inbox, i), ATTRIBUTE))
+
+
+@inline
+def activated(functions: Functions, logits: Lanes) -> Lanes:
     """The last step of `logit_of`, for many arcs at once."""
-    if functions.function != Function.GAT:
-        return logits
-    return _leaky_relu(functions, logits + splat(number_at(head.queries, head.first_key, 0.0)))
+    return _leaky_relu(functions, logits) if functions.function == Function.GAT else logits
 
 
 @inline
