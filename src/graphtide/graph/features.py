@@ -166,9 +166,7 @@ class EncodedFeatures:
             new = numbers[slots[numbers] == 0]
             slots[new] = table.allocate(len(new))
             table.rows.array[slots[numbers]] = features
-            self.rows.write(
-                numbers, self._encoder.encode(vertex_type, features, self._pool) + _ZERO
-            )
+            self.rows.write(numbers, self._encoder.encode(vertex_type, features, self._pool))
 
     def _clear(self, vertex_type: int, numbers: Int64s) -> None:
         """For distinct vertices."""

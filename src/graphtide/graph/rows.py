@@ -23,6 +23,7 @@ from graphtide.kernels.lanes import (
     LANES,
     address_of,
     any_lane,
+    bits_of,
     copy_row,
     load,
     prefetch,
@@ -83,10 +84,11 @@ def take_slot(versions: Versions, thread: int) -> int:
 
 @inline
 def differs(versions: Versions, vertex: int, source: Floats, row: int) -> bool:
-    """Whether the vertex's row is other than `source[row]`."""
+    """Whether the vertex's row has other bits than `source[row]`."""
     found = False
     for column in range(0, source.shape[1], LANES):
-        found |= any_lane(load(source, row, column) != load(versions.rows, vertex, column))
+        new, old = load(source, row, column), load(versions.rows, vertex, column)
+        found |= any_lane(bits_of(new) != bits_of(old))
     return found
 
 

@@ -359,6 +359,32 @@ def convert(_: Any, lanes: Any, to: Any) -> Any:
 
 
 @_intrinsic
+def bits_of(_: Any, lanes: Any) -> Any:
+    """Float lanes as integers of the same size, with the same bits."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        return builder.bitcast(args[0], context.get_value_type(signature.return_type))
+
+    return LanesType(types.Integer.from_bitwidth(lanes.dtype.bitwidth))(lanes), emit
+
+
+def _conversion(instruction: str, to: Any) -> Callable[..., Any]:
+    def typed(_: Any, lanes: Any) -> Any:
+        def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+            result = context.get_value_type(signature.return_type)
+            return getattr(builder, instruction)(args[0], result)
+
+        return LanesType(to)(lanes), emit
+
+    typed.__name__ = instruction
+    return _intrinsic(typed)
+
+
+# Between int32 lanes and the same whole numbers as float64.
+to_int32, from_int32 = _conversion("fptosi", types.int32), _conversion("sitofp", types.float64)
+
+
+@_intrinsic
 def multiply_add(_: Any, a: Any, b: Any, c: Any) -> Any:
     """`a * b + c` in float64, rounded once, so that every processor gives the same bits."""
 

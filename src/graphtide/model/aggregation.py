@@ -18,7 +18,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.lanes import CACHE_LINE_BYTES, LANES, aligned_zeros, padded
+from graphtide.model.packing import UNPACKED, Packing, cells_of
 from graphtide.model.program import Aggregate, Attend, Relation, Value
 from graphtide.protocol.arrays import Bools, Float64s, Int32s, Int64s
 from graphtide.protocol.errors import InvalidInput
@@ -57,6 +59,7 @@ class Offset(IntEnum):
     KEY = 1  # the same
     QUERY = 2
     START = 3
+    TAIL = 4  # of a packed value, from `START`
 
 
 class Digits(NamedTuple):
@@ -81,6 +84,7 @@ class Functions(NamedTuple):
     heads: int
     key_width: int  # of one head
     value_width: int
+    value_step: float  # as in `Packing`
     slope: float
     offsets: Int64s  # [sources, `Offset`]
     edge_keys: Float64s  # [sources * attributes, columns]
@@ -191,6 +195,8 @@ class AggregationPlan:
             _shape(messages[0], widths)[1:] if messages else (0, 0, 0, 0.0)
         )
         self.sent = tuple(dict.fromkeys(value for each in messages for value in _reads(each)))
+        self.values = tuple(dict.fromkeys(it.reads[0] for it in self._sources if it.reads))
+        self.values *= self._heads > 0  # those of attention
         self.width = 0  # each `Aggregate` reads so many columns, however few its input has
         if messages and not self._heads:
             self.width = padded(max((widths[value] for value in self.sent), default=1))
@@ -220,6 +226,7 @@ class AggregationPlan:
         scales: Float64s,
         largest_message: float,
         attribute_limit: float,
+        packing: Packing = UNPACKED,
     ) -> Aggregation:
         """Given the column of each value in `sent`, and a number that none of the row is below.
 
@@ -229,7 +236,9 @@ class AggregationPlan:
         sources, results = self._sources, self._results
         relation_of, offset_of, source_of = np.zeros((3, len(_KIND)), np.int32)
         relation_of -= 1
-        offsets = np.array([each.offsets(columns) for each in sources], np.int64).reshape(-1, 4)
+        offsets = np.array([each.offsets(columns, packing) for each in sources], np.int64)
+        offsets = offsets.reshape(-1, len(Offset))
+        row_width = self._row_width(offsets, packing)
         for number, source in enumerate(sources):
             relation_of[source.tags], source_of[source.tags] = source.relation, number
             offset_of[source.tags] = offsets[number, Offset.START] * identity.itemsize
@@ -241,9 +250,9 @@ class AggregationPlan:
         functions = None
         if self.needs_float64:
             formats = self._formats(scales[0], max(1.0, largest_message), attribute_limit)
-            functions = self._functions(source_of, offsets, formats)
+            functions = self._functions(source_of, offsets, formats, packing)
         scales = scales if "sum" in results or "mean" in results else scales[:0]
-        shape = (self._relations, len(scales), self.width, self._row_width(offsets))
+        shape = (self._relations, len(scales), self.width, row_width)
         return Aggregation(
             relation_of,
             offset_of,
@@ -252,7 +261,7 @@ class AggregationPlan:
             int(np.cumprod(relation_of == 0).sum()) if self._relations == 1 else 0,
             self._relations,
             self.width,
-            self._row_width(offsets),
+            row_width,
             len(scales),
             scales,
             float(scales[-1]) if len(scales) else 0.0,
@@ -282,14 +291,16 @@ class AggregationPlan:
         sizes["count"] = LANES
         return {name: size for name, size in sizes.items() if name in wanted}
 
-    def _row_width(self, offsets: Int64s) -> int:
+    def _row_width(self, offsets: Int64s, packing: Packing) -> int:
         if not self._heads:
             return self.width if self.sent else 0
-        ends = offsets[:, :2] + [self._heads * self._value_width, self._heads * self._key_width]
+        values = self._heads * self._value_width
+        values = uncompiled(cells_of)(values) + 1 if packing.step else values
+        ends = offsets[:, :2] + [values, self._heads * self._key_width]
         return int(ends.max())
 
     def _functions(
-        self, source_of: Int32s, offsets: Int64s, formats: tuple[Digits, Digits]
+        self, source_of: Int32s, offsets: Int64s, formats: tuple[Digits, Digits], packing: Packing
     ) -> Functions:
         sources, attributes = self._sources, self._attributes
         edge_keys = [source.edge_key for source in sources]
@@ -316,6 +327,7 @@ class AggregationPlan:
             self._heads,
             self._key_width,
             self._value_width,
+            packing.step,
             self._slope,
             offsets,
             _stacked(edge_keys, attributes, columns),
@@ -352,10 +364,11 @@ class _Source(NamedTuple):
     has_loop: bool = False
     loop_attributes: Float64s | None = None
 
-    def offsets(self, columns: Mapping[Value, int]) -> list[int]:
+    def offsets(self, columns: Mapping[Value, int], packing: Packing) -> list[int]:
         value, key, query = [columns[each] for each in self.reads] if self.reads else [0, 0, 0]
         start = min(value, key)
-        return [value - start, key - start, query, start]
+        tail = packing.tails.get(self.reads[0], 0) if self.reads else 0
+        return [value - start, key - start, query, start, tail - start]
 
 
 def _sources_of(operation: Aggregate | Attend, receiver: int, relation: int) -> list[_Source]:

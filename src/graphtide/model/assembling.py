@@ -6,10 +6,13 @@ instruction reaches less than `LANES` columns beyond its values. A staged row ha
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 
 from graphtide.kernels.lanes import LANES, aligned_zeros, padded
+from graphtide.model.packing import UNPACKED, Packing
 from graphtide.model.program import Apply, Combine, Normalize, Value
 from graphtide.model.scheduling import needed_for
 from graphtide.model.simplifying import (
@@ -19,26 +22,43 @@ from graphtide.model.simplifying import (
     ShapedProgram,
     inputs_of,
     rows_of,
-    side_by_side,
 )
 from graphtide.model.update import Code, Instruction, Routine, UpdateProgram
 from graphtide.protocol.arrays import Float64s
 
 
+class RowLayout(NamedTuple):
+    """What a row holds."""
+
+    values: list[list[Value]]  # for each type
+    columns: dict[Value, int]
+    sent_width: int
+    width: int
+    packing: Packing = UNPACKED
+
+
+def plain_layout(graph: ShapedProgram, values: list[list[Value]], width: int) -> RowLayout:
+    """Each type's values side by side, in a row that is not sent."""
+    columns: dict[Value, int] = {}
+    for some in values:
+        firsts = accumulate((graph.shapes[each].width for each in some), initial=0)
+        columns.update(zip(some, firsts, strict=False))
+    return RowLayout(values, columns, 0, width)
+
+
 def assemble(
     graph: ShapedProgram,
     given: Mapping[Value, int],
-    results: Sequence[Sequence[Value]],
+    output: RowLayout,
     own: range,
-    output_width: int,
     output_step: float,
 ) -> UpdateProgram:
-    """An update that gives each type's `results` side by side.
+    """An update that gives such rows.
 
     `given` has the column of each value that is staged. The vertex's `own` row comes last.
     """
     assembler = _Assembler(graph, given, own.stop)
-    routines = [assembler.add_routine(values) for values in results]
+    routines = [assembler.add_routine(values, output) for values in output.values]
     parameters = aligned_zeros((max(1, assembler.parameter_count), LANES), np.float64)
     if assembler.parameters:
         np.concatenate(assembler.parameters, out=parameters)
@@ -49,7 +69,7 @@ def assemble(
         own.start,
         len(own),
         assembler.staged_width,
-        output_width,
+        output.width,
         output_step,
     )
 
@@ -65,7 +85,7 @@ class _Assembler:
         self._graph, self._given, self._columns = graph, given, dict(given)
         self._freed: defaultdict[int, list[int]] = defaultdict(list)  # by padded width
 
-    def add_routine(self, results: Sequence[Value]) -> Routine:
+    def add_routine(self, results: Sequence[Value], output: RowLayout) -> Routine:
         graph, first = self._graph, len(self.instructions)
         self._end, self._freed = self._first_free, defaultdict(list)
         needed = needed_for(graph, list(results), set(self._given))
@@ -76,10 +96,23 @@ class _Assembler:
             for each in inputs_of(graph.nodes[value]):
                 if last_reader[each] == value and each not in self._given and each not in results:
                     self._freed[padded(graph.shapes[each].width)].append(self._columns[each])
-        row = side_by_side(results, graph.shapes)
-        width = len(row.bias)
-        column = self._columns[results[0]] if len(results) == 1 else self._compute(row, width)
-        return Routine(first, len(self.instructions), column if width else 0, width)
+        packed = [value for value in results if value in output.packing.tails]
+        blocks = tuple(
+            Block(value, 0, output.columns[value], np.ones(graph.shapes[value].width))
+            for value in results
+            if value not in packed
+        )
+        width = max((block.writes.stop for block in blocks), default=0)
+        is_alone = len(results) == len(blocks) == 1
+        row = Affine(np.zeros(width), blocks)
+        column = self._columns[results[0]] if is_alone else self._compute(row, width)
+        routine = Routine(first, len(self.instructions), column if width else 0, width, len(packed))
+        for value in packed:
+            places = output.columns[value], self._columns[value], graph.shapes[value].width
+            at = self._keep(np.full((1, LANES), output.packing.step))
+            tail = output.packing.tails[value]
+            self.instructions.append(Instruction(Code.PACK, *places, at, tail))
+        return routine
 
     def _compute(self, node: Node, width: int) -> int:
         """Returns the column of the result."""

@@ -7,16 +7,18 @@ divides a row by the root of its vertex's degree before it is sent, and a change
 like any other change of a row. Its first layer sends nothing, and only counts.
 """
 
-from itertools import accumulate, pairwise
-from typing import NamedTuple
+import math
+from itertools import pairwise
 
 import numpy as np
 from msgspec import structs
 
+from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.lanes import LANES, padded
-from graphtide.model.assembling import assemble
+from graphtide.model.assembling import RowLayout, assemble, plain_layout
 from graphtide.model.checking import feature_widths, schema_of, shapes_of
 from graphtide.model.encoder import Encoder
+from graphtide.model.packing import Packing, cells_of
 from graphtide.model.precision import Precision, choose_precision
 from graphtide.model.program import InputFeatures, Program, Value
 from graphtide.model.scheduling import Stage, schedule
@@ -28,21 +30,12 @@ from graphtide.protocol.errors import InvalidInput
 _WIDEST_STAGED = 1 << 19  # every thread has room for a group of such rows: a quarter of a GiB
 
 
-class _Layout(NamedTuple):
-    """What a row holds."""
-
-    values: list[list[Value]]  # side by side, for each type
-    columns: dict[Value, int]
-    sent_width: int
-    width: int
-
-
 def lower(program: Program, feature_limit: float) -> Model:
     """Raises `InvalidInput` if the program makes no sense, or could not be kept exact."""
     graph = simplify(program, shapes_of(program))
     stages = schedule(graph)
     precisions = choose_precision(graph, stages, feature_limit, [{}] * len(stages))
-    layouts = [_lay_out(graph, stage) for stage in stages]
+    layouts = [_lay_out(graph, s, p.value_step) for s, p in zip(stages, precisions, strict=True)]
     encoder = _encoder(program, graph, layouts[0], precisions[0])
     room = 4 * max(feature_widths(program)) * bool(encoder)
     for layout, precision in zip(layouts, precisions, strict=True):
@@ -54,7 +47,7 @@ def lower(program: Program, feature_limit: float) -> Model:
             graph.nodes[value] = structs.replace(maps[value], step=precision.inner_step)
     results = [[] if output is None else [output] for output in graph.outputs]
     output_widths = tuple(sum(graph.shapes[each].width for each in some) for some in results)
-    following = [*layouts[1:], _Layout(results, {}, 0, padded(max(output_widths)))]
+    following = [*layouts[1:], plain_layout(graph, results, padded(max(output_widths)))]
     steps = [*(precision.step for precision in precisions[1:]), 0.0]
     parts = zip(stages, precisions, layouts, following, steps, strict=True)
     layers, splits = zip(*(_layer(graph, *each, feature_limit) for each in parts), strict=True)
@@ -77,43 +70,53 @@ def _preactivations(
     return [*chosen, {}]
 
 
-def _lay_out(graph: ShapedProgram, stage: Stage) -> _Layout:
+def _lay_out(graph: ShapedProgram, stage: Stage, value_step: float) -> RowLayout:
     """An aggregator may read beyond a narrow value, so mirrors need those columns too."""
-    types, sent = range(len(graph.outputs)), stage.plan.sent
+    types, plan = range(len(graph.outputs)), stage.plan
     values = [[each for each in stage.row if graph.shapes[each].type == type] for type in types]
-    columns, ends = {}, {}
+    tails = dict.fromkeys(plan.values if value_step else (), 0)
+    columns, sent_end, end = {}, 0, LANES
     for some in values:
-        for value, end in zip(some, accumulate(graph.shapes[v].width for v in some), strict=True):
-            columns[value], ends[value] = end - graph.shapes[value].width, end
-    sent_width = padded(max((max(ends[v], columns[v] + stage.plan.width) for v in sent), default=0))
-    return _Layout(values, columns, sent_width, padded(max(LANES, sent_width, *ends.values())))
+        at, cells = 0, {each: uncompiled(cells_of)(graph.shapes[each].width) for each in some}
+        for value in filter(plan.sent.__contains__, some):
+            columns[value] = at
+            at += cells[value] + 1 if value in tails else graph.shapes[value].width
+            sent_end = max(sent_end, columns[value] + plan.width)
+        for value in filter(tails.__contains__, some if value_step < math.inf else ()):
+            tails[value], at = at, at + cells[value]
+        sent_end = max(sent_end, at)
+        for value in filter(stage.kept.__contains__, some):
+            columns[value], at = at, at + graph.shapes[value].width
+        end = max(end, sent_end, at)
+    return RowLayout(values, columns, padded(sent_end), padded(end), Packing(value_step, tails))
 
 
 def _layer(
     graph: ShapedProgram,
     stage: Stage,
     precision: Precision,
-    layout: _Layout,
-    following: _Layout,
+    layout: RowLayout,
+    following: RowLayout,
     output_step: float,
     limit: float,
 ) -> tuple[Weights, SplitUpdate | None]:
     plan, identity = stage.plan, precision.row_type(precision.floor)
-    aggregation = plan.build(layout.columns, identity, precision.scales, precision.largest, limit)
+    numbers = identity, precision.scales, precision.largest, limit
+    aggregation = plan.build(layout.columns, *numbers, layout.packing)
     own = range(plan.staged_width, plan.staged_width + layout.width)
     given = {value: own.start + column for value, column in layout.columns.items()}
     given.update(zip(stage.gathers, plan.staged_columns, strict=True))
-    update = assemble(graph, given, following.values, own, following.width, output_step)
+    update = assemble(graph, given, following, own, output_step)
     if update.staged_width > _WIDEST_STAGED:
         raise InvalidInput(
             f"a layer of the model needs over {_WIDEST_STAGED:,} numbers for a vertex"
         )
-    split = split_update(graph, stage, given, following.values, update)
+    split = split_update(graph, stage, given, following, update)
     return Weights(aggregation, update, layout.sent_width), split
 
 
 def _encoder(
-    program: Program, graph: ShapedProgram, layout: _Layout, precision: Precision
+    program: Program, graph: ShapedProgram, layout: RowLayout, precision: Precision
 ) -> Encoder | None:
     features = [value for value, node in enumerate(graph.nodes) if isinstance(node, InputFeatures)]
     is_plain = not program.vertex_types and precision.row_type == np.float32
@@ -121,5 +124,5 @@ def _encoder(
         return None
     widths = feature_widths(program)
     own = range(padded(max(widths)))
-    update = assemble(graph, dict.fromkeys(features, 0), layout.values, own, layout.width, 0.0)
+    update = assemble(graph, dict.fromkeys(features, 0), layout, own, 0.0)
     return Encoder(update, widths, precision.row_type)

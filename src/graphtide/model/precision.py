@@ -10,10 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.kernels.lanes import LANES
 from graphtide.model.aggregation import LIMB
-from graphtide.model.bounds import Bounds, row_sums
+from graphtide.model.bounds import PLAIN_SIZE, Bounds, row_sums
+from graphtide.model.packing import FULL
 from graphtide.model.program import Aggregate, Attend, Combine, InputFeatures, Value
-from graphtide.model.scheduling import Stage
+from graphtide.model.scheduling import Stage, needed_for
 from graphtide.model.simplifying import Affine, Gather, Node, ShapedProgram, inputs_of
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
@@ -22,7 +24,7 @@ from graphtide.protocol.errors import InvalidInput
 _FLOAT32_GAIN = 19.0
 # The tolerance is never less than at 8. So a smaller number may be off by as much as 8 may: by half
 # of the first step. With the second it may be off by twice that, so the gain must be half.
-_PLAIN_SIZE, _FINE_STEP, _COARSE_STEP = 8.0, 2.0**-20, 2.0**-19
+_FINE_STEP, _COARSE_STEP = 2.0**-20, 2.0**-19
 _FLOAT64_GAIN = 2.0**29  # which leaves as much again for the reference's own rounding
 _LARGEST_FLOAT32, _FINEST_FLOAT32 = float(np.finfo(np.float32).max), 2.0**149  # as a scale
 _FINEST_SCALE = 2.0**480
@@ -30,9 +32,10 @@ _FINEST_SCALE = 2.0**480
 # adds less than the second, unless that would take another limb.
 _FIXED_POINT_ERROR, _PREFERRED_ERROR = 4e-7, 1e-7
 _ERROR_BEFORE_A_CUTOFF = 1e-13
-_INNER_SHARE = 7 / 8  # of a layer's part of that, for rounding its pre-activations
+_INNER_SHARE = 7 / 8  # of a layer's part of that, for rounding pre-activations or values
 _LARGEST_TOP_LIMB = 2.0**50
 _MOST_LIMBS = 24
+_USUAL_VALUE = 4.0  # if rows with smaller numbers were wide, packing would only cost time
 
 
 class Precision(NamedTuple):
@@ -49,6 +52,7 @@ class Precision(NamedTuple):
     largest: float
     floor: float
     inner_step: float = 0.0
+    value_step: float = 0.0  # as in `Packing`
 
 
 def choose_precision(
@@ -71,11 +75,15 @@ def choose_precision(
             stages
         )
         chosen: list[Precision] = []
-        for stage, is_float32, finest in zip(stages, are_float32, preactivations, strict=True):
+        value_steps = _choose_packing(graph, bounds, stages, _INNER_SHARE * allowed)
+        by_stage = zip(stages, are_float32, preactivations, value_steps, strict=True)
+        for stage, is_float32, finest, value_step in by_stage:
             inner_step, error = _inner_step(graph, bounds, finest, _INNER_SHARE * allowed)
+            error += _INNER_SHARE * allowed * (value_step > 0)
             precision = _precision(graph, bounds, stage, allowed - error, is_float32)
             its_step = step if chosen and is_float32 else 0.0
-            chosen.append(precision._replace(step=its_step, inner_step=inner_step))
+            precision = precision._replace(step=its_step, inner_step=inner_step)
+            chosen.append(precision._replace(value_step=value_step))
         return chosen
 
 
@@ -125,6 +133,44 @@ def _choose_float32(
     return chosen[::-1], total
 
 
+def _choose_packing(
+    graph: ShapedProgram, bounds: Bounds, stages: Sequence[Stage], allowed: float
+) -> list[float]:
+    """Each layer's `Packing.step`. What one does not spend of its allowance goes to earlier ones.
+
+    A weighted mean is off by no more than its values are. Without a tail that is half a scale, so
+    in proportion to a number that the tolerance covers. With one it is half a step.
+    """
+    steps, spare = [], 0.0
+    targets = [output for output in graph.outputs if output is not None]
+    for stage in reversed(stages):
+        step = 0.0
+        if _may_pack(graph, stage, targets):
+            spare += allowed
+            spent = bounds.spread(dict.fromkeys(stage.gathers, PLAIN_SIZE / 2 / FULL))
+            if spent <= spare:
+                step, spare = math.inf, spare - spent
+            else:
+                step = 2 * spare / bounds.spread({}, stage.gathers)
+                largest = max(bounds.spans[each].size for each in stage.gathers)
+                is_worth_it = step * FULL >= max(_USUAL_VALUE, largest / FULL)
+                step, spare = (step, 0.0) if is_worth_it else (0.0, spare - allowed)
+        steps.append(step)
+        targets = stage.row
+    return steps[::-1]
+
+
+def _may_pack(graph: ShapedProgram, stage: Stage, targets: list[Value]) -> bool:
+    """Whether the layer attends to values that are wide, and are of no other use to it."""
+    attends = [node for each in stage.gathers if isinstance(node := graph.nodes[each], Attend)]
+    used = set(needed_for(graph, targets, {*stage.gathers, *stage.row}))
+    used.update(each for it in attends for each in (it.query, *(s.key for s in it.sources)))
+    values = stage.plan.values
+    are_wide = all(graph.shapes[each].width >= LANES for each in values)
+    is_apart = used.isdisjoint(values) and not _reaches_a_cutoff(graph, stage.gathers)
+    return bool(values) and are_wide and is_apart
+
+
 def _reaches_a_cutoff(graph: ShapedProgram, values: list[Value]) -> bool:
     """Std jumps to 0 at a small variance, and only float64's rounding may decide the side."""
     reached = set(values)
@@ -151,13 +197,13 @@ def _relative_sizes(graph: ShapedProgram, bounds: Bounds) -> list[float]:
         if not _may_be_a_term(graph.nodes[node.input])
     }
     for value, node in enumerate(graph.nodes):
-        size = bounds.spans[value].size / _PLAIN_SIZE
+        size = bounds.spans[value].size / PLAIN_SIZE
         if isinstance(node, InputFeatures) or value in messages:
             size = min(size, 1.0)
         elif isinstance(node, Aggregate) and node.message == "row" and node.input in messages:
             size = size if node.aggregator in ("sum", "var") else min(size, 1.0)
         elif isinstance(node, Affine):
-            totals = np.abs(node.bias) / _PLAIN_SIZE
+            totals = np.abs(node.bias) / PLAIN_SIZE
             for block in node.blocks:
                 totals[block.writes] += sizes[block.input] * row_sums(np.abs(block.weight))
             size = min(size, float(totals.max()))

@@ -6,7 +6,7 @@ of that map is linear in each neighbour's row. The update rounds it to a step, w
 update with the same bits, however they came to know it: see `graphtide.dataflow.operators.patches`.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from msgspec import structs
 
 from graphtide.kernels.lanes import LANES, aligned_zeros, padded
 from graphtide.model.aggregation import tags_of
-from graphtide.model.assembling import assemble
+from graphtide.model.assembling import RowLayout, assemble, plain_layout
 from graphtide.model.bounds import row_sums
 from graphtide.model.program import Aggregate, Value
 from graphtide.model.scheduling import Stage, needed_for
@@ -78,10 +78,11 @@ def split_update(
     graph: ShapedProgram,
     stage: Stage,
     given: Mapping[Value, int],
-    results: Sequence[Sequence[Value]],
+    output: RowLayout,
     whole: UpdateProgram,
 ) -> SplitUpdate | None:
     """Of the update that `assemble` made of these, if that rounds a pre-activation."""
+    results = output.values
     maps = {
         value: node
         for value in needed_for(graph, [each for some in results for each in some], {*given})
@@ -102,9 +103,9 @@ def split_update(
     rest = {value: width + at for value, at in columns.items()} | dict.fromkeys(maps, 0)
     after = range(width, width + len(own) * any(each in columns for each in needed))
     return SplitUpdate(
-        assemble(graph._replace(nodes=nodes), given, by_type, own, width, 0.0),
+        assemble(graph._replace(nodes=nodes), given, plain_layout(graph, by_type, width), own, 0.0),
         biases,
-        assemble(graph, rest, results, after, whole.output_width, whole.output_step),
+        assemble(graph, rest, output, after, whole.output_step),
         *_images(graph, stage, [*maps.values()], columns, width),
         next(iter(maps.values())).step,
         *_errors([*maps.values()]),
@@ -129,7 +130,8 @@ def _images(
         shapes.append(shapes[mean.input]._replace(width=width))
     sent = range(padded(max(columns[each] + shapes[each].width for each in stage.plan.sent)))
     extended, widest = ShapedProgram(nodes, shapes, graph.outputs), width * max(map(len, by_type))
-    return assemble(extended, columns, by_type, sent, widest, 0.0), np.sum(starts, 0, np.int32)
+    images = assemble(extended, columns, plain_layout(extended, by_type, widest), sent, 0.0)
+    return images, np.sum(starts, 0, np.int32)
 
 
 def _errors(maps: list[Affine]) -> tuple[float, float]:

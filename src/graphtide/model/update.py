@@ -45,6 +45,7 @@ from graphtide.kernels.lanes import (
     store_at,
     where,
 )
+from graphtide.model.packing import pack
 from graphtide.protocol.arrays import Float64s, Floats, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 
@@ -85,6 +86,7 @@ class Code(IntEnum):
     SOFTMAX = 19
     LOG_SOFTMAX = 20
     ROUND = 21  # to multiples of its first row of parameters, and then add the others
+    PACK = 22  # into the output row, where `other` is the tail. Its parameter is the step
 
 
 class Instruction(NamedTuple):
@@ -106,6 +108,7 @@ class Routine(NamedTuple):
     stop: int
     result: int
     width: int
+    packed: int = 0  # so many more instructions then pack values into that row
 
 
 class UpdateProgram(NamedTuple):
@@ -159,6 +162,18 @@ def run_update(update: UpdateProgram, group: Group, count: int, outputs: Floats)
             _interpret(instructions, update.parameters, group.staged, members)
             for i in members:
                 _write_out(update, group.staged, i, routine[2], routine[3], outputs)
+            for n in range(routine[1], routine[1] + routine[4]):
+                _pack(update.instructions[n], update.parameters, group.staged, members, outputs)
+
+
+@inline
+def _pack(
+    does: Int64s, parameters: Float64s, rows: Float64s, members: Int64s, outputs: Floats
+) -> None:
+    target, source, width, step, tail = does[1], does[2], does[3], parameters[does[4], 0], does[5]
+    for i in members:
+        row = address_of(outputs, i)
+        pack(address_of(rows, i) + 8 * source, width, step, row + 8 * target, row + 8 * tail)
 
 
 @inline

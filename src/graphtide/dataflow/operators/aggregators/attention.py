@@ -28,8 +28,10 @@ from graphtide.dataflow.operators.aggregators import digits
 from graphtide.dataflow.operators.aggregators.logits import (
     Head,
     activated,
+    find_plain,
     head_of,
     logit_of,
+    plain_value_of,
     self_loop,
     value_of,
     write_logits,
@@ -51,7 +53,7 @@ from graphtide.kernels.lanes import (
     STACK_NUMBERS,
     Lanes,
     add_lanes,
-    convert,
+    bits_of,
     count_bits,
     first_lanes,
     fixed_point,
@@ -81,24 +83,28 @@ _BASE = 2.0**WORD_BITS
 _BIN = math.log(_BASE)
 _MIDDLE_WEIGHT = math.sqrt(_BASE) * (1 - 2.0**-20)  # so no rounded term reaches `_BASE`
 _SECOND_ROUNDER = ROUNDER / _BASE  # a whole number, so it can be added to `ROUNDER`
+_ROUNDER_BITS = tuple(np.array([ROUNDER, _SECOND_ROUNDER]).view(np.int64).tolist())
 _HALF_BITS = 31  # a low half can be multiplied by 2^32 copies
 _HALF_MASK = (1 << _HALF_BITS) - 1
 _WORD = 2 * LANES  # cells, for `LANES` columns
 _TOP, _IN_TOP, _WEIGHTS = range(3)  # in a header. The top is a float64's bits
+_FLOAT64, _PACKED, _ANY = range(3)  # the forms of a value
 _NO_LOGIT = -1e300
 _HEADS_AT_ONCE = (STACK_NUMBERS - LANES) // RUN  # they share exponentials
 _FURTHEST = 10.0  # bins apart, beyond which the lower weight is as good as none
 
 
 class _Run(NamedTuple):
-    """Up to `RUN` messages of one source. The last three are addresses, of one head's."""
+    """Up to `RUN` messages of one source. From `scales` on are addresses of float64."""
 
     inbox: Inbox
     arcs: range
     copies: int
     row_bytes: int  # to prefetch
     rows_at_once: int  # likewise
-    bins: int
+    plain: int  # a bit for each, from `find_plain`
+    scales: int
+    bins: int  # for one head
     weights: int
     factors: int  # the weights, in the unit that the values are multiplied by
 
@@ -223,28 +229,49 @@ def _first_digits(values: Lanes, weights: Lanes) -> tuple[Lanes, Lanes]:
 
 @inline
 def _term(
-    functions: Functions, head: Head, run: _Run, chosen: int, column: int, is_plain: bool
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int, form: int
 ) -> tuple[Lanes, Lanes]:
     """The values and the weight of the first of the arcs whose bits are set."""
     i = trailing_zeros(chosen)
     message = message_at(run.inbox, run.arcs.start + i)
-    values = value_of(functions, head, message, column, ATTRIBUTE, is_plain)
+    if form == _ANY:
+        values = value_of(functions, head, message, column, ATTRIBUTE)
+    else:
+        values = plain_value_of(head, message.row, column, form == _PACKED)
     return values, splat(number_at(run.factors, i, 0.0))
 
 
 @inline
-def _sum_first_digits(
-    functions: Functions, head: Head, run: _Run, chosen: int, column: int, is_plain: bool
+def _add_terms(
+    functions: Functions,
+    head: Head,
+    run: _Run,
+    chosen: int,
+    column: int,
+    form: int,
+    sums: tuple[Lanes, Lanes],
 ) -> tuple[Lanes, Lanes]:
-    """This is the innermost loop. Its sums wrap, until the rounders are taken off."""
-    count = -count_bits(chosen)
-    firsts = splat(count * np.float64(ROUNDER).view(np.int64))
-    seconds = splat(count * np.float64(_SECOND_ROUNDER).view(np.int64))
+    """The innermost loop, which is compiled apart for each form."""
+    firsts, seconds = sums
     while chosen:
-        first, second = _first_digits(*_term(functions, head, run, chosen, column, is_plain))
-        firsts, seconds = firsts + convert(first, np.int64), seconds + convert(second, np.int64)
+        first, second = _first_digits(*_term(functions, head, run, chosen, column, form))
+        firsts, seconds = firsts + bits_of(first), seconds + bits_of(second)
         chosen &= chosen - 1
     return firsts, seconds
+
+
+@inline
+def _sum_first_digits(
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int
+) -> tuple[Lanes, Lanes]:
+    """The sums begin with minus all their terms' rounders, and wrap."""
+    count = -count_bits(chosen)
+    sums = splat(count * _ROUNDER_BITS[0]), splat(count * _ROUNDER_BITS[1])
+    if functions.value_step:
+        sums = _add_terms(functions, head, run, chosen & run.plain, column, _PACKED, sums)
+    else:
+        sums = _add_terms(functions, head, run, chosen & run.plain, column, _FLOAT64, sums)
+    return _add_terms(functions, head, run, chosen & ~run.plain, column, _ANY, sums)
 
 
 @inline
@@ -253,7 +280,7 @@ def _sum_further_digit(
 ) -> Lanes:
     total = splat(0)
     while chosen:
-        values, weight = _term(functions, head, run, chosen, column, False)
+        values, weight = _term(functions, head, run, chosen, column, _ANY)
         first, second = _first_digits(values, weight)
         rest = multiply_add(values, weight, splat(ROUNDER) - first)
         rest = (rest - (second - splat(_SECOND_ROUNDER))) * splat(_BASE * _BASE)
@@ -283,10 +310,7 @@ def _add_values(
     for column in range(0, functions.value_width, LANES):
         stop = min(ahead + run.rows_at_once, run.arcs.stop + RUN)
         prefetch_rows(run.inbox, range(ahead, stop), run.row_bytes)
-        if functions.has_edge_values:
-            firsts, seconds = _sum_first_digits(functions, head, run, chosen, column, False)
-        else:
-            firsts, seconds = _sum_first_digits(functions, head, run, chosen, column, True)
+        firsts, seconds = _sum_first_digits(functions, head, run, chosen, column)
         ahead, at = stop, cell + _word_at(functions, column, depth)
         used = where(first_lanes(functions.value_width - column), splat(-1), splat(0))
         _add_to_word(state, row, at, firsts & used, run.copies)
@@ -307,7 +331,7 @@ def _add_head(
     for at in range(0, count, LANES):
         highest = maximum(highest, _bins_at(run, at))
         scaled = load_at(run.weights, at, 0.0) * splat(functions.first_moment.scale)
-        store_at(run.factors, at, scaled)
+        store_at(run.factors, at, scaled * load_at(run.scales, at, 0.0))
     top, left = _raise_top(functions, state, row, cell, largest_lane(highest)), count
     for depth in range(words):
         chosen = 0
@@ -367,12 +391,13 @@ def add(
     Meanwhile it prefetches so many bytes of the rows that come `RUN` later.
     """
     is_emptied, arcs = False, range(span.start, span.start)
-    bins, weights, factors = stack_space(), stack_space(), stack_space()
+    scales, bins, weights, factors = stack_space(), stack_space(), stack_space(), stack_space()
     strips = functions.heads * _whole_lanes(functions.value_width) // LANES
     while arcs.stop < span.stop:
         source, arcs = _next_run(functions, inbox, range(arcs.stop, span.stop))
         count, ahead = len(arcs), arcs.start + RUN
         at_once = (count + strips - 1) // strips if row_bytes else 0
+        plain = find_plain(functions, head_of(functions, source, 0, own), inbox, arcs, scales)
         for first in range(0, functions.heads, _HEADS_AT_ONCE):
             heads = range(first, min(first + _HEADS_AT_ONCE, functions.heads))
             for number in heads:
@@ -381,9 +406,8 @@ def add(
             _weigh(functions, bins, weights, count * len(heads))
             for number in heads:
                 head, at = head_of(functions, source, number, own), 8 * count * (number - first)
-                run = _Run(
-                    inbox, arcs, copies, row_bytes, at_once, bins + at, weights + at, factors
-                )
+                spaces = scales, bins + at, weights + at, factors
+                run = _Run(inbox, arcs, copies, row_bytes, at_once, plain, *spaces)
                 cell = _cell(functions, relation, number)
                 ahead = _add_head(functions, head, run, state, row, cell, ahead)
                 if state[row, cell + _IN_TOP] == 0:
@@ -468,7 +492,7 @@ def _finish_head(
             value = multiply_add(value, splat(1 / _BASE), whole)
         value = value * of_words
         if loop.row:
-            own = value_of(functions, head, loop, column, 0.0, False)
+            own = value_of(functions, head, loop, column, 0.0)
             own = where(first_lanes(functions.value_width - column), own, splat(0.0))
             value = multiply_add(own, splat(of_loop * share), value)
         store_at(target, head.first_value + column, value)

@@ -19,6 +19,7 @@ from graphtide.dataflow.operators.aggregators.messages import (
 )
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
     LANES,
     Lanes,
     add_lanes,
@@ -26,13 +27,15 @@ from graphtide.kernels.lanes import (
     load,
     load_at,
     number_at,
+    prefetch_at,
     put_at,
     splat,
     where,
 )
 from graphtide.model.aggregation import Function, Functions, Offset
+from graphtide.model.packing import in_scales, scale_of, unpacked
 
-_VALUE, _KEY, _QUERY, _START = map(int, Offset)
+_VALUE, _KEY, _QUERY, _START, _TAIL = map(int, Offset)
 
 
 class Head(NamedTuple):
@@ -44,6 +47,7 @@ class Head(NamedTuple):
     first_key: int
     values: int  # where those of all heads are in a message's row, in columns
     keys: int
+    tails: int
     queries: int  # their address
 
 
@@ -52,7 +56,8 @@ def head_of(functions: Functions, source: int, head: int, own: int) -> Head:
     """For the receiver whose row is at `own`."""
     offsets = functions.offsets[np.uint64(source)]
     firsts = (head * functions.value_width, head * functions.key_width)
-    return Head(source, head, *firsts, offsets[_VALUE], offsets[_KEY], own + 8 * offsets[_QUERY])
+    places = offsets[_VALUE], offsets[_KEY], offsets[_TAIL], own + 8 * offsets[_QUERY]
+    return Head(source, head, *firsts, *places)
 
 
 @inline
@@ -63,18 +68,46 @@ def self_loop(functions: Functions, source: int, own: int, attributes: int) -> A
 
 @inline
 def value_of(
-    functions: Functions, head: Head, message: ArcMessage, column: int, example: Any, is_plain: bool
+    functions: Functions, head: Head, message: ArcMessage, column: int, example: Any
 ) -> Lanes:
-    """Some columns of the head, and junk beyond it. `is_plain` promises that edges add nothing.
-
-    Attributes have the type of `example`: a mean is float64.
-    """
-    at = head.first_value + column
-    value = load_at(message.row, head.values + at, 0.0)
-    if not is_plain and functions.has_edge_values:
+    """Some columns of the head. Attributes have the type of `example`: a mean is float64."""
+    at, values = head.first_value + column, message.row + 8 * head.values
+    if functions.value_step:
+        width, tail = functions.heads * functions.value_width, message.row + 8 * head.tails
+        value = unpacked(values, width, functions.value_step, tail, at)
+    else:
+        value = load_at(values, at, 0.0)
+    if functions.has_edge_values:
         rows, weights = rows_of_source(functions, head.source), functions.edge_values
         value = plus_attributes(value, weights, rows, at, message.attributes, example)
     return value
+
+
+@inline
+def plain_value_of(head: Head, row: int, column: int, is_packed: bool) -> Lanes:
+    """The same with no tail and no attributes, and before the row's scale."""
+    at, values = head.first_value + column, row + 8 * head.values
+    return in_scales(values, at) if is_packed else load_at(values, at, 0.0)
+
+
+@inline
+def find_plain(functions: Functions, head: Head, inbox: Inbox, arcs: range, scales: int) -> int:
+    """A bit for each message that `plain_value_of` will do for.
+
+    It writes their scales to an address, and 1 for the others, whose tails it starts fetching.
+    """
+    width, step = functions.heads * functions.value_width, functions.value_step
+    may_be_plain = not functions.has_edge_values and functions.first_moment.length == 2
+    others = 0
+    for i in arcs:
+        row = inbox.rows[np.uint64(i)]
+        scale = scale_of(row + 8 * head.values, width) if step else 0.0
+        put_at(scales, i - arcs.start, scale if may_be_plain and step and scale <= step else 1.0)
+        if scale > step:
+            others |= 1 << i - arcs.start
+            for line in range(0, 4 * width + CACHE_LINE_BYTES, CACHE_LINE_BYTES):
+                prefetch_at(row + 8 * head.tails + line)
+    return ~others if may_be_plain else 0
 
 
 @inline
