@@ -179,11 +179,11 @@ def gine():
     return s.plain(x, 3)
 
 
-def attention(logit, attribute_width=0, scale=1.0, heads=2, hidden=8):
+def attention(logit, attribute_width=0, scale=1.0, heads=2, widths=(8, 4)):
     """GAT, GATv2 or, for "dot", TransformerConv. A large `scale` gives extreme logits."""
     s = Sketch()
     x = s.features()
-    for width in (hidden, 2 * heads):
+    for width in widths:
         value, keys = s.linear(x, width), heads if logit == "gat" else width
         key = value if logit == "gatv2" else s.linear(x, keys, scale)
         edge_key = s.matrix(keys, attribute_width) if attribute_width else None
@@ -244,16 +244,16 @@ def typed_means(hidden=32):
     return s.typed((buyer, listing, None), _edge_types(0))
 
 
-def typed_attention():
+def typed_attention(width=8):
     """As in HGT, one softmax spans all the relations that reach a type."""
     s = Sketch()
-    rows = [s.linear(s.features(w, type), 8) for type, (_, w) in enumerate(VERTEX_TYPES)]
+    rows = [s.linear(s.features(w, type), width) for type, (_, w) in enumerate(VERTEX_TYPES)]
 
     def attend(own, *senders):
         sources = tuple(
-            AttentionSource(each, s.linear(x, 8), s.linear(x, 8)) for each, x in senders
+            AttentionSource(each, s.linear(x, width), s.linear(x, width)) for each, x in senders
         )
-        return s.combine(s.add(Attend(s.linear(own, 8), sources, 2, "dot"), 8), "add", own)
+        return s.combine(s.add(Attend(s.linear(own, width), sources, 2, "dot"), width), "add", own)
 
     for _ in range(2):
         buyer, listing, seller = rows
@@ -300,4 +300,7 @@ FAMILIES: dict[str, Callable[[], Program]] = {
     "typed sage": typed_sage,
     "typed weighted": partial(typed_sage, "weighted"),
     "typed attention": typed_attention,
+    "packed gat": partial(attention, "gat", scale=30.0, widths=(40, 18)),
+    "packed transformer": partial(attention, "dot", 3, widths=(16, 16)),
+    "packed typed attention": partial(typed_attention, 20),
 }

@@ -152,6 +152,7 @@ def _weigh(functions: Functions, bins: int, weights: int, count: int) -> None:
         weight = exp(minimum(maximum(within, splat(-_BIN / 2)), splat(_BIN / 2)))
         store_at(bins, at, numbers)
         store_at(weights, at, weight * splat(_MIDDLE_WEIGHT))
+    store_at(weights, _whole_lanes(count), splat(0.0))  # junk might be subnormal, which is slow
 
 
 @inline
@@ -208,23 +209,23 @@ def _bins_at(run: _Run, at: int) -> Lanes:
 
 
 @inline
-def _weight_digits(run: _Run, chosen_bin: float, digit: int) -> int:
-    """The sum of one digit of the weights in a bin."""
-    total = splat(0)
-    for at in range(0, len(run.arcs), LANES):
-        is_chosen = _bins_at(run, at) == splat(chosen_bin)
-        rest = where(is_chosen, load_at(run.weights, at, 0.0), splat(0.0))
-        for _ in range(digit):
-            rest = (rest - rounded(rest)) * splat(_BASE)
-        total = total + fixed_point(rest, 1.0)
-    return add_lanes(total)  # type: ignore[no-any-return]
-
-
-@inline
 def _first_digits(values: Lanes, weights: Lanes) -> tuple[Lanes, Lanes]:
     """Of their exact product, in the low bits of `ROUNDER` and of `_SECOND_ROUNDER`."""
     first = multiply_add(values, weights, splat(ROUNDER))
     return first, multiply_add(values, weights, splat(ROUNDER + _SECOND_ROUNDER) - first)
+
+
+@inline
+def _weight_digits(run: _Run, chosen: int) -> tuple[int, int]:
+    """The sums of the chosen arcs' two, which are all of a float64 but its last two bits."""
+    firsts = seconds = splat(0)
+    for at in range(0, len(run.arcs), LANES):
+        is_chosen = (splat(chosen >> at) & (splat(1) << lane_numbers())) != splat(0)
+        weights = where(is_chosen, load_at(run.weights, at, 0.0), splat(0.0))
+        first, second = _first_digits(weights, splat(1.0))
+        firsts = firsts + bits_of(first) - splat(_ROUNDER_BITS[0])
+        seconds = seconds + bits_of(second) - splat(_ROUNDER_BITS[1])
+    return add_lanes(firsts), add_lanes(seconds)
 
 
 @inline
@@ -340,9 +341,11 @@ def _add_head(
         if chosen == 0:
             continue
         state[row, cell + _IN_TOP] += 0 if depth else run.copies * count_bits(chosen)
-        for word in range(depth, min(depth + words - 1, words)):
-            total = _weight_digits(run, top - depth, word - depth)
-            _add_to_weights(state, row, cell + _WEIGHTS + 2 * word, total, run.copies)
+        firsts, seconds = _weight_digits(run, chosen)
+        at = cell + _WEIGHTS + 2 * depth
+        _add_to_weights(state, row, at, firsts, run.copies)
+        if depth + 1 < words:
+            _add_to_weights(state, row, at + 2, seconds, run.copies)
         ahead = _add_values(functions, head, run, chosen, depth, state, row, cell, ahead)
         left -= count_bits(chosen)
         if left == 0:
@@ -397,6 +400,7 @@ def add(
         source, arcs = _next_run(functions, inbox, range(arcs.stop, span.stop))
         count, ahead = len(arcs), arcs.start + RUN
         at_once = (count + strips - 1) // strips if row_bytes else 0
+        store_at(scales, count & -LANES, splat(0.0))
         plain = find_plain(functions, head_of(functions, source, 0, own), inbox, arcs, scales)
         for first in range(0, functions.heads, _HEADS_AT_ONCE):
             heads = range(first, min(first + _HEADS_AT_ONCE, functions.heads))
