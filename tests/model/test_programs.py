@@ -10,7 +10,7 @@ import safetensors.numpy
 from graphtide import InvalidInput, Updates
 from graphtide.dataflow.in_process import OneAtATime, embed, run_together
 from graphtide.dataflow.worker import Tuning, Worker
-from graphtide.kernels.lanes import LANES
+from graphtide.kernels.lanes import LANES, padded
 from graphtide.model import aggregation
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.model.program import (
@@ -308,8 +308,8 @@ def mutants(content, random, count):
 def assert_in_bounds(update):
     room = empty_group(update).staged.shape[1]
     assert update.own_column + update.input_width <= room
-    for first, stop, result, width in map(Routine._make, update.routines.tolist()):
-        assert 0 <= first <= stop <= len(update.instructions)
+    for first, stop, result, width, packed in map(Routine._make, update.routines.tolist()):
+        assert 0 <= first <= stop <= len(update.instructions) - packed
         assert 0 <= result <= room - LANES - width
         assert width <= update.output_width
     for does in map(Instruction._make, update.instructions.tolist()):
@@ -317,8 +317,12 @@ def assert_in_bounds(update):
         assert does.source > -LANES * (does.code == Code.DIAGONAL) - 1
         assert min(does.target, does.other, does.width, does.at) >= 0
         assert does.source + does.width + LANES <= room
-        assert does.target + does.width * (not is_product) + LANES <= room
-        assert does.other + does.width * (not is_product and not does.flag) + LANES <= room
+        if does.code == Code.PACK:
+            cells = padded(does.width) // 2
+            assert max(does.target + 1, does.other) + cells <= update.output_width
+        else:
+            assert does.target + does.width * (not is_product) + LANES <= room
+            assert does.other + does.width * (not is_product and not does.flag) + LANES <= room
         assert does.at + does.width * is_product < len(update.parameters)
 
 
