@@ -169,7 +169,7 @@ def test_set_leaves_each_update_its_attributes_and_features() -> None:
         return check(Updates(op, src, src, 0, numbers[:, None], numbers), schema)
 
     schema = Schema(1, attribute_width=1)
-    found = _clearing_first(batch([0, 2, 1, 0, 4], [1, 2, 3, 4, 5]))
+    found = _clearing_first(batch([0, 2, 1, 0, 4], [1, 2, 3, 4, 5]), schema)
     assert encode(found) == encode(batch([4, 0, 2, 1, 4, 0, 4], [1, 1, 2, 3, 4, 4, 5]))
 
 

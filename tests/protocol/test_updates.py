@@ -51,7 +51,7 @@ def test_bad_updates_are_refused_with_row_and_reason(updates, reason):
 def test_what_an_op_does_not_use_is_ignored_and_the_rest_survives_the_log():
     batch = decode(encode(check(MIXED, SCHEMA)), SCHEMA)
     columns = [[0, 2, 3], [1, 2**63 - 1, 0], [2, 0, 0], [255, 0, 0], [[1, 2]], []]
-    assert [column.tolist() for column in batch] == [*columns, []]
+    assert [column.tolist() for column in batch] == [*columns, [], []]
 
 
 def test_an_oversized_batch_is_refused():

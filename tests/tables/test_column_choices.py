@@ -23,6 +23,7 @@ from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.queries import read_queries
 from graphtide.gateway.arrow_streams import encode
 from graphtide.gateway.data import _updates
+from graphtide.graph.naming import Naming
 from graphtide.protocol.schema import MIN_TIME, Schema
 from graphtide.protocol.updates import Batch, check
 from graphtide.tables.column_choices import ColumnChoices
@@ -156,7 +157,7 @@ def test_a_note_of_a_range_gives_ids_only_in_a_live_frame(way: Way, tmp_path: Pa
 def test_a_note_of_a_range_gives_no_ids_to_queries(tmp_path: Path) -> None:
     pd.DataFrame({"time": ["2026-01-31"]}).rename_axis("id").to_parquet(path := tmp_path / "0")
     with pytest.raises(InvalidInput, match=r"reset_index\(\)"):
-        read_queries(path, SCHEMA, MIN_TIME)
+        read_queries(path, Naming(SCHEMA), MIN_TIME)
 
 
 @pytest.mark.parametrize("write", [pq.write_table, pyarrow.csv.write_csv, write_lines])

@@ -168,7 +168,9 @@ class Trial:
             sequencer = local.status(self._folder).sequencer
             size = int(np.clip(sequencer.room * 0.9 if sequencer else 0, SMALLEST_BATCH, largest))
             updates = SHAPES[self._case.shape](self.accepted + np.arange(size), self._random)
-            if self._write_if_room(self._features(updates.src) if has_features else updates):
+            if self._write_if_room(
+                self._features(np.asarray(updates.src)) if has_features else updates
+            ):
                 self._note(np.array([updates.src, updates.src if has_features else updates.dst]))
             elif size <= SMALLEST_BATCH:
                 return

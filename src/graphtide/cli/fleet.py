@@ -160,6 +160,7 @@ def init(
     unchecked: shared.Unchecked = False,
     feature_limit: shared.FeatureLimit = None,
     clock: shared.Clock = None,
+    text_ids: shared.TextIds = None,
     removals: shared.Removals = None,
     s3: shared.S3 = None,
     s3_option: shared.S3Options = None,
@@ -176,6 +177,7 @@ def init(
     graph = None if loaders else graph  # one file of options may serve `load` too
     options = shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option)
     options = replace(options, loaders=loaders, unchecked=unchecked, clock=clock, removals=removals)
+    options = replace(options, text_ids=text_ids)
     access = shared.as_admin(log, token)
     if not plaintext:
         fleet.require_tls(access)

@@ -112,6 +112,9 @@ Clock = Annotated[
     ClockMode | None,
     setting("clock", "By which edges expire: real (the default), or manual, for advance_clock."),
 ]
+TextIds = Annotated[
+    bool | None, setting("text-ids", "Take ids that are text, if the model's file does not say.")
+]
 Removals = Annotated[
     RemovalOrder | None,
     setting("removals", "How they match, if an earlier release's graph or backup does not say."),

@@ -11,6 +11,7 @@ from typer.core import TyperCommand
 from graphtide.cli import bulk
 from graphtide.cli import options as shared
 from graphtide.cli.column_uses import UsePrinter, print_graph_uses
+from graphtide.protocol.conventions import of_ids
 
 _WORDS = "graphtide.words"
 
@@ -52,6 +53,7 @@ def replay(
     listed_once: bulk.ListedOnce = False,
     cores: Annotated[int | None, typer.Option(min=1, help="By default, all.")] = None,
     feature_limit: shared.FeatureLimit = None,
+    text_ids: shared.TextIds = None,
     removals: shared.Removals = None,
 ) -> None:
     """Add to each query its vertex's embedding as of its time. No cluster is needed.
@@ -75,17 +77,20 @@ def replay(
     inputs = command.ReplayInputs(graph, events, queries, choices, finished, listed_once)
     began_s = time.monotonic()
     with progress_bar(plain_interval_s=bulk.PLAIN_PROGRESS_S) as report:
-        content = checked_model(model, graph, feature_limit, None, removals, is_replayed=True)
+        content = checked_model(
+            model, graph, feature_limit, None, removals, text_ids, is_replayed=True
+        )
         loaded = load_model(content, feature_limit)
-        agreed = agreed_schema(content, loaded.schema, graph, removals)
-        loaded = loaded._replace(schema=loaded.schema.with_removals_of(agreed))
+        agreed = agreed_schema(content, loaded.schema, graph, removals, text_ids)
+        schema = loaded.schema.with_conventions(of_ids(agreed.conventions))
+        loaded = loaded._replace(schema=schema.with_removals_of(agreed))
         with compiling_on_demand(loaded, cores := cores or allowed_cores()):
             count = command.replay(loaded, inputs, target, cores, report)
     if graph:
         print_graph_uses(graph, loaded.schema)
     printer = UsePrinter()
     for path in filter(Path.is_file, events):
-        with open_input(path, choices) as source:
+        with open_input(path, choices._replace(has_text_ids=bool(schema.text_types))) as source:
             printer.show(source.name, source.use())
     typer.echo(f"Wrote {count:,} embeddings to {target} in {time.monotonic() - began_s:.1f} s.")
 

@@ -10,13 +10,13 @@ import numbers
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import Generic, NamedTuple, TypedDict, TypeVar, Unpack
-
-from numpy.typing import ArrayLike
+from uuid import UUID
 
 from graphtide.client.inputs import ArrowTable, as_updates, tables_of
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.id_columns import Ids
 from graphtide.protocol.queries import require_assumable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.times import NOT_MANUAL, Time, Times, as_time
@@ -47,7 +47,7 @@ class WriteOptions(TypedDict, total=False):
 class Query(NamedTuple):
     """A checked read."""
 
-    ids: Int64s  # the engine's, which have the type in them
+    ids: Int64s  # the engine's, which have the type in them; or rows, if they are text
     type: int  # 0 in a plain graph
     at_least: int
     timeout_s: float
@@ -98,8 +98,8 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def add_edges(
         self,
-        src: ArrayLike,
-        dst: ArrayLike,
+        src: Ids,
+        dst: Ids,
         kind: Names | None = None,
         *,
         attributes: Rows | None = None,
@@ -118,8 +118,8 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def remove_edges(
         self,
-        src: ArrayLike,
-        dst: ArrayLike,
+        src: Ids,
+        dst: Ids,
         kind: Names | None = None,
         *,
         attributes: Rows | None = None,
@@ -135,8 +135,8 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def clear_edges(
         self,
-        src: ArrayLike,
-        dst: ArrayLike,
+        src: Ids,
+        dst: Ids,
         kind: Names | None = None,
         **options: Unpack[WriteOptions],
     ) -> Position:
@@ -145,7 +145,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def set_features(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         features: Rows,
         *,
         type: Names | None = None,
@@ -155,7 +155,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         return self.write(Updates(Op.SET_FEATURES, ids, features=features, type=type), **options)
 
     def remove_vertices(
-        self, ids: ArrayLike, *, type: Names | None = None, **options: Unpack[WriteOptions]
+        self, ids: Ids, *, type: Names | None = None, **options: Unpack[WriteOptions]
     ) -> Position:
         """Remove all the edges of each vertex, and zero its features. See `write`."""
         return self.write(Updates(Op.REMOVE_VERTEX, ids, type=type), **options)
@@ -171,7 +171,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def read(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         *,
         type: str | None = None,
         at_least: int | None = None,
@@ -201,7 +201,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def edges(
         self,
-        id: int,
+        id: int | str | UUID,
         type: str | None = None,
         limit: int = 1000,
         *,
@@ -222,7 +222,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     def features(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         type: str | None = None,
         *,
         at_least: int | None = None,
@@ -236,7 +236,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         return self._features(query, int(type_tables(self.schema).feature_widths[query.type]))
 
     def _query(
-        self, ids: ArrayLike, type: str | None, at_least: int | None, timeout: float | None
+        self, ids: Ids, type: str | None, at_least: int | None, timeout: float | None
     ) -> Query:
         number = vertex_type_number(type, self.schema)
         checked = check_ids(ids, self.schema, number)

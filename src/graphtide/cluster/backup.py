@@ -39,7 +39,7 @@ from graphtide.model.files import (
     unmigrated_conventions,
 )
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.conventions import merged, of_features, with_tables_of
+from graphtide.protocol.conventions import merged, of_features, of_ids, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.schema import NO_TIME, Schema
 from graphtide.protocol.tokens import belongs_to_folder, token_fingerprint
@@ -154,6 +154,7 @@ async def _attempt_patiently(
             clock=description.clock if schema.has_times else None,
             clock_ms=clock,
             loaded=tuple(sorted(loaded)),
+            text_ids=of_ids(schema.conventions),
             first_tables=description.first_tables,
             **msgspec.structs.asdict(files),
         )
@@ -218,7 +219,8 @@ def _convert(
     def write_file(numbered: tuple[int, list[SnapshotFeatures | SnapshotEdges]]) -> None:
         number, parts = numbered
         name = f"{partition:05}" + f"-{number:05}" * (number > 0)
-        write(name, concatenated([as_batch(parts.pop(0)) for _ in range(len(parts))]))
+        batch = concatenated([as_batch(parts.pop(0)) for _ in range(len(parts))])
+        write(name, capture.naming.with_text(batch))
 
     captured = capture.open(partition, clock, listed)
     groups = in_groups(

@@ -42,12 +42,13 @@ from graphtide.metadata.worker_status import (
 )
 from graphtide.node.compiler.child import Compiler, CompileRequest
 from graphtide.protocol.access import Access
-from graphtide.protocol.compatibility import as_loaded
-from graphtide.protocol.conventions import merged, require_agreement
+from graphtide.protocol.compatibility import as_loaded, may_take_any_ids
+from graphtide.protocol.conventions import as_text, merged, of_ids, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.removals import RemovalOrder, require_removals
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode, Schema
+from graphtide.protocol.text_ids import ONE_WORKER
 from graphtide.system.cores import allowed_cores
 from graphtide.system.progress import Report
 
@@ -67,7 +68,9 @@ def checked_model(
     feature_limit: float | None,
     clock: ClockMode | None = None,
     removals: RemovalOrder | None = None,
+    text_ids: bool | None = None,
     *,
+    workers: int = 1,
     is_replayed: bool = False,
     may_be_loaded: bool = False,
 ) -> bytes:
@@ -87,7 +90,9 @@ def checked_model(
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backups.MODEL} too")
         if schema.has_times:
             backups.clock_in(graph, is_mode_chosen=is_replayed or clock is not None)
-        agreed_schema(content, schema, graph, removals, is_loaded=may_be_loaded)
+    schema = agreed_schema(content, schema, graph, removals, text_ids, is_loaded=may_be_loaded)
+    if schema.text_types and workers > 1:
+        raise InvalidInput(ONE_WORKER)
     return content
 
 
@@ -103,6 +108,7 @@ def agreed_schema(
     schema: Schema,
     graph: Path | None,
     removals: RemovalOrder | None = None,
+    text_ids: bool | None = None,
     *,
     is_loaded: bool = True,
 ) -> Schema:
@@ -112,6 +118,13 @@ def agreed_schema(
     from graphtide.tables import backups, graph_files
 
     needed = schema.conventions if model != stand_in() else ()  # it was trained on no graph
+    if text_ids and not schema.text_types:
+        needed = merged(needed, as_text(schema.type_names))
+    elif graph and not schema.text_types and (may_take_any_ids(schema) or backups.is_backup(graph)):
+        needed = merged(
+            needed, of_ids(graph_files.first_conventions(graph, schema)), backups.text_ids_in(graph)
+        )
+    schema = schema.with_conventions(of_ids(needed))
     if graph is None:
         return schema._replace(conventions=needed)
     pieces = graph_files.find_pieces(
@@ -155,7 +168,7 @@ def initialise(
     from graphtide.model.files import load_model, read_program
 
     parsed, shape = load_model(model, options.feature_limit), options.shape
-    schema = agreed_schema(model, parsed.schema, options.graph, options.removals)
+    schema = agreed_schema(model, parsed.schema, options.graph, options.removals, options.text_ids)
     wanted = Description(
         schema=schema,
         storage=options.bucket or Stores(),
@@ -251,12 +264,17 @@ def require_room(access: Access, patience: StepWaiter, nodes: int | None, *, is_
         )
 
 
-def await_upgrade(access: Access, patience: StepWaiter, removals: RemovalOrder | None) -> None:
+def await_upgrade(
+    access: Access,
+    patience: StepWaiter,
+    removals: RemovalOrder | None,
+    text_ids: bool | None = None,
+) -> None:
     """Wait until a sequencer of this release has raised the log's format, if that is older."""
 
     async def watch() -> None:
         async with connected(access) as log:
-            await _upgraded(Registry(log), removals)
+            await _upgraded(Registry(log), removals, text_ids)
 
     patience.wait(watch(), lambda: "waiting for the log")
 
@@ -316,11 +334,15 @@ async def _ask_time(access: Access) -> tuple[int, bool]:
         return await real_time_ms(log)
 
 
-async def _upgraded(registry: Registry, removals: RemovalOrder | None) -> Description:
+async def _upgraded(
+    registry: Registry, removals: RemovalOrder | None, text_ids: bool | None
+) -> Description:
     await prepare_upgrade(registry, removals)
     description = await wait_for_description(registry)
     layout = (await current_topology(registry)).serving[0].layout
     require_removals(layout.schema_of(description.schema), removals)
+    if text_ids and not description.schema.text_types:
+        raise ClusterError("this cluster's ids are integers: --text-ids needs a new cluster")
     return description
 
 
@@ -334,7 +356,9 @@ async def _prepare_log(access: Access, options: ClusterOptions, model: bytes) ->
             return True
         if options.model:
             _require_serving(topology, model)
-        _require_agreement(options, await _upgraded(registry, options.removals), topology)
+        _require_agreement(
+            options, await _upgraded(registry, options.removals, options.text_ids), topology
+        )
         return False
 
 

@@ -12,6 +12,7 @@ import tempfile
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -19,6 +20,7 @@ from typing import IO, NamedTuple
 import numpy as np
 
 from graphtide.cluster.loading.spill import Spill
+from graphtide.graph.naming import Naming
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import kind_in
 from graphtide.graph.retention.times import times_in
@@ -44,6 +46,7 @@ from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout, watch_topology
 from graphtide.model.program import CategoryTable
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.batches import Batches
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.content import InFile
@@ -78,6 +81,7 @@ class Captured(NamedTuple):
     empty: Callable[[], Partition]
     clock: int  # after those records
     folder: Path  # for scratch files
+    naming: Naming  # that its ids are of
 
     def contents(
         self, progress: Callable[[float], None]
@@ -96,7 +100,7 @@ class Captured(NamedTuple):
 
         def after_span(graph: Partition) -> Iterator[SnapshotFeatures | SnapshotEdges]:
             later = self.spill.read_in_order(self.partition, self.image.position, span)
-            return contents_of(image, graph, later, note)
+            return contents_of(image, graph, later, note, self.naming)
 
         image, end = self.image, self.spill.log_bytes
         span = span_from(0)
@@ -128,6 +132,7 @@ class Capture(NamedTuple):
     folder: Path  # for the copies of the snapshots
     patience_s: float  # in which the log or a store gives nothing
     category_tables: Sequence[CategoryTable]  # of the layout's models
+    naming: Naming
 
     async def copy(
         self,
@@ -158,7 +163,7 @@ class Capture(NamedTuple):
                         advanced_s = time.monotonic()
                     earlier, offered = position, feed.offer().position
                     position = min(offered, end.position) if end else offered
-                    await asyncio.to_thread(self.spill.write_from_log, feed.take(position))
+                    await asyncio.to_thread(self._keep, feed.take(position))
                     if position > earlier or end is None:  # copying has its own patience
                         advanced_s = time.monotonic()
                     elif time.monotonic() - advanced_s > self.patience_s:
@@ -194,9 +199,13 @@ class Capture(NamedTuple):
         image = codec.decode(InFile(self._copy_of(partition)), listed)
         shape = (self.layout.workers, partition, self.description.partitioner)
         schema = self.layout.schema_of(self.description.schema)
-        tables = self.category_tables
+        schema, tables = schema.without_text(), self.category_tables
         empty = partial(Partition, schema, *shape, pool=Pool(_threads()), category_tables=tables)
-        return Captured(image, self.spill, partition, empty, clock, self.folder)
+        return Captured(image, self.spill, partition, empty, clock, self.folder, self.naming)
+
+    def _keep(self, runs: list[Batches]) -> None:
+        resolved = self.naming.resolved
+        self.spill.write_from_log([replace(each, updates=resolved(each.updates)) for each in runs])
 
     async def _watch_layout(self) -> None:
         async for topology in watch_topology(Registry(self.log)):
@@ -262,6 +271,7 @@ def capturing(
     category_tables: Sequence[CategoryTable],
     scratch: Path,
     patience_s: float,
+    naming: Naming | None = None,
 ) -> Iterator[Capture]:
     """Its files are kept within `scratch`, and deleted afterwards."""
     with (
@@ -269,4 +279,7 @@ def capturing(
         tempfile.TemporaryFile(dir=scratch) as file,
     ):
         spill = Spill(file, layout.workers, Widths.of(description.schema), description.partitioner)
-        yield Capture(log, description, layout, spill, Path(folder), patience_s, category_tables)
+        naming = naming or Naming(description.schema)
+        yield Capture(
+            log, description, layout, spill, Path(folder), patience_s, category_tables, naming
+        )

@@ -103,6 +103,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     first_name: str | None = None  # keeps `name` when the token changes
     fitted: int = 0  # the `progress` of the topology that its worker nodes are for
     clock: ClockMode = "real"
+    text_ids: bool = False  # whether `up` was told so. A model or a graph may say it too
     format: int = FOLDER_FORMAT
 
     @property

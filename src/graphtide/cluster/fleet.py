@@ -74,7 +74,9 @@ def initialise(
         options.feature_limit,
         options.clock,
         options.removals,
+        options.text_ids,
         may_be_loaded=True,
+        workers=options.shape.workers,
     )
     patience = waiting.StepWaiter(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)

@@ -52,6 +52,7 @@ from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.conventions import merged, of_features, of_tables
 from graphtide.protocol.errors import ClusterError, InvalidInput
+from graphtide.protocol.text_ids import ONE_WORKER
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
 from graphtide.snapshots.holds import Hold, holding_log
@@ -284,9 +285,11 @@ class _Replacement:
             cores=wish.cores or serving.cores,
             replicas=wish.replicas or serving.replicas,
         )
+        description = await read_description(self._registry)
+        if description.schema.text_types and design.workers > 1:
+            raise InvalidInput(ONE_WORKER)
         if wish.model is None:
             return design
-        description = await read_description(self._registry)
         schema = topology.serving[0].layout.schema_of(description.schema)
         stored = as_accepted(
             await read_model(self._registry, serving.model), has_times=schema.has_times

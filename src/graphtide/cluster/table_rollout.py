@@ -37,6 +37,7 @@ from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.columns import last_places, places_in
 from graphtide.graph.index import Index
 from graphtide.graph.kept_features import with_category_rows
+from graphtide.graph.naming import Naming
 from graphtide.graph.records import featured_ids
 from graphtide.graph.snapshot.contents import SnapshotEdges, SnapshotFeatures, pieces_of
 from graphtide.graph.snapshot.pieces import Summary
@@ -64,7 +65,8 @@ from graphtide.protocol.conventions import (
     table_widths,
 )
 from graphtide.protocol.errors import ClusterError, InvalidInput
-from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.schema import TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import own_ids
 from graphtide.protocol.updates import Batch, Op
 from graphtide.protocol.x_alone import written
 from graphtide.snapshots.holds import Hold, holding_log
@@ -114,6 +116,7 @@ class TableRows:
         adds_vertices: bool = False,
     ) -> None:
         self._folder, self._schema, self._widths = folder, model, Widths.of(model)
+        self.naming = Naming(model)
         self._adds_vertices, names = adds_vertices, dict(enumerate(model.type_names))
         if any(may_hide_x(model.conventions, name) for name in model.type_names):
             raise InvalidInput(
@@ -160,7 +163,7 @@ class TableRows:
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
-            yield from self._files.read(piece)
+            yield from map(self.naming.resolved, self._files.read(piece))
 
     def digest(self) -> str:
         """Of the rows, wherever the folder is and whatever else it has. Each backup has its own."""
@@ -169,7 +172,7 @@ class TableRows:
         for piece in self._pieces:
             columns = self._columns[piece.type]
             for batch in self._files.read(piece):
-                found.update(batch.src.tobytes())
+                found.update(batch.src.tobytes() + batch.names.tobytes())
                 found.update(batch.features.reshape(-1, len(columns))[:, columns].tobytes())
         return found.hexdigest()
 
@@ -309,9 +312,10 @@ class TableRows:
                     )
 
     def _name(self, id: int) -> str:
+        [own] = own_ids(self.naming.table.named(np.array([id])), self._schema).tolist()
         if not self._schema.is_typed:
-            return f"vertex {id}"
-        return f"{self._schema.vertex_types[id >> TYPE_SHIFT].name} {id & MAX_TYPED_ID}"
+            return f"vertex {own!r}"
+        return f"{self._schema.vertex_types[id >> TYPE_SHIFT].name} {own!r}"
 
 
 def _require_all_vertices(folder: Path, pieces: list[FilePiece]) -> None:
@@ -342,7 +346,9 @@ class _Rewritten:
         self.expected_bytes = captured.image.content.size_bytes
         contents = captured.contents(progress)
         self._pieces = pieces_of(
-            rows.replacing(contents, given, removed, split) if rows else contents, summary
+            rows.replacing(contents, given, removed, split) if rows else contents,
+            summary,
+            captured.naming,
         )
 
     def __iter__(self) -> Iterator[memoryview]:
@@ -382,12 +388,13 @@ class NewTables:
         `tell` is given what it is doing, and how much of all is done.
         """
         description, scratch = self._description, Path(tempfile.gettempdir()) / "graphtide-tables"
+        naming = self._rows.naming if self._rows else None
         try:
             with (
                 draft_folder(scratch) as folder,
                 tempfile.TemporaryFile(dir=folder) as file,
                 capturing(
-                    self._log, description, old, self._old_tables, folder, _PATIENCE_S
+                    self._log, description, old, self._old_tables, folder, _PATIENCE_S, naming
                 ) as capture,
             ):
                 tell("reading the new tables", 0)
@@ -473,7 +480,8 @@ class NewTables:
                 while True:
                     await asyncio.sleep(_POLL_S)
                     offered = feed.offer().position
-                    for _, batch in chain.from_iterable(feed.take(offered)):
+                    logged = (each for _, each in chain.from_iterable(feed.take(offered)))
+                    for batch in map(rows.naming.resolved, logged):
                         self._first_write = self._first_write or rows.written_by(batch)
                         if self._removed is not None:
                             self._removed.update(batch.src[batch.op == Op.REMOVE_VERTEX].tolist())

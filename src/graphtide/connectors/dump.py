@@ -4,7 +4,8 @@ One replica's workers copy their embeddings after the same window (`node.worker.
 are then fetched a piece at a time, so this process holds one row group at most. The file gets its
 name only once it is whole. If a worker is lost with its copy, everything begins again.
 
-A typed graph's file has a column `type`, and leaves out the types that have no embedding.
+A typed graph's file has a column `type`, and leaves out the types that have no embedding. If any
+of the others has ids that are text, the integers of the rest are text too.
 """
 
 import asyncio
@@ -28,12 +29,13 @@ from graphtide.metadata.description import read_description
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.topology import Replica, read_topology
 from graphtide.node.worker.dumps import Answer, Begin, Fetch, Piece, Release, subject
-from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput, Unavailable
-from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.schema import TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import NamedIds
 from graphtide.protocol.type_names import embedding_width, vertex_type_number
 from graphtide.system.files import draft_folder, sync
-from graphtide.tables.arrow import embedding_column
+from graphtide.tables.arrow import embedding_column, id_column
 
 ATTEMPTS = 4
 ROW_GROUP_BYTES = 16 << 20
@@ -73,18 +75,22 @@ class _Columns:
             self._widths = width * (np.arange(len(self._widths)) == number)
         widths = set(self._widths.tolist()) - {0} or {replica.output_width}
         embedding = pa.list_(pa.float32(), min(widths) if len(widths) == 1 else -1)
+        self._graph = schema
+        self._is_text = any(not schema.is_typed or self._widths[t] for t in schema.text_types)
+        ids = pa.string() if self._is_text else pa.int64()
         named = [("type", pa.string())] if schema.is_typed else []
-        self.schema = pa.schema([*named, ("id", pa.int64()), ("embedding", embedding)])
+        self.schema = pa.schema([*named, ("id", ids), ("embedding", embedding)])
 
-    def of(self, ids: Int64s, rows: Float32s) -> pa.RecordBatch:
+    def of(self, named: NamedIds, rows: Float32s) -> pa.RecordBatch:
+        ids, own = named.ids, id_column(named, self._graph, is_text=self._is_text)
         if not len(self._names):
-            return pa.record_batch([ids, embedding_column(rows)], self.schema)
+            return pa.record_batch([own, embedding_column(rows)], self.schema)
         widths = self._widths[ids >> TYPE_SHIFT]
         values = rows[np.arange(rows.shape[1]) < widths[:, None]]
         ids, ends = ids[widths > 0], np.append(0, widths[widths > 0].cumsum())
         lists = pa.ListArray.from_arrays(ends, values).cast(self.schema.field("embedding").type)
         names = self._names.take(ids >> TYPE_SHIFT)
-        return pa.record_batch([names, ids & MAX_TYPED_ID, lists], self.schema)
+        return pa.record_batch([names, own.filter(widths > 0), lists], self.schema)
 
 
 async def dump(
@@ -156,7 +162,8 @@ class _Copies:
             self.position = piece.position
             ids = np.frombuffer(piece.ids, np.int64)
             rows = np.frombuffer(piece.embeddings, np.float32)
-            yield self.columns.of(ids, rows.reshape(len(ids), self.replica.output_width))
+            named = NamedIds(ids, np.frombuffer(piece.words, np.int64))
+            yield self.columns.of(named, rows.reshape(len(ids), self.replica.output_width))
             row += len(ids)
             self.share = row / piece.total_rows if row else 0.0
             if row == piece.total_rows:

@@ -1,6 +1,6 @@
 """A Feast online store that reads embeddings from a cluster, so nothing is ever materialised.
 
-A feature view on it has one integer entity, the vertex, and any of the features in `FEATURES`.
+A feature view on it has one entity, the id of a vertex, and any of the features in `FEATURES`.
 In a graph with types, the vertex's type is the view's tag `TYPE_TAG`, or else the entity's name.
 """
 
@@ -22,7 +22,6 @@ from feast.repo_config import FeastConfigBaseModel
 
 from graphtide.client.blocking import Client, connect
 from graphtide.client.read.bundle import ReadResult
-from graphtide.protocol.columns import advice_on_strings
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.system.forks import Process, this_process
 
@@ -189,9 +188,9 @@ def _vertex_type(table: FeatureView, client: Client) -> str | None:
     return str(table.entities[0])
 
 
-def _vertex(key: EntityKey) -> int:
+def _vertex(key: EntityKey) -> int | str:
     kinds = [value.WhichOneof("val") for value in key.entity_values]
-    if kinds not in (["int64_val"], ["int32_val"]):
-        advice = advice_on_strings("id") if "string_val" in kinds else ""
-        raise InvalidInput(f"the entity must be one integer, not {list(key.join_keys)}{advice}")
-    return int(getattr(key.entity_values[0], kinds[0]))
+    if kinds not in (["int64_val"], ["int32_val"], ["string_val"], ["uuid_val"]):
+        raise InvalidInput(f"the entity must be one integer or string, not {list(key.join_keys)}")
+    value: int | str = getattr(key.entity_values[0], kinds[0])
+    return str(value).lower() if kinds == ["uuid_val"] else value

@@ -20,7 +20,8 @@ import pyarrow as pa
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
+from graphtide.protocol.schema import NO_TIME, TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import own_ids
 from graphtide.protocol.times import time_in
 from graphtide.protocol.type_names import (
     SEPARATOR,
@@ -29,7 +30,7 @@ from graphtide.protocol.type_names import (
     type_folders,
     vertex_type_number,
 )
-from graphtide.protocol.updates import MAX_ID, Batch, Op, are_edges
+from graphtide.protocol.updates import Batch, Op, are_edges, ends_of
 from graphtide.tables.column_choices import FIELDS, ColumnChoices, ColumnUse, our_names
 from graphtide.tables.json_updates import EDGE_OPS, OPS, Update
 
@@ -180,7 +181,11 @@ def _is_a_field(ours: str, text: str) -> bool:
 
 
 def _cell(column: str, text: str) -> Cell:
-    if column != "type" and text.isdecimal() and int(text) <= np.iinfo(np.uint8).max:
+    if (
+        column not in ("type", "id", "src", "dst")
+        and text.isdecimal()
+        and int(text) <= np.iinfo(np.uint8).max
+    ):
         return int(text)
     return None if text == _NULL else text.lower() if column == "op" else text
 
@@ -199,8 +204,8 @@ def _differ(batch: Batch, field: str, cell: int | str, schema: Schema) -> Bools:
     elif field == "time" and schema.has_times and is_copy.any():
         differ = is_copy & _are_outside(batch.time, field, cell)
     elif field in ("src", "dst") and str(cell).isdecimal():  # and not a system, as in src=web/
-        ids = getattr(batch, field) & (MAX_TYPED_ID if schema.is_typed else MAX_ID)
-        differ = is_edge & (ids != int(cell))
+        ids = own_ids(ends_of(batch), schema)[int(field == "dst") :: 2]
+        differ = is_edge & (ids != int(cell)) & (ids != str(cell) if schema.text_types else True)
     return differ
 
 

@@ -33,17 +33,20 @@ from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import MAX_TYPED_ID, Schema
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import NO_TABLES, KnownTables
+from graphtide.protocol.text_ids import own_ids
 from graphtide.protocol.times import NO_TIME, too_far_ahead
 from graphtide.protocol.updates import (
-    MAX_ID,
+    NO_ATTRIBUTES,
     Batch,
     Op,
     are_edges,
     encode,
     encoded_size,
+    ends_of,
     most_updates,
+    take,
 )
 
 
@@ -257,7 +260,8 @@ class Ingester:
         """The batch after `last`. One that the workers have no room for would first be held."""
         first_row = last.first_row + last.rows
         part = await _Part.of(reading, first_row, rows, last.abandoned)
-        size_bytes = encoded_size(rows, part.batch.features.size + len(part.batch.attributes))
+        numbers = part.batch.features.size + len(part.batch.attributes) + 2 * len(part.batch.names)
+        size_bytes = encoded_size(rows, numbers)
         if (fewer := await self._sender.rows_in_time(rows, size_bytes)) < rows:
             part = await _Part.of(reading, first_row, fewer, last.abandoned)
         additions = np.count_nonzero(np.isin(part.batch.op, (Op.ADD_EDGE, Op.SET_FEATURES)))
@@ -305,7 +309,7 @@ class Ingester:
                 return part.bookmark
 
     def _record(self, part: _Part) -> bytes:
-        return encode(_clearing_first(part.batch) if self.sets else part.batch)
+        return encode(_clearing_first(part.batch, self.schema) if self.sets else part.batch)
 
     async def _resume(
         self, reading: _Reading, writer: BookmarkedWriter, on_progress: Callable[[], None]
@@ -404,22 +408,20 @@ async def with_served_tables(log: Log, schema: Schema) -> Schema:
     return (await read_topology(Registry(log))).serving[0].layout.schema_of(schema)
 
 
-def _clearing_first(batch: Batch) -> Batch:
+def _clearing_first(batch: Batch, schema: Schema) -> Batch:
     """With op 4 just before each op 0. It has no features or attributes, so those stay as is."""
     places = np.arange(len(batch.op)).repeat(1 + (batch.op == Op.ADD_EDGE))
     clearings = np.flatnonzero(places[:-1] == places[1:])
-    op, time = batch.op.take(places), batch.time
-    op[clearings] = Op.CLEAR_EDGES
-    if len(time):
-        time = time.take(places)
-        time[clearings] = NO_TIME
-    src, dst, kind = batch.src.take(places), batch.dst.take(places), batch.kind.take(places)
-    return Batch(op, src, dst, kind, batch.features, batch.attributes, time)
+    both = take(batch._replace(features=NO_ATTRIBUTES, attributes=NO_ATTRIBUTES), places, schema)
+    both.op[clearings] = Op.CLEAR_EDGES
+    if len(both.time):
+        both.time[clearings] = NO_TIME
+    return both._replace(features=batch.features, attributes=batch.attributes)
 
 
 def _in_words(update: Batch, schema: Schema) -> str:
-    src, dst = (ids[0] & (MAX_TYPED_ID if schema.is_typed else MAX_ID) for ids in update[1:3])
-    ids = f"src {src}" + f" and dst {dst}" * bool(are_edges(update.op)[0])
+    src, dst = own_ids(ends_of(update), schema)[:2].tolist()
+    ids = f"src {src!r}" + f" and dst {dst!r}" * bool(are_edges(update.op)[0])
     return f"{Op(update.op[0]).name.lower()} with {ids}"
 
 

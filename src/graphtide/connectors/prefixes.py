@@ -33,6 +33,7 @@ class Prefix(NamedTuple):
         # Bookmarks from before there were attributes or times have no digest of them.
         last = "attributes" if schema.attribute_width else "features"
         columns = Batch._fields.index("time" if schema.has_times else last) + 1
+        columns = len(Batch._fields) if schema.text_types else columns
         return Prefix([xxhash.xxh3_64() for _ in range(columns)])
 
     @property

@@ -15,8 +15,10 @@ import numpy as np
 
 from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.id_columns import text_in
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import MAX_TEXT_BYTES, NamedIds, keys_with_types, word_counts
 from graphtide.protocol.times import NO_TIME, NO_TIMES, NoUnit, time_in, time_text
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 from graphtide.protocol.updates import (
@@ -27,14 +29,16 @@ from graphtide.protocol.updates import (
     attribute_widths,
     decode,
     encode,
+    ends_of,
     feature_widths,
     require_little_padding,
     type_tables,
+    with_ends,
 )
 from graphtide.protocol.x_alone import KEPT, width_advice
 
 Row = dict[str, Any]
-Length = tuple[int, int]  # updates, and the numbers in all their features and attributes
+Length = tuple[int, int]  # updates, and the float32 that their features, attributes and text take
 
 LATEST_TIME = 7_258_118_400_000 - 1  # before the year 2200. A later one has the wrong unit.
 
@@ -71,8 +75,10 @@ class BatchBuilder:
         self._times = array("q")  # of the updates up to the last that has one
         self._cells: list[int] = []
         self._numbers = array("f")  # features and attributes, in the order of their updates
+        self._text = bytearray()  # the words of ids. Their cells have only types and lengths
+        self._text_bits = {each << TYPE_SHIFT for each in schema.text_types}
         self._is_within_limit = float(schema.feature_limit).__ge__
-        self._is_bare = not schema.is_typed and not schema.attribute_width
+        self._is_bare = not (schema.is_typed or schema.attribute_width or schema.text_types)
         self._max_id = MAX_TYPED_ID if schema.is_typed else MAX_ID
         tables = type_tables(schema)
         self._feature_widths, self._x_widths = schema.feature_widths, tables.x_widths.tolist()
@@ -84,10 +90,10 @@ class BatchBuilder:
         self._types: dict[str | None, int] = {}
 
     def length(self) -> Length:
-        return len(self._cells) // _CELLS, len(self._numbers)
+        return len(self._cells) // _CELLS, len(self._numbers) + len(self._text) // 4
 
     def clear(self) -> None:
-        del self._cells[:], self._numbers[:], self._times[:]
+        del self._cells[:], self._numbers[:], self._times[:], self._text[:]
 
     def additions(self, first: int = 0) -> int:
         """How many of the updates, from that one on, may grow the graph."""
@@ -104,14 +110,17 @@ class BatchBuilder:
         time: int = NO_TIME,
         is_old_row: bool = False,
     ) -> None:
-        src, dst = _integer("src", src, self._max_id), _integer("dst", dst, self._max_id)
         if self._is_bare and not attributes and time == NO_TIME:
+            src, dst = _integer("src", src, MAX_ID), _integer("dst", dst, MAX_ID)
             self._cells += op, src, dst, _integer("kind", kind, KINDS - 1)
             return
         kind = self._kind(kind) if self.schema.is_typed else _integer("kind", kind, KINDS - 1)
         src_bits, dst_bits, width, is_weighted = self._by_kind[kind]
+        src, of_src = self._id("src", src, src_bits)
+        dst, of_dst = self._id("dst", dst, dst_bits)
         if op == _CLEAR_EDGES:
-            self._cells += op, src | src_bits, dst | dst_bits, kind
+            self._cells += op, src, dst, kind
+            self._text += of_src + of_dst
             return
         rounded = self._rounded("attribute", attributes, width)
         if is_weighted and rounded[0] < 0:
@@ -120,7 +129,8 @@ class BatchBuilder:
             if not is_old_row:  # earlier releases added any time under a manual clock
                 self.require_time(time)
             self._add_times([time])
-        self._cells += op, src | src_bits, dst | dst_bits, kind
+        self._cells += op, src, dst, kind
+        self._text += of_src + of_dst
         self._numbers += rounded
 
     def set_features(
@@ -137,12 +147,14 @@ class BatchBuilder:
             )
         rounded = self._rounded("feature", values, len(values))
         rounded.frombytes(KEPT.tobytes() * (width - len(values)))
-        vertex = _integer("id", vertex, self._max_id) | number << TYPE_SHIFT
+        vertex, text = self._id("id", vertex, number << TYPE_SHIFT)
+        self._text += text
         self._cells += _SET_FEATURES, vertex, 0, 0
         self._numbers += rounded
 
     def remove_vertex(self, vertex: Any, type_name: str | None = None) -> None:
-        vertex = _integer("id", vertex, self._max_id) | self._type(type_name) << TYPE_SHIFT
+        vertex, text = self._id("id", vertex, self._type(type_name) << TYPE_SHIFT)
+        self._text += text
         self._cells += _REMOVE_VERTEX, vertex, 0, 0
 
     def extend(self, batch: Batch) -> None:
@@ -156,14 +168,18 @@ class BatchBuilder:
             numbers[is_attribute], numbers[~is_attribute] = batch.attributes, batch.features.ravel()
         self._cells += np.column_stack(batch[:_CELLS]).ravel().tolist()
         self._numbers.frombytes(numbers.tobytes())
+        self._text += batch.names.tobytes()
 
     def take(self, length: Length) -> bytes:
         """Remove the updates that were there at `length`, and return them as an encoded batch."""
         cells, numbers = _CELLS * length[0], length[1]
         op, src, dst, kind = np.array(self._cells[:cells], np.int64).reshape(-1, _CELLS).T
+        batch = self._take_text(
+            Batch(op.astype(np.uint8), src, dst, kind.astype(np.uint8), NO_ATTRIBUTES)
+        )
+        numbers -= 2 * len(batch.names)
         features, attributes = np.array(self._numbers[:numbers]), NO_ATTRIBUTES
         del self._cells[:cells], self._numbers[:numbers]
-        batch = Batch(op.astype(np.uint8), src, dst, kind.astype(np.uint8), features)
         if self.schema.attribute_width:
             is_attribute = self._are_attributes(batch)
             features, attributes = features[~is_attribute], features[is_attribute] + np.float32(0)
@@ -187,6 +203,27 @@ class BatchBuilder:
             raise TooFarAhead(
                 f"the time {time_text(time)} was over a day ahead when an earlier release read it"
             )
+
+    def _id(self, name: str, value: Any, type_bits: int) -> tuple[int, bytes]:
+        """Its cell, and any words."""
+        if type_bits not in self._text_bits:
+            return _integer(name, value, self._max_id) | type_bits, b""
+        try:
+            text = text_in(name, value)
+        except InvalidRow as bad:
+            raise InvalidInput(bad.reason) from None
+        if not 0 < len(text) <= MAX_TEXT_BYTES:
+            raise InvalidInput(f"{name} has {len(text)} bytes, not 1 to {MAX_TEXT_BYTES}")
+        return type_bits | len(text), text + bytes(-len(text) & 7)
+
+    def _take_text(self, batch: Batch) -> Batch:
+        if not self._text_bits:
+            return batch
+        ids = ends_of(batch).ids
+        size_bytes = 8 * int(word_counts(ids, self.schema).sum())
+        named = NamedIds(ids, np.frombuffer(self._text[:size_bytes], np.int64))
+        del self._text[:size_bytes]
+        return with_ends(batch, named._replace(ids=keys_with_types(named, self.schema)))
 
     def _add_times(self, times: list[int]) -> None:
         """For the updates that are about to be added."""

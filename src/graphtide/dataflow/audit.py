@@ -125,10 +125,11 @@ def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32
         rows = np.hstack([features[:, : graph.width], embeddings[some]])  # or halves, if encoded
         summary = np.einsum("vw,w->v", rows.view(np.int32), np.arange(1, 2 * rows.shape[1], 2))
         summary ^= scramble(degrees[some]).view(np.int64)
-        return int(scramble(summary ^ scramble(ids[some]).view(np.int64)).sum())
+        return int(scramble(summary ^ scramble(keys[some]).view(np.int64)).sum())
 
     if len(vertices) == 0:
         return 0
     live, ids = np.hstack(graph.pool.map(len(vertices), _DIGESTED_AT_ONCE, select))
     embeddings, degrees, scramble = read(ids), degrees_of(graph, live), graph.partitioner.scramble
+    keys = graph.names.keys_of(ids)
     return sum(graph.pool.map(len(live), _DIGESTED_AT_ONCE, add_up)) % 2**63

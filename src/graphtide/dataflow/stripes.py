@@ -60,6 +60,10 @@ class Stripes:
             owned = self._from_band(graph, first, keys)
         else:
             owned = _search(graph, keys, range(len(graph.ids)))
+        if len(colliding := graph.names.collisions.ids):  # which go by their keys, on every replica
+            are_due = _are_within(_keys_of(graph, graph.names.keys_of(colliding)), keys)
+            owned = owned.compress(~np.isin(graph.ids.take(owned), colliding))
+            owned = np.append(owned, graph.numbers_of(colliding[are_due]))
         split = graph.split_ranks.ids
         split = graph.numbers_of(split[_are_within(_keys_of(graph, split), keys)])
         return distinct(np.append(owned, split))

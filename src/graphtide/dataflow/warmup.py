@@ -18,6 +18,7 @@ from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
 from graphtide.graph.loading import GraphSource, load
+from graphtide.graph.names import NameTable
 from graphtide.graph.partition import Partition
 from graphtide.graph.resolve_removals import compile_sifting
 from graphtide.graph.retention.times import FOR_EVER
@@ -33,8 +34,9 @@ from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import from_rows
 from graphtide.protocol.times import NO_TIME
-from graphtide.protocol.updates import Batch, Op, stamped, type_tables
+from graphtide.protocol.updates import Batch, Op, check_ids, stamped, type_tables
 
 
 class _EagerPool(Pool):
@@ -54,6 +56,7 @@ def compile_kernels(model: Model | None = None) -> None:
     """Compile every kernel, or load it from the cache on disk: for float32 rows, or the model's."""
     Crew(2)
     model, ids = model or load_model(stand_in()), np.arange(16)
+    model = model._replace(schema=model.schema.without_text())
     batches = [
         _batch(op, ids, ids // 8, model.schema)
         for op in (*[Op.ADD_EDGE] * 3, Op.SET_FEATURES, Op.REMOVE_EDGE)
@@ -89,6 +92,8 @@ def compile_kernels(model: Model | None = None) -> None:
         worker, feed = Worker(model, 0, 1, None, pool=_EagerPool()), OneAtATime(batches[:2])
         for _ in batches[:2]:
             run_together([worker.window(feed)])
+    names = NameTable(schema := Schema(0, text_types=(0,)))
+    names.add(from_rows(check_ids(["an id"], schema), schema))
 
 
 def _load_a_graph(model: Model) -> None:
@@ -119,7 +124,7 @@ def compile_questions(model: Model) -> None:
     with worker.publication.visit() as base:
         assert base is not None
         Assumer(model).compile(base, ids, _batch(Op.ADD_EDGE, ids, ids, model.schema))
-        stored_edges(base, worker.graph, 0, 1)
+        stored_edges(base, worker.graph, ids, 1)
 
 
 def compile_replay(model: Model) -> None:

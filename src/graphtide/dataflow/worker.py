@@ -194,6 +194,7 @@ class Worker:
         self.is_cut_short = False  # whether the last window left some of the log for lack of memory
         self._log_readers, self._shares = workers, Shares.of([[0] * workers] * 2, workers, index)
         self.reader = Reader(model, hub_order, Pool(), tuning.memo_bytes * pool.cores)
+        self.reader.names = self.graph.names
         # Audits and dumps take no lock that a client's read waits for.
         self._audit_reader = Reader(model, hub_order, pool, 0)
         self._dump_reader = Reader(model, hub_order, pool, 0)
@@ -206,6 +207,7 @@ class Worker:
             model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction, caching
         )
         self.publication = Publication(self.graph, self.layers)
+        self.graph.before_naming = partial(Publication.end_quiet, weakref.proxy(self.publication))
         self._withdrawing = threading.Lock()
         for layer in self.layers:  # by a proxy, or only the collector could free a worker
             asking = partial(Worker._keeps_old_mirrors, weakref.proxy(self), layer.rows)
@@ -246,7 +248,10 @@ class Worker:
         return self._trust < RecoveryLevel.EVERYTHING
 
     def read(self, ids: Int64s) -> tuple[int, Float32s]:
-        """The published position, and these owned ids' embeddings there. Any thread may call it."""
+        """The published position, and these owned ids' embeddings there. Any thread may call it.
+
+        Ids that are text come as rows: see `graphtide.protocol.text_ids.to_rows`.
+        """
         return self.reader.read(ids)
 
     def image(self) -> Snapshot:

@@ -72,6 +72,8 @@ def make_app(backend: Backend, front: Hold, token: str) -> ASGIApp:
 
     async def app(scope: Scope, receive: Receive, send: Send) -> None:
         scope["app"] = router  # which makes it raise its refusals, and not answer in plain text
+        if (raw := scope.get("raw_path") or b"").startswith(b"/v1/vertices/"):
+            scope["path"] = raw.decode("latin-1")  # still escaped, since an id may have a slash
         try:
             await router.app(scope, receive, send)
         except HTTPException as refusal:

@@ -12,9 +12,6 @@ from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
-import numpy as np
-from numpy.typing import ArrayLike
-
 from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
@@ -29,15 +26,17 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.formats import NotUpgraded
 from graphtide.protocol.histogram import Histogram
+from graphtide.protocol.id_columns import Ids
 from graphtide.protocol.type_names import vertex_type_number
 from graphtide.protocol.updates import Updates, check_ids
 from graphtide.system.events import happens_within
 from graphtide.system.linux import boot_id
+from graphtide.tables.json_updates import json_ids
 
 RANGES = 64  # of the scrambled ids, in a token: it stays short, whatever the number of workers
 READY_WITHIN_S = 1.0
 
-_PROBED_IDS = np.arange(64)
+_PROBED_IDS = list(map(str, range(64)))  # which are integers or text
 
 T = TypeVar("T")
 
@@ -124,7 +123,7 @@ class Backend:
 
     async def read(
         self,
-        ids: ArrayLike,
+        ids: Ids,
         at_least: int,
         seen: str | None,
         timeout_s: float,
@@ -170,7 +169,8 @@ class Backend:
         try:
             client = await self.client(READY_WITHIN_S)
             any_type = next(iter(client.embedding_widths), None)
-            await self.read(_PROBED_IDS, 0, None, READY_WITHIN_S, any_type)
+            ids = json_ids("id", _PROBED_IDS)
+            await self.read(ids, 0, None, READY_WITHIN_S, any_type)
         except Unavailable as error:
             logger.info("not ready: %s", error)
             return False

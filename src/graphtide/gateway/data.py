@@ -7,11 +7,11 @@ from contextlib import AsyncExitStack, aclosing
 from functools import partial
 from itertools import repeat
 from typing import Any, NamedTuple
+from urllib.parse import unquote_to_bytes
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 from starlette.requests import Request
 from starlette.responses import Response
 
@@ -44,16 +44,24 @@ from graphtide.gateway.messages import (
 from graphtide.gateway.read_room import ReadReservation
 from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
+from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import InvalidInput, Overloaded
+from graphtide.protocol.id_columns import CheckedIds, Ids
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import MAX_UPDATES, Updates, check
-from graphtide.tables.arrow import embedding_column, integers, written_updates
+from graphtide.protocol.text_ids import from_rows, own_ids
+from graphtide.protocol.type_names import vertex_type_number
+from graphtide.protocol.updates import MAX_UPDATES, Updates, check, check_ids
+from graphtide.tables.arrow import (
+    embedding_column,
+    id_column,
+    untyped_ids,
+    written_updates,
+)
 from graphtide.tables.column_choices import ColumnChoices
 from graphtide.tables.column_refusals import how_to_ignore
 from graphtide.tables.json_updates import (
-    Decimal,
     Update,
-    id_column,
+    json_ids,
     own_fields,
     updates_from_objects,
 )
@@ -72,7 +80,7 @@ class _LooseWriteRequest(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class _Asked(NamedTuple):
-    ids: NDArray[Any]
+    ids: Int64s  # as `check_ids` gives them
     seen: str | None = None
     assuming: Updates | None = None
 
@@ -110,24 +118,29 @@ class DataEndpoints:
     async def read(self, request: Request) -> Response:
         query, is_arrow = requests.query(request, AssumingQuery), requests.is_arrow(request)
         deadline = Deadline.of(request, query.timeout)
-        asked, room = await self._receive_read(request, is_arrow, deadline)
+        asked, room = await self._receive_read(request, query, is_arrow, deadline)
         async with aclosing(room):
             reading = partial(self._read, asked, query, deadline, query.tables or None)
             answering = self._answer(asked.ids, room, reading, is_arrow)
             return await requests.while_connected(request, answering)
 
     async def vertex(self, request: Request) -> Response:
-        query, ids = requests.query(request, ReadQuery), _id_in_path(request)
+        query, text = requests.query(request, ReadQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
+        schema = (await self._backend.client(deadline.left_s)).schema
+        ids = _checked(json_ids("id", [text]), query, schema)
         found, _ = await requests.while_connected(request, self._read(_Asked(ids), query, deadline))
         position, stale = str(found.positions[0]), bool(found.stale[0])
         embedding, clocks = found.embeddings[0].tolist(), as_texts(found.clocks) or ()
-        return json_response(Vertex(str(ids[0]), position, stale, embedding, found.model, *clocks))
+        return json_response(
+            Vertex(str(_own_id(ids, schema)), position, stale, embedding, found.model, *clocks)
+        )
 
     async def edges(self, request: Request) -> Response:
-        query, [vertex] = requests.query(request, EdgesQuery), _id_in_path(request).tolist()
+        query, text = requests.query(request, EdgesQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
         client, asked = await self._backend.client(deadline.left_s), _vertex_type(query)
+        vertex = _own_id(_checked(json_ids("id", [text]), query, client.schema), client.schema)
         asking = client.edges(
             vertex, asked, query.limit, at_least=query.at_least, timeout=deadline.left_s
         )
@@ -146,7 +159,7 @@ class DataEndpoints:
         query = requests.query(request, ReadQuery)
         deadline = Deadline.of(request, query.timeout)
         async with self._read_bodies.receive(request, deadline) as body:
-            ids = id_column(requests.json(body, FeaturesRequest, MAX_JSON_IDS).ids)
+            ids = json_ids("id", requests.json(body, FeaturesRequest, MAX_JSON_IDS).ids)
         client = await self._backend.client(deadline.left_s)
         asking = client.features(
             ids, _vertex_type(query), at_least=query.at_least, timeout=deadline.left_s
@@ -185,14 +198,15 @@ class DataEndpoints:
             )
 
     async def _receive_read(
-        self, request: Request, is_arrow: bool, deadline: Deadline
+        self, request: Request, query: ReadQuery, is_arrow: bool, deadline: Deadline
     ) -> tuple[_Asked, ReadReservation]:
         """Only what was asked takes room while it waits, and its body takes none."""
         async with self._read_bodies.receive(request, deadline) as body:
-            ids, seen, assumed = _arrow_read(body) if is_arrow else _json_read(body)
-            asked, size_bytes = _Asked(ids, seen), 8 * len(ids) + len(seen or "")
+            given, seen, assumed = _arrow_read(body) if is_arrow else _json_read(body)
+            schema = (await self._backend.client(deadline.left_s)).schema
+            ids = _checked(given, query, schema)
+            asked, size_bytes = _Asked(ids, seen), ids.nbytes + len(seen or "")
             if assumed is not None:
-                schema = (await self._backend.client(deadline.left_s)).schema
                 asked = _Asked(ids, seen, updates_from_objects(assumed, schema))
                 size_bytes += 4 * len(body)  # two bytes of JSON may have become a float64
             room = ReadReservation(self._backend.rooms, size_bytes, deadline)
@@ -200,11 +214,11 @@ class DataEndpoints:
         return asked, room
 
     async def _answer(
-        self, ids: NDArray[Any], room: ReadReservation, read: _Read, is_arrow: bool
+        self, ids: Int64s, room: ReadReservation, read: _Read, is_arrow: bool
     ) -> Response:
         found, seen = await room.fetch(read)
         if is_arrow:
-            return _arrow_rows(ids, found, seen)
+            return _arrow_rows(ids, found, seen, (await self._backend.client(0)).schema)
         return Response(await self._json_rows.encode(found, seen), media_type=JSON)
 
     async def _read(
@@ -212,7 +226,7 @@ class DataEndpoints:
     ) -> tuple[ReadResult, str]:
         (ids, seen, assuming), left_s = asked, deadline.left_s
         return await self._backend.read(
-            ids, query.at_least, seen, left_s, _vertex_type(query), assuming, tables
+            CheckedIds(ids), query.at_least, seen, left_s, _vertex_type(query), assuming, tables
         )
 
 
@@ -220,32 +234,40 @@ def _vertex_type(query: ReadQuery) -> str | None:
     return None if query.type is msgspec.UNSET else query.type
 
 
-def _id_in_path(request: Request) -> NDArray[Any]:
+def _checked(ids: Ids, query: ReadQuery, schema: Schema) -> Int64s:
+    return check_ids(ids, schema, vertex_type_number(_vertex_type(query), schema))
+
+
+def _own_id(ids: Int64s, schema: Schema) -> Any:
+    return own_ids(from_rows(ids, schema), schema).item(0)
+
+
+def _id_in_path(request: Request) -> str:
     try:
-        return id_column([msgspec.convert(request.path_params["id"], Decimal)])
-    except msgspec.ValidationError as error:
-        raise InvalidInput("an id is a whole number from 0 to 2^63 - 1") from error
+        return unquote_to_bytes(request.path_params["id"].encode("latin-1")).decode()
+    except UnicodeError as error:
+        raise InvalidInput("the id in the path is not UTF-8") from error
 
 
-def _json_read(body: bytes) -> tuple[NDArray[Any], str | None, list[Update] | None]:
+def _json_read(body: bytes) -> tuple[Ids, str | None, list[Update] | None]:
     most = _VALUES_IN_A_READ if b'"assuming"' in body else 2 * MAX_JSON_IDS
     asked = requests.json(body, ReadRequest, most)
-    return id_column(asked.ids), asked.seen, asked.assuming
+    return json_ids("id", asked.ids), asked.seen, asked.assuming
 
 
-def _arrow_read(body: bytes) -> tuple[NDArray[Any], str | None, list[Update] | None]:
+def _arrow_read(body: bytes) -> tuple[Ids, str | None, list[Update] | None]:
     asked = arrow_streams.decode(body, MAX_ARROW_IDS)
     if "type" in asked.column_names:
         raise InvalidInput("a read is of one type: give it as ?type=, and not as a column")
-    ids = integers(asked, "id", np.ones(len(asked), bool)).copy()  # or it would keep the body
+    ids = untyped_ids(asked, "id", np.ones(len(asked), bool))
     seen, assumed = map((asked.schema.metadata or {}).get, (SEEN_KEY, ASSUMING_KEY))
     updates = None if assumed is None else requests.json(assumed, list[Update], _VALUES_IN_A_READ)
     return ids, seen and seen.decode(errors="replace"), updates
 
 
-def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
+def _arrow_rows(ids: Int64s, found: ReadResult, seen: str, schema: Schema) -> Response:
     columns = {
-        "id": ids.astype(np.int64),
+        "id": id_column(from_rows(ids, schema), schema, is_text=ids.ndim > 1),
         "embedding": embedding_column(found.embeddings),
         "position": found.positions,
         "stale": found.stale,

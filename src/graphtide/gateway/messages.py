@@ -1,6 +1,6 @@
 """What callers send and get back. These types parse requests, and describe them in OpenAPI.
 
-Ids, positions and sequences are always sent back as decimal strings.
+Integer ids, positions and sequences are always sent back as decimal strings.
 """
 
 from typing import Annotated, Literal
@@ -11,7 +11,7 @@ from graphtide.log.messages import MAX_SEQUENCE, MAX_WRITER_LENGTH
 from graphtide.protocol.queries import MAX_ASSUMED
 from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.updates import MAX_ID
-from graphtide.tables.json_updates import Decimal, Int64, JsonTime, Kind, Update
+from graphtide.tables.json_updates import Decimal, IdText, JsonId, JsonTime, Kind, Update
 
 JSON = "application/json"
 ARROW = "application/vnd.apache.arrow.stream"
@@ -98,7 +98,7 @@ class Written(msgspec.Struct):
 class ReadRequest(msgspec.Struct, forbid_unknown_fields=True):
     """Ids may repeat. An unknown one reads as a vertex with no edges and zeros for features."""
 
-    ids: Annotated[list[Int64], msgspec.Meta(max_length=MAX_JSON_IDS)]
+    ids: Annotated[list[JsonId], msgspec.Meta(max_length=MAX_JSON_IDS)]
     seen: Seen | None = None
     assuming: (
         Annotated[
@@ -124,7 +124,7 @@ class Rows(msgspec.Struct, omit_defaults=True):
 class Vertex(msgspec.Struct, omit_defaults=True):
     """One vertex's row."""
 
-    id: Decimal
+    id: IdText
     position: Decimal
     stale: bool
     embedding: list[float]
@@ -145,8 +145,8 @@ class EdgesQuery(ReadQuery, forbid_unknown_fields=True):
 class Edge(msgspec.Struct, omit_defaults=True):
     """One stored copy. With the op remove_edge, it is the update that removes that copy."""
 
-    src: Decimal
-    dst: Decimal
+    src: IdText
+    dst: IdText
     kind: Kind
     attributes: list[float] | None = None
     time: JsonTime = None
@@ -163,7 +163,7 @@ class Edges(msgspec.Struct):
 class FeaturesRequest(msgspec.Struct, forbid_unknown_fields=True):
     """An unknown id has zeros."""
 
-    ids: Annotated[list[Int64], msgspec.Meta(max_length=MAX_FEATURED_IDS)]
+    ids: Annotated[list[JsonId], msgspec.Meta(max_length=MAX_FEATURED_IDS)]
 
 
 class Features(msgspec.Struct):

@@ -9,7 +9,7 @@ from starlette.responses import Response
 
 from graphtide.gateway.messages import ARROW, JSON, MAX_BODY_BYTES, Failure
 from graphtide.protocol.tokens import Role
-from graphtide.tables.json_updates import Decimal
+from graphtide.tables.json_updates import IdText
 
 _ABOUT = (
     "Writes and reads with the same promises as the Python client's. Ids, positions and sequences "
@@ -80,7 +80,7 @@ def _describe(operation: Operation) -> dict[str, Any]:
 def _parameters(operation: Operation) -> list[dict[str, Any]]:
     parameters = []
     if "{id}" in operation.path:
-        schema = msgspec.json.schema(Decimal)
+        schema = msgspec.json.schema(IdText)
         parameters.append({"name": "id", "in": "path", "required": True, "schema": schema})
     if operation.query:
         fields = msgspec.json.schema(operation.query)["$defs"][operation.query.__name__]

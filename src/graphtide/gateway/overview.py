@@ -127,6 +127,7 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
     answers = ([w for key, w in assigned.items() if key[0] == each.number] for each in serving)
     speakers = max(answers, key=len, default=[])
     updates = [sum(w.rates.updates for w in each.workers if w.rates) for each in serving]
+    texts = {key: text for each in speakers for key, text in each.hub_texts.items()}
     degrees = [pair for each in speakers for pair in each.largest_hubs.items()]
     largest = heapq.nlargest(HUBS_SHOWN, degrees, key=lambda pair: pair[1])
     log_nodes = _log_nodes(sample)
@@ -146,7 +147,7 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
         edges=sum(each.edge_ends for each in speakers) // 2,
         hubs=sum(each.counters.hubs for each in speakers),
         split_vertices=sum(each.counters.split for each in speakers),
-        largest_hubs=[_hub(*each, sample.schema) for each in largest],
+        largest_hubs=[_hub(*each, sample.schema, texts) for each in largest],
         model=summarise_model(sample.topology, sample.schema),
         replicas=replicas,
         spares=[each.node for each in sample.workers if each.assignment is None],
@@ -156,10 +157,11 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
     )
 
 
-def _hub(vertex: int, degree: int, schema: Schema | None) -> Hub:
+def _hub(vertex: int, degree: int, schema: Schema | None, texts: dict[int, str]) -> Hub:
     if schema is None or not schema.is_typed:
-        return Hub(str(vertex), degree)
-    return Hub(str(vertex & MAX_TYPED_ID), degree, schema.vertex_types[vertex >> TYPE_SHIFT].name)
+        return Hub(texts.get(vertex, str(vertex)), degree)
+    own = texts.get(vertex, str(vertex & MAX_TYPED_ID))
+    return Hub(own, degree, schema.vertex_types[vertex >> TYPE_SHIFT].name)
 
 
 def _replica(

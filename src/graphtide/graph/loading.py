@@ -21,7 +21,13 @@ from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.retention.times import put_times
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Bytes, Int64s
-from graphtide.protocol.updates import Batch, concatenated, slices_of, stamped, take
+from graphtide.protocol.updates import (
+    Batch,
+    concatenated,
+    slices_of,
+    stamped,
+    take,
+)
 from graphtide.system.in_order import map_in_order
 
 Chunk = Callable[[], Iterable[Batch]]
@@ -41,6 +47,8 @@ class GraphSource(NamedTuple):
 
     vertices: Sequence[Chunk]  # set features of owned vertices. Where one repeats, the last wins
     edges: Sequence[Chunk]  # add the edges that are to be kept here, each once, with any times
+    # Is called once all vertices have numbers, and before any arc is stored.
+    on_numbered: Callable[[], object] = bool
 
 
 def load(
@@ -82,6 +90,7 @@ class _Loading:
             for batch in batches:
                 self._set_features(batch)
         self._count_edges()
+        self._source.on_numbered()
         self._builder.lay_out()
         deque(self._each(self._place, self._source.edges), maxlen=0)
         self._builder.finish(lambda done: self._progress(1 - _FINISHING * (1 - done)))

@@ -16,7 +16,8 @@ With `latest`, only some of a list's arcs count: see `graphtide.graph.retention.
 """
 
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from itertools import pairwise
 from typing import Protocol
@@ -33,6 +34,7 @@ from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
 from graphtide.graph.kept_features import whole_features
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
+from graphtide.graph.names import NameTable
 from graphtide.graph.number_sets import Members, NumberSet
 from graphtide.graph.placing import (
     RECORDS_AT_ONCE,
@@ -72,9 +74,11 @@ from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.model.latest import LatestLimits
 from graphtide.model.program import CategoryTable
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
+from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Op, are_additions, are_edges
+from graphtide.protocol.text_ids import ONE_WORKER, NamedIds, own_ids
+from graphtide.protocol.updates import Batch, Op, are_additions, are_edges
 from graphtide.protocol.x_alone import has_kept
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
@@ -130,6 +134,10 @@ class Partition:
         self.pool = pool or Pool()
         hash_key = secrets.randbits(63) if hash_key is None else hash_key
         self.index = Index(self.pool, has_hashes=workers > 1)
+        if workers > 1 and self.schema.text_types:
+            raise InvalidInput(ONE_WORKER)
+        self.names = NameTable(self.schema, self.index)
+        self.before_naming: Callable[[], object] = bool  # new vertices, ahead of their records
         self.lists = Lists(hub_order, self.pool, hash_key, widths.payload)
         self.raw_features = features_for(widths, encoder, self.index, self.pool)
         self.features = self.raw_features.rows
@@ -338,14 +346,27 @@ class Partition:
         return live
 
     def largest_hubs(self, count: int, least_degree: int = 0) -> dict[int, int]:
-        """The degrees of owned hubs, by id, the highest first."""
+        """The degrees of owned hubs, by id or key, the highest first."""
+        ids, degrees = self._largest_hubs(count, least_degree)
+        found: dict[int, int] = {}
+        for key, degree in zip(self.names.keys_of(ids).tolist(), degrees.tolist(), strict=True):
+            found.setdefault(key, degree)
+        return found
+
+    def hub_texts(self, count: int) -> dict[int, str]:
+        """Of those among the largest hubs whose ids are text, by key."""
+        named = self.names.named(self._largest_hubs(count, 0)[0][::-1].copy())
+        pairs = zip(named.ids.tolist(), own_ids(named, self.schema), strict=True)
+        return {key: text for key, text in pairs if isinstance(text, str)}
+
+    def _largest_hubs(self, count: int, least_degree: int) -> tuple[Int64s, Int64s]:
         degrees, vertices = self._stored_degrees(slice(None)), self.hubs.vertices.array
         slots = np.flatnonzero(degrees >= least_degree)
         slots = slots[(vertices[slots] != 0) & (self.flags[vertices[slots]] & OWNED != 0)]
         if len(slots) > count:
             slots = slots[np.argpartition(-degrees[slots], count)[:count]]
         slots = slots[np.argsort(-degrees[slots])]
-        return dict(zip(self.ids[vertices[slots]].tolist(), degrees[slots].tolist(), strict=True))
+        return self.ids[vertices[slots]], degrees[slots]
 
     def count_long_lists(self, length: int) -> int:
         """About how many short lists have more cells than this. Any thread may ask."""
@@ -394,6 +415,21 @@ class Partition:
         self.on_new_owned(owned)
         self._count_owned(owned if len(self.index) - given == len(ids) else distinct(owned), 1)
         return numbers
+
+    def resolved(self, batch: Batch) -> Batch:
+        """With the engine's ids in place of text. They hold until the next `release`."""
+        with self._following_ties():
+            return self.names.resolved(batch, self._add_named, self.pool)
+
+    def restore_names(self, named: NamedIds) -> None:
+        """As `NameTable.restore`."""
+        with self._following_ties():
+            self.names.restore(named)
+
+    def follow_ties(self, ties: Int64s) -> None:
+        """Order ids as these say. It is for a graph whose ids another `NameTable` gives."""
+        if self.latest:
+            self.latest.follow_ties(ties)
 
     def apply(
         self,
@@ -543,11 +579,27 @@ class Partition:
         self._count_owned(numbers[self.flags[numbers] != 0], -1)
         self.flags[numbers] = 0
         self.hubs.sources.remove(numbers)
+        if self.schema.text_types:
+            with self._following_ties():
+                self.names.release(numbers)
         self.index.release(numbers)
 
     def sweep_for(self, changes: int) -> None:
         """So many changes may have left vertices idle."""
         self._unswept = min(len(self.ids), self._unswept + _SWEPT_FOR_A_CHANGE * changes)
+
+    def _add_named(self, ids: Int64s) -> Int64s:
+        self.before_naming()
+        numbers = self.add_vertices(ids, are_distinct=True)
+        self.sweep_for(len(ids))
+        return numbers
+
+    @contextmanager
+    def _following_ties(self) -> Iterator[None]:
+        before = self.names.collisions
+        yield
+        if self.names.collisions is not before:
+            self.follow_ties(self.names.collisions.ties)
 
     def _note_counted(self, arcs: Arcs, changes: Changes) -> None:
         if self.cached or self.keeps_arcs:

@@ -82,6 +82,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     cache_fraction: float = 1.0  # of their full size, that it has memory for
     room: int | None = None  # for additions; None until it has been measured since it caught up
     largest_hubs: dict[int, int] = {}  # degrees, by id
+    hub_texts: dict[int, str] = {}  # of those ids that are keys
     edge_ends: int = 0  # a replica's add up to twice its edges
     snapshots_saved: int = 0
     save_failure: str | None = None  # why its last save failed, unless one has succeeded since

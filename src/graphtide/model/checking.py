@@ -136,7 +136,7 @@ def schema_of(program: Program, feature_limit: float) -> Schema:
         words.merged(shown, program.conventions),
         undirected_kinds(program.edge_types, program.conventions),
         keep=program.keep,
-    )
+    ).with_conventions()
 
 
 def _shown_conventions(program: Program) -> Iterator[tuple[str, str]]:

@@ -16,11 +16,12 @@ from graphtide.protocol.updates import (
     decode,
     feature_widths,
     join_records,
+    name_widths,
     require_little_padding,
     stamped,
 )
 
-_UPDATES, _FEATURES, _ATTRIBUTES = range(3)
+_UPDATES, _FEATURES = range(2)
 
 
 @dataclass(frozen=True)
@@ -28,7 +29,7 @@ class Batches:
     """One or more batches of the log, in order. Iterating gives each with its position."""
 
     positions: Int64s  # which rise
-    bounds: Int64s  # [batches + 1, 3]: where each one's updates, features and attributes begin
+    bounds: Int64s  # [batches + 1, 4]: where its updates, features, attributes and names begin
     updates: Batch  # of them all
     clocks: Int64s = field(default_factory=NO_TIMES.view)  # at each position, if edges have times
 
@@ -37,8 +38,8 @@ class Batches:
         """Takes them with their positions."""
 
         def alone(position: int, batch: Batch) -> "Batches":
-            ends = len(batch.op), len(batch.features), len(batch.attributes)
-            return cls(np.array([position]), np.array([(0, 0, 0), ends]), batch)
+            ends = len(batch.op), len(batch.features), len(batch.attributes), len(batch.names)
+            return cls(np.array([position]), np.array([(0, 0, 0, 0), ends]), batch)
 
         return cls.join([alone(*each) for each in batches])
 
@@ -46,7 +47,8 @@ class Batches:
     def singly(cls, updates: Batch, first: int, clocks: Int64s, schema: Schema) -> "Batches":
         """Each update as a batch of its own, from a position on."""
         features = feature_widths(updates, schema) // (1 if schema.is_typed else schema.width)
-        sizes = np.ones_like(features), features, attribute_widths(updates, schema)
+        others = attribute_widths(updates, schema), name_widths(updates, schema)
+        sizes = np.ones_like(features), features, *others
         return cls(first + np.arange(len(clocks)), _bounds_of(np.stack(sizes, 1)), updates, clocks)
 
     @classmethod
@@ -67,11 +69,13 @@ class Batches:
         """Copies of the records. Raises `InvalidInput` if `updates.decode` would for any."""
         joined, sizes = join_records(records, schema, has_limits)
         updates, bounds = decode(joined, schema, has_size_limits=False), _bounds_of(np.array(sizes))
-        for part, widths in (_FEATURES, feature_widths), (_ATTRIBUTES, attribute_widths):
+        for part, widths in enumerate((feature_widths, attribute_widths, name_widths), _FEATURES):
             if len(records) > 1 and bounds[-1, part]:
                 due = _bounds_of(widths(updates, schema))[bounds[:, _UPDATES]]
                 if (due != bounds[:, part]).any():
-                    raise InvalidInput("a record's features or attributes do not match its ops")
+                    raise InvalidInput(
+                        "a record's features, attributes or names do not match its ops"
+                    )
         bounds[:, _FEATURES] //= 1 if schema.is_typed else max(1, schema.width)
         batches = cls(np.array(positions), bounds, updates)
         if has_limits and schema.attribute_width:
@@ -108,10 +112,11 @@ class Batches:
         return Batches(positions, bounds - bounds[0], updates, clocks)
 
     def _view(self, starts: Sequence[int], ends: Sequence[int]) -> Batch:
-        rows, of_features, of_attributes = map(slice, starts, ends)
-        op, src, dst, kind, features, attributes, time = self.updates
+        rows, of_features, of_attributes, of_names = map(slice, starts, ends)
+        op, src, dst, kind, features, attributes, time, names = self.updates
         columns = op[rows], src[rows], dst[rows], kind[rows]
-        return Batch(*columns, features[of_features], attributes[of_attributes], time[rows])
+        rest = features[of_features], attributes[of_attributes], time[rows], names[of_names]
+        return Batch(*columns, *rest)
 
 
 def _bounds_of(sizes: Int64s) -> Int64s:

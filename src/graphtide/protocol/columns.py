@@ -10,9 +10,9 @@ from numpy.typing import ArrayLike, NDArray
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 
-_STRING_ID_ADVICE = (
-    ". Give each vertex a number from 0 to 2^63 - 1, from a table of yours or by a hash: "
-    "see 'Ids that are strings' in docs/data.md"
+TEXT_ADVICE = (
+    ". For ids that are text, export the model with text_ids=True, or give `up` --text-ids: "
+    "see 'Ids that are text' in docs/data.md"
 )
 
 
@@ -43,7 +43,7 @@ def refuse_rows(bad_rows: Bools, reason: str) -> None:
 
 def advice_on_strings(column: str) -> str:
     """What to add to the refusal of a column that holds text."""
-    return _STRING_ID_ADVICE if column in ("id", "src", "dst") else ""
+    return TEXT_ADVICE if column in ("id", "src", "dst") else ""
 
 
 def unmasked(name: str, values: Any, needed: Bools | bool = True) -> Any:

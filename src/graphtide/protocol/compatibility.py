@@ -8,7 +8,9 @@ from collections.abc import Iterator
 from graphtide.protocol.conventions import (
     EDGES,
     FEATURES,
+    IDS,
     IN_EITHER_ORDER,
+    TEXT,
     UNDIRECTED,
     Conventions,
     lasting,
@@ -73,6 +75,11 @@ def require_x_alone(model: Schema, first: Schema) -> None:
             )
 
 
+def may_take_any_ids(model: Schema) -> bool:
+    """Whether its file is one that `export` did not write, and so could not say."""
+    return not (model.text_types or of_features(model.conventions))
+
+
 def require_same_tables(model: Conventions, graph: Conventions, remedy: str) -> None:
     """Raises `InvalidInput` unless both name the same trained tables. Silence proves nothing."""
     ours, theirs = dict(of_tables(model)), dict(of_tables(graph))
@@ -129,6 +136,10 @@ def _differences(model: Schema, graph: Schema) -> Iterator[str]:
         yield from _edge_differences(edges, stored)
     yield from _unequal(model.width, graph.width, "features")
     yield from _unequal(model.attribute_width, graph.attribute_width, "attributes of each edge")
+    for number, type in enumerate(model.type_names * (not may_take_any_ids(model))):
+        ids = [TEXT if number in each.text_types else "integers" for each in (model, graph)]
+        if ids[0] != ids[1]:
+            yield f"the model's {topic(IDS, type)} are {ids[0]}, but the graph's are {ids[1]}"
     # Arcs beyond the latest stay stored, but expired ones are gone, and times cannot be made up.
     if [rule.within_ms for rule in model.keep] != [rule.within_ms for rule in graph.keep]:
         yield (

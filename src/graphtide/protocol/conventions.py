@@ -23,6 +23,7 @@ SELF_LOOPS, ONCE, TWICE = "self loops", "counted once", "counted twice"
 IN_EITHER_ORDER = "removals", "in either order"  # of a plain graph, whichever model serves it
 KINDS, GIVEN, LEFT_OUT = "kinds of edge", "given", "left out"
 FEATURES, NONE = "features", "none"  # which parts they have
+IDS, TEXT = "ids", "text"  # where a record is silent, they are integers
 X, MADE_OF_X, A_TABLE = "x", "what is made of x by the steps", "a table"  # those parts
 TABLES = "tables"  # a digest of the trained rows among the features
 LOOKUPS = "lookups"  # which columns of x choose such rows; only a model's file says it
@@ -37,6 +38,7 @@ _DECISIONS = {
     EDGES: rf"{DIRECTED}|{UNDIRECTED}|the reverse of .+|reversed as kind k \+ \d+",
     SELF_LOOPS: f"{ONCE}|{TWICE}",
     KINDS: f"{GIVEN}|{LEFT_OUT}",
+    IDS: TEXT,
     FEATURES: r"none|\d+ of .+",
     TABLES: f"{X_ITSELF}|those with the digest [0-9a-f]{{16}}",
     INTEGERS: NONE,
@@ -92,6 +94,16 @@ def of_tables(record: Conventions) -> Conventions:
 def of_features(record: Conventions) -> Conventions:
     """Those that say which columns are tables."""
     return tuple(each for each in record if each[0].startswith((FEATURES, INTEGERS)))
+
+
+def of_ids(record: Conventions) -> Conventions:
+    """Those that say whose ids are text."""
+    return tuple(each for each in record if each[0].startswith(IDS))
+
+
+def as_text(types: Iterable[str | None]) -> Conventions:
+    """Those for these types."""
+    return tuple((topic(IDS, type), TEXT) for type in types)
 
 
 def with_tables_of(record: Conventions, model: Conventions) -> Conventions:

@@ -54,7 +54,11 @@ class Partitioner(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return hashlib.sha256(b"fingerprint " + self.key).hexdigest()[:16] if self.key else ""
 
     def scramble(self, ids: Int64s) -> NDArray[np.uint64]:
-        """Spread ids, int64 [n], evenly over 64 bits. No two get the same value."""
+        """Spread ids, int64 [n], evenly over 64 bits. No two get the same value.
+
+        Rows of ids that are text go by their keys.
+        """
+        ids = ids if ids.ndim == 1 else ids[:, 0]
         first, second, third = self.multipliers
         bits: NDArray[np.uint64] = ids.view(np.uint64) * first
         for multiplier in (second, third):

@@ -21,13 +21,21 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import (
+    MOST_WORDS,
+    NO_WORDS,
+    NamedIds,
+    keys_in,
+    row_words,
+    word_counts,
+)
 from graphtide.protocol.tokens import Role, narrow, password
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op
 
 MAX_ASSUMED = 1000  # updates
 MAX_FEATURED_ARCS = 10_000  # of a vertex whose features are assumed
 MAX_QUESTION_IDS = 1024
-MAX_QUESTION_BYTES = MAX_BATCH_BYTES + 16 * MAX_QUESTION_IDS
+MAX_QUESTION_BYTES = MAX_BATCH_BYTES + 8 * (2 + MOST_WORDS) * MAX_QUESTION_IDS
 MAX_REPLY_BYTES = 32 << 20
 HOLD_S = 0.5
 ASKS = 1 << 31
@@ -41,8 +49,8 @@ SHARDED = (
 # believed a damaged length would wait for the rest, and send statuses that keep its client waiting.
 HEADER = struct.Struct("<IqBIqIqI")
 _REPLY = struct.Struct("<BB6xqq")  # as `QueryReply`
-_COUNT = struct.Struct("<q")
-_EDGE_LIST = struct.Struct("<qq")
+_COUNT = struct.Struct("<II")  # of ids, and of the words that follow each
+_EDGE_LIST = struct.Struct("<qqII")  # two fields, and how many ends and words follow
 _ASSUMABLE = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
 
 
@@ -112,14 +120,18 @@ class EdgeList(NamedTuple):
     total: int  # of their copies
     split_edition: int  # 0 unless others keep some too. All parts must be of one edition
     newest: NDArray[Any]  # of `edge_row`, as `newest_copies` leaves them
+    ends: NamedIds = NamedIds(NO_WORDS)  # all that those have, in order, if any type has text
 
     def encode(self) -> bytes:
-        return _EDGE_LIST.pack(*self[:-1]) + self.newest.tobytes()
+        header = _EDGE_LIST.pack(self.total, self.split_edition, *map(len, self.ends))
+        return b"".join([header, *(each.tobytes() for each in (*self.ends, self.newest))])
 
     @staticmethod
     def decode(body: bytes, attribute_width: int) -> "EdgeList":
-        rows = np.frombuffer(body, edge_row(attribute_width), offset=_EDGE_LIST.size)
-        return EdgeList._make([*_EDGE_LIST.unpack_from(body), rows])
+        total, split_edition, ends, words = _EDGE_LIST.unpack_from(body)
+        named = np.frombuffer(body, np.int64, ends + words, _EDGE_LIST.size)
+        rows = np.frombuffer(body, edge_row(attribute_width), offset=_EDGE_LIST.size + named.nbytes)
+        return EdgeList(total, split_edition, rows, NamedIds(named[:ends], named[ends:]))
 
 
 def edge_row(attribute_width: int) -> np.dtype[np.void]:
@@ -128,9 +140,10 @@ def edge_row(attribute_width: int) -> np.dtype[np.void]:
     return np.dtype([*ends, ("attributes", "<f4", (attribute_width,))])
 
 
-def most_edges(attribute_width: int) -> int:
+def most_edges(schema: Schema) -> int:
     """That one call returns."""
-    return MAX_REPLY_BYTES // edge_row(attribute_width).itemsize
+    of_name = 8 * (2 + MOST_WORDS) * bool(schema.text_types)
+    return MAX_REPLY_BYTES // (edge_row(schema.attribute_width).itemsize + of_name)
 
 
 def newest_copies(rows: NDArray[Any], limit: int) -> NDArray[Any]:
@@ -147,18 +160,24 @@ def admin_proof(token: str) -> bytes:
 
 
 def encode_body(ids: Int64s, rest: bytes) -> bytes:
-    return _COUNT.pack(len(ids)) + ids.tobytes() + rest
+    return _COUNT.pack(len(ids), row_words(ids)) + ids.tobytes() + rest
 
 
 def decode_body(body: bytes, schema: Schema) -> tuple[Int64s, bytes]:
     """The ids, which are of one type, and the rest. Raises `InvalidInput`."""
-    count = int.from_bytes(body[: _COUNT.size], "little")
-    if not 0 < count <= min(MAX_QUESTION_IDS, len(body) // 8 - 1):
+    count, words = _COUNT.unpack(body[: _COUNT.size].ljust(_COUNT.size))
+    if not 0 < count <= min(MAX_QUESTION_IDS, (len(body) // 8 - 1) // (1 + words)):
         raise InvalidInput(f"a question has 1 to {MAX_QUESTION_IDS} ids")
-    ids = np.frombuffer(body, np.int64, count, _COUNT.size)
-    least, most = (extreme(ids.tolist()) >> TYPE_SHIFT for extreme in (min, max))
+    ids = np.frombuffer(body, np.int64, count * (1 + words), _COUNT.size)
+    ids = ids.reshape(count, -1) if words else ids
+    least, most = (extreme(keys_in(ids).tolist()) >> TYPE_SHIFT for extreme in (min, max))
     if least < 0 or (schema.is_typed and not least == most < len(schema.vertex_types)):
         raise InvalidInput("an id is negative, or the ids are not of one known type")
+    if words or schema.text_types:
+        counts = word_counts(keys_in(ids), schema)
+        is_text = (least if schema.is_typed else most) in schema.text_types
+        if is_text != bool(words) or not is_text <= counts.min() <= counts.max() <= words:
+            raise InvalidInput("the ids are not text, or not integers, as those of their type are")
     return ids, body[_COUNT.size + ids.nbytes :]
 
 

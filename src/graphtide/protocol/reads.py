@@ -16,6 +16,7 @@ that was damaged. A client that finds either wrong hangs up, and asks again.
 To a worker:
 
 - A *read* is a header and 1 to `MAX_IDS` ids. Reads are answered in order, and none ever waits.
+  Ids that are text come as rows, each a key and its words, with up to `MAX_IDS` numbers in all.
 - A *watch* is a header alone. It is answered with a status once the worker has published the
   position it names, or else at a heartbeat. A new watch replaces the last. An *eager* one also ends
   the worker's rest between two windows.
@@ -40,6 +41,7 @@ import xxhash
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import NO_TIME
+from graphtide.protocol.text_ids import row_words
 from graphtide.protocol.tokens import Role, narrow, password
 
 PROMISE_S = 2.0  # a row that may be further behind is marked
@@ -60,6 +62,7 @@ FORMAT = b"GTr6"
 GREETING = struct.Struct("<4s32sII")  # format, digest of the token, replica, partition
 # Ids that follow, whether eager, position watched for or ticket, deadline.
 REQUEST = struct.Struct("<I?xxxqd")
+_READ = struct.Struct("<I?Bxxqd")  # the same, with how many words follow each id
 # Kind, flags, pause in ms, bytes that follow, position or ticket, the log's clock at that position
 # in ms, the server's clock in seconds, the checksum of the body, and that of all before it.
 ANSWER = struct.Struct("<BBHIqqdQQ")
@@ -131,7 +134,7 @@ def encode_read(
     ids: Int64s, ticket: int = 0, eager: bool = False, deadline_s: float = math.inf
 ) -> bytes:
     """A request for the rows of `ids`, int64 [n]."""
-    return REQUEST.pack(len(ids), eager, ticket, deadline_s) + ids.tobytes()
+    return _READ.pack(len(ids), eager, row_words(ids), ticket, deadline_s) + ids.tobytes()
 
 
 def encode_watch(position: int, eager: bool = False) -> bytes:

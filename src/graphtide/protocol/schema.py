@@ -9,10 +9,18 @@ from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
-from graphtide.protocol.conventions import EDGES, IN_EITHER_ORDER, UNDIRECTED, Conventions, merged
+from graphtide.protocol.conventions import (
+    EDGES,
+    IN_EITHER_ORDER,
+    UNDIRECTED,
+    Conventions,
+    as_text,
+    merged,
+)
 
 DEFAULT_FEATURE_LIMIT = 1e4
 KINDS = 256
+MAX_ID = 2**63 - 1
 TYPE_SHIFT = 56
 MAX_VERTEX_TYPES = 1 << (63 - TYPE_SHIFT)
 MAX_TYPED_ID = (1 << TYPE_SHIFT) - 1
@@ -69,6 +77,7 @@ class Schema(NamedTuple):
     undirected_kinds: tuple[int, ...] = ()  # whose edges a removal finds in either order
     undirected_after: int = 0  # a position. Older releases wrote the log up to there, without that
     keep: tuple[KeepRule, ...] = ()  # by edge type. A plain graph has one for all its kinds
+    text_types: tuple[int, ...] = ()  # of vertex, whose ids are text. It follows the conventions
 
     @property
     def has_times(self) -> bool:
@@ -96,7 +105,9 @@ class Schema(NamedTuple):
 
     def with_conventions(self, *records: Conventions) -> "Schema":
         """A graph's, once these have been decided too."""
-        schema = self._replace(conventions=merged(self.conventions, *records))
+        decided = merged(self.conventions, *records)
+        numbers = (at for at, each in enumerate(as_text(self.type_names)) if each in decided)
+        schema = self._replace(conventions=decided, text_types=tuple(numbers))
         if IN_EITHER_ORDER in schema.conventions and not self.undirected_kinds:
             return schema._replace(undirected_kinds=tuple(range(KINDS)))
         return schema
@@ -107,10 +118,19 @@ class Schema(NamedTuple):
         return (IN_EITHER_ORDER,) if self.undirected_kinds and not self.is_typed else ()
 
     def with_removals_of(self, graph: "Schema") -> "Schema":
-        """Replicas that share snapshots may have different models, but must remove alike."""
+        """Replicas that share snapshots may have different models, but must remove alike.
+
+        They also take the same ids.
+        """
         return self._replace(
-            undirected_kinds=graph.undirected_kinds, undirected_after=graph.undirected_after
+            undirected_kinds=graph.undirected_kinds,
+            undirected_after=graph.undirected_after,
+            text_types=graph.text_types,
         )
+
+    def without_text(self) -> "Schema":
+        """For updates that have the engine's own ids."""
+        return self._replace(text_types=())
 
 
 def undirected_kinds(edge_types: tuple[EdgeType, ...], decided: Conventions) -> tuple[int, ...]:

@@ -31,7 +31,17 @@ from graphtide.protocol.columns import (
     unmasked,
 )
 from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.id_columns import TYPED_ID_ADVICE, CheckedIds, Ids, as_ids, count_ids
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.schema import MAX_ID as MAX_ID
+from graphtide.protocol.text_ids import (
+    MOST_WORDS,
+    NO_WORDS,
+    NamedIds,
+    require_named,
+    to_rows,
+    word_counts,
+)
 from graphtide.protocol.times import NO_KEEP, NO_TIME, NO_TIMES, Times, as_times, require_times
 from graphtide.protocol.type_names import (
     NEEDS_KIND,
@@ -43,12 +53,9 @@ from graphtide.protocol.type_names import (
 )
 from graphtide.protocol.x_alone import KEPT, are_kept, width_advice, x_widths
 
-MAX_ID = 2**63 - 1
 MAX_BATCH_BYTES = 8_000_000
 MAX_PADDING_BYTES = 16_000_000
 NO_ATTRIBUTES = np.zeros(0, np.float32)
-
-_TYPED_ID_ADVICE = " (2^56 - 1), as ids are in a graph with types: keep 56 bits of a hash"
 
 _HEADER = struct.Struct("<4sIII")  # format, updates, and two numbers that depend on the format:
 _PLAIN = b"GTb1"  # rows of features, and their width
@@ -96,8 +103,8 @@ class Updates:
     """
 
     op: ArrayLike
-    src: ArrayLike
-    dst: ArrayLike | None = None
+    src: Ids
+    dst: Ids | None = None
     kind: Names | None = None
     features: Rows | None = None
     attributes: Rows | None = None
@@ -114,6 +121,9 @@ class Batch(NamedTuple):
 
     If the schema has times, each update has one, which is `NO_TIME` for the default and in ops 2
     to 4. Otherwise `time` is empty.
+
+    An id that is text is there as its key, and `names` has its words: update by update, those of
+    src and then of dst. See `graphtide.protocol.text_ids`.
     """
 
     op: Bytes
@@ -123,6 +133,7 @@ class Batch(NamedTuple):
     features: Float32s
     attributes: Float32s = NO_ATTRIBUTES
     time: Int64s = NO_TIMES
+    names: Int64s = NO_WORDS
 
 
 class TypeTables(NamedTuple):
@@ -184,55 +195,88 @@ def attribute_widths(batch: Batch, schema: Schema) -> Int64s:
     return widths
 
 
+def ends_of(batch: Batch) -> NamedIds:
+    """The src and then the dst of each update."""
+    return NamedIds(np.column_stack([batch.src, batch.dst]).ravel(), batch.names)
+
+
+def with_ends(batch: Batch, ends: NamedIds) -> Batch:
+    """The inverse of `ends_of`."""
+    return batch._replace(src=ends.ids[::2].copy(), dst=ends.ids[1::2].copy(), names=ends.words)
+
+
+def name_widths(batch: Batch, schema: Schema) -> Int64s:
+    """How many of the batch's names each update has."""
+    if not len(batch.names):
+        return np.zeros(len(batch.op), np.int64)
+    return word_counts(batch.src, schema) + word_counts(batch.dst, schema)
+
+
 def check(updates: Updates, schema: Schema) -> Batch:
     """Turn a caller's updates into a batch, or raise `InvalidInput` naming the row and reason."""
     if not isinstance(updates, Updates):
         raise InvalidInput(f"a write takes graphtide.Updates, not {type(updates).__name__}")
     count = None if np.isscalar(updates.op) else len(as_integers("op", updates.op))
-    src = as_integers("src", updates.src, count)
+    if schema.text_types:  # the ids are read last, since each row's type says how
+        src = as_integers("src", np.zeros(count_ids("src", updates.src), np.int64), count)
+    else:
+        src = as_integers("src", updates.src, count)
     op = repeated_integers("op", updates.op, len(src))
     require_range("op", op, _CLEAR_EDGES)
     op = op.astype(np.uint8)
     is_edge = are_edges(op)
     if updates.dst is None:
         refuse_rows(is_edge, "an edge needs a dst")
+    if updates.dst is None or schema.text_types:
         dst = np.zeros(len(op), np.int64)
     else:
         dst = _of_edges(as_integers("dst", unmasked("dst", updates.dst, is_edge), len(op)), is_edge)
     name = _typed_columns if schema.is_typed else _plain_columns
     batch = Batch(op, *name(updates, src, dst, is_edge, schema), NO_ATTRIBUTES)
+    if schema.text_types:
+        batch = _with_ids(batch, updates, is_edge, schema)
     features = _features(updates.features, batch, schema)
     attributes = _attributes(updates.attributes, batch, schema)
-    return Batch(*batch[:4], features, attributes, _times(updates.time, batch.op, schema))
+    time = _times(updates.time, batch.op, schema)
+    return Batch(*batch[:4], features, attributes, time, batch.names)
 
 
-def check_ids(ids: ArrayLike, schema: Schema, type_number: int = 0) -> Int64s:
-    """Copy a caller's ids of one type into the engine's, int64 [n], or raise `InvalidInput`."""
+def check_ids(ids: Ids, schema: Schema, type_number: int = 0) -> Int64s:
+    """Copy a caller's ids of one type into the engine's, int64 [n], or raise `InvalidInput`.
+
+    Those that are text become rows, as `to_rows` makes them.
+    """
+    if isinstance(ids, CheckedIds):
+        return ids.rows
+    if type_number in schema.text_types:
+        types = np.full(count_ids("id", ids), type_number << TYPE_SHIFT)
+        return to_rows(as_ids("id", ids, types, np.ones(len(types), np.bool_), schema), schema)
     column = as_integers("id", ids).copy()
     if not schema.is_typed:
         require_range("id", column, MAX_ID)
         return column.astype(np.int64, copy=False)
-    require_range("id", column, MAX_TYPED_ID, _TYPED_ID_ADVICE)
+    require_range("id", column, MAX_TYPED_ID, TYPED_ID_ADVICE)
     return column.astype(np.int64, copy=False) | type_number << TYPE_SHIFT
 
 
 def encode(batch: Batch) -> bytes:
     """The batch as a record of the log. Raises `InvalidInput` if it is too large for one."""
     count, numbers = len(batch.op), batch.features.size + len(batch.attributes)
+    numbers += 2 * len(batch.names)
     _require_few_bytes(count, encoded_size(count, numbers, has_times=len(batch.time) > 0))
     return pack(batch)
 
 
 def pack(batch: Batch) -> bytes:
     """As `encode`, whatever its size."""
-    op, src, dst, kind, features, attributes, time = batch
+    op, src, dst, kind, features, attributes, time, names = batch
     if len(time):
         header = _HEADER.pack(_TIMED, len(op), features.size, len(attributes))
     elif features.ndim == 2 and not len(attributes):
         header = _HEADER.pack(_PLAIN, len(op), *features.shape)
     else:
         header = _HEADER.pack(_FLAT, len(op), features.size, len(attributes))
-    columns = (src, dst, time, features, attributes, op, kind)
+    columns = (src, dst, time, names, features, attributes, op, kind)
     return b"".join([header, *(np.ascontiguousarray(each).ravel().data for each in columns)])
 
 
@@ -259,6 +303,8 @@ def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool 
     else:
         rows = np.count_nonzero(batch.op == _SET_FEATURES)
         due = int(rows) * schema.width
+    if schema.text_types:
+        _require_names(batch, schema)
     if len(batch.features) != due:
         raise InvalidInput("the record's features do not match its ops")
     if due:
@@ -268,33 +314,39 @@ def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool 
         require_times("time", batch.time)
         refuse_rows((batch.op > _REMOVE_EDGE) & (batch.time != NO_TIME), "this op has no time")
     if not schema.attribute_width and not len(batch.attributes):
-        return Batch(*batch[:4], features, NO_ATTRIBUTES, batch.time)
+        return Batch(*batch[:4], features, NO_ATTRIBUTES, batch.time, batch.names)
     if len(batch.attributes) != attribute_widths(batch, schema).sum():
         raise InvalidInput("the record's attributes do not match its edges")
     attributes = _sound_attributes(batch.attributes, batch, schema)
-    return Batch(*batch[:4], features, attributes, batch.time)
+    return Batch(*batch[:4], features, attributes, batch.time, batch.names)
 
 
 def join_records(
     records: Sequence[bytes], schema: Schema, has_size_limits: bool
-) -> tuple[memoryview, list[tuple[int, int, int]]]:
-    """One record with the updates of all, and how many updates, features and attributes each has.
+) -> tuple[memoryview, list[tuple[int, int, int, int]]]:
+    """One record with the updates of all, and the sizes of each, as `_read_header` gives them.
 
     Only their lengths are checked. Raises `InvalidInput`.
     """
     sizes, columns = [], list[memoryview]()
     time_bytes = _TIME_BYTES * schema.has_times
     for record in [memoryview(each) for each in records]:
-        count, features, _ = size = _read_header(record, schema)
+        count, features, _, names = size = _read_header(record, schema)
         if has_size_limits:
             _require_few_bytes(count, len(record))
         dst, time = _HEADER.size + 8 * count, _HEADER.size + 16 * count
-        rows = time + time_bytes * count
+        words = time + time_bytes * count
+        rows = words + 8 * names
         attributes, op, kind = rows + 4 * features, len(record) - 2 * count, len(record) - count
         sizes.append(size)
-        columns += record[_HEADER.size : dst], record[dst:time], record[time:rows]
+        columns += (
+            record[_HEADER.size : dst],
+            record[dst:time],
+            record[time:words],
+            record[words:rows],
+        )
         columns += record[rows:attributes], record[attributes:op], record[op:kind], record[kind:]
-    totals = map(sum, zip(*sizes, strict=True))
+    *totals, _ = map(sum, zip(*sizes, strict=True))
     parts = [memoryview(_HEADER.pack(_TIMED if schema.has_times else _FLAT, *totals))]
     for column in range(len(Batch._fields)):
         parts += columns[column :: len(Batch._fields)]
@@ -308,30 +360,32 @@ def slices_of(batch: Batch, schema: Schema, size: int) -> Iterator[Batch]:
 
 def slices_at(batch: Batch, schema: Schema, ends: Iterable[int]) -> Iterator[Batch]:
     """Views of its updates, each from one of these ends to the next."""
-    features, attributes = batch.features, batch.attributes
+    features, attributes, names = batch.features, batch.attributes, batch.names
     for at in starmap(slice, pairwise([0, *ends])):
         some = Batch(batch.op[at], batch.src[at], batch.dst[at], batch.kind[at], features)
         rows = feature_widths(some, schema).sum() // (1 if schema.is_typed else schema.width)
         own_features, features = np.split(features, [rows])
         own_attributes, attributes = np.split(attributes, [attribute_widths(some, schema).sum()])
-        yield some._replace(features=own_features, attributes=own_attributes, time=batch.time[at])
+        own_names, names = np.split(names, [name_widths(some._replace(names=names), schema).sum()])
+        yield Batch(*some[:4], own_features, own_attributes, batch.time[at], own_names)
 
 
 def take(batch: Batch, places: Int64s, schema: Schema) -> Batch:
     """The updates at these places."""
 
-    def of_places(numbers: Float32s, widths_of: Callable[[Batch, Schema], Int64s]) -> Float32s:
+    def of_places(numbers: NDArray[Any], widths_of: Callable[[Batch, Schema], Int64s]) -> Any:
         if not numbers.size:
             return numbers
         widths = widths_of(batch, schema)
         shifts = (widths.cumsum()[places] - widths[places].cumsum()).repeat(widths[places])
-        taken: Float32s = numbers.take(shifts + np.arange(len(shifts)))
+        taken = numbers.take(shifts + np.arange(len(shifts)))
         return taken.reshape(-1, *numbers.shape[1:])
 
     features = of_places(batch.features, feature_widths)
     columns = (column.take(places) for column in batch[:4])
     time = batch.time.take(places) if len(batch.time) else NO_TIMES
-    return Batch._make([*columns, features, of_places(batch.attributes, attribute_widths), time])
+    attributes = of_places(batch.attributes, attribute_widths)
+    return Batch._make([*columns, features, attributes, time, of_places(batch.names, name_widths)])
 
 
 def concatenated(batches: Sequence[Batch]) -> Batch:
@@ -418,6 +472,7 @@ def most_updates(schema: Schema) -> int:
     """How many updates fit in a batch, whatever their ops and types."""
     widest = max(schema.width, schema.attribute_width)
     update_bytes = _UPDATE_BYTES + _TIME_BYTES * schema.has_times + 4 * widest
+    update_bytes += 2 * 8 * MOST_WORDS * bool(schema.text_types)
     return (MAX_BATCH_BYTES - _HEADER.size) // update_bytes
 
 
@@ -429,8 +484,8 @@ def _require_few_bytes(updates: int, size_bytes: int) -> None:
         )
 
 
-def _read_header(record: bytes | memoryview, schema: Schema) -> tuple[int, int, int]:
-    """How many updates it has, and how many numbers of features and of attributes."""
+def _read_header(record: bytes | memoryview, schema: Schema) -> tuple[int, int, int, int]:
+    """How many updates it has, and how many numbers of features, of attributes and of names."""
     if len(record) < _HEADER.size:
         raise InvalidInput("the record is shorter than a batch's header")
     found_format, count, features, attributes = _HEADER.unpack_from(record)
@@ -441,19 +496,42 @@ def _read_header(record: bytes | memoryview, schema: Schema) -> tuple[int, int, 
     has_times = found_format == _TIMED
     if count and has_times != schema.has_times:
         raise InvalidInput("a record has times if the model has `keep`, and only then")
-    if len(record) != encoded_size(count, features + attributes, has_times=has_times):
+    rest = len(record) - encoded_size(count, features + attributes, has_times=has_times)
+    if rest and (rest < 0 or rest % 8 or not schema.text_types):
         raise InvalidInput("the record's length does not match its header")
-    return count, features, attributes
+    return count, features, attributes, rest // 8
 
 
 def _unpack(record: bytes | memoryview, schema: Schema) -> Batch:
     """With flat features, and nothing checked but the lengths."""
-    count, features, attributes = _read_header(record, schema)
-    ids = np.frombuffer(record, np.int64, (2 + schema.has_times) * count, _HEADER.size)
+    count, features, attributes, names = _read_header(record, schema)
+    unnamed = (2 + schema.has_times) * count
+    ids = np.frombuffer(record, np.int64, unnamed + names, _HEADER.size)
     numbers = np.frombuffer(record, np.float32, features + attributes, _HEADER.size + ids.nbytes)
     ends = np.frombuffer(record, np.uint8, offset=len(record) - 2 * count)
     op, src, dst, kind = ends[:count], ids[:count], ids[count : 2 * count], ends[count:]
-    return Batch(op, src, dst, kind, numbers[:features], numbers[features:], ids[2 * count :])
+    rest = numbers[:features], numbers[features:], ids[2 * count : unnamed], ids[unnamed:]
+    return Batch(op, src, dst, kind, *rest)
+
+
+def _with_ids(batch: Batch, updates: Updates, is_edge: Bools, schema: Schema) -> Batch:
+    """So far its ids are only their types."""
+    src = as_ids("src", updates.src, batch.src, np.ones_like(is_edge), schema)
+    if updates.dst is None:
+        return batch._replace(src=src.ids, names=src.words)
+    dst = as_ids("dst", updates.dst, batch.dst, is_edge, schema)
+    batch = batch._replace(src=src.ids, dst=dst.ids)
+    is_of_dst = np.tile([False, True], len(is_edge)).repeat(word_counts(ends_of(batch).ids, schema))
+    names = np.empty(len(is_of_dst), np.int64)
+    names[~is_of_dst], names[is_of_dst] = src.words, dst.words
+    return batch._replace(names=names)
+
+
+def _require_names(batch: Batch, schema: Schema) -> None:
+    is_edge = are_edges(batch.op)
+    refuse_rows(~is_edge & (batch.dst != 0), "this op has no dst")
+    is_end = np.column_stack([np.ones_like(is_edge), is_edge]).ravel()
+    require_named(NamedIds(ends_of(batch).ids.compress(is_end), batch.names), schema)
 
 
 def _plain_columns(
@@ -492,8 +570,8 @@ def _typed_columns(
     )
     kind = type_numbers(kinds, is_edge, edge_type_number, schema)
     types = type_numbers(names, ~is_edge, vertex_type_number, schema)
-    require_range("src", src, MAX_TYPED_ID, _TYPED_ID_ADVICE)
-    require_range("dst", dst, MAX_TYPED_ID, _TYPED_ID_ADVICE)
+    require_range("src", src, MAX_TYPED_ID, TYPED_ID_ADVICE)
+    require_range("dst", dst, MAX_TYPED_ID, TYPED_ID_ADVICE)
     src_types, dst_types = _types_of_ends(kind, is_edge, schema)
     return (
         src.astype(np.int64) | (src_types + types) << TYPE_SHIFT,

@@ -22,12 +22,13 @@ def of_model(layout: FeatureLayout, choices: Choices, has_example: bool) -> Conv
     ways = [layout.directions.of[each] for each in limited]
     loops = (_self_loops(each) for each in ways if each.way == "both")
     directions = (_direction(layout, each) for each in edge_types)
-    return (*_features(layout), *_lookups(layout, choices), *directions, *loops)
+    ids = words.as_text(layout.text_types)
+    return (*_features(layout), *_lookups(layout, choices), *directions, *loops, *ids)
 
 
 def of_graph(layout: FeatureLayout) -> Conventions:
     """It is silent on what it has none of, since any model reads that alike."""
-    example, decided = layout.example, list(_features(layout))
+    example, decided = layout.example, [*_features(layout), *words.as_text(layout.text_types)]
     for edge_type, direction in layout.directions.of.items():
         src, dst, _ = example.edges(edge_type)[0].T
         if len(src):

@@ -50,6 +50,7 @@ def export(
     served exactly.
 
     `keep` says which edges count: a `graphtide.Keep`, or a dict of those by type of edge.
+    `text_ids` is True if ids are text, such as UUIDs, or a list of the types whose ids are.
     `identity` names the integers that give each vertex a row of its own in an `Embedding`, such as
     "node_id", or the number of a column of x. It may be a list, or a dict by type of vertex. Any
     other integer is a category, and a rollout replaces its row only by that of the same category.
@@ -121,7 +122,7 @@ def _served(
     times: Int64s | None = None,
 ) -> dict[int, Float32s]:
     """The embeddings of each type that has any, with this `keep` in place of the model's."""
-    model = model._replace(schema=model.schema._replace(keep=keep))
+    model = model._replace(schema=model.schema._replace(keep=keep).without_text())
     widths = [each.output_width for each in model.schema.vertex_types] or [model.output_width]
     ids = {
         t: np.arange(len(x)) | t << TYPE_SHIFT for t, x in enumerate(graph.features) if widths[t]

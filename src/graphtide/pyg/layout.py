@@ -18,6 +18,8 @@ from graphtide.pyg import edge_times
 from graphtide.pyg.directions import Directions, Override
 from graphtide.pyg.example import Example, Owner, TensorSlot, tensors_in
 from graphtide.pyg.reference import ReferenceGraph
+from graphtide.pyg.vertex_ids import TextTypes as TextTypes
+from graphtide.pyg.vertex_ids import VertexIds, text_types
 
 _BATCH_NUMBERS = 1 << 24
 _remembered: dict[tuple[int, ...], "Choices"] = {}  # by the ids of an example's tensors
@@ -42,6 +44,7 @@ class Choices(NamedTuple):
     sources: Mapping[TensorSlot, int] = {}  # digests of the integers that the tables were made of
     keep: Keeps | None = None
     identity: Identity = ()  # the integers that choose a vertex's own row, and are no category
+    text_ids: TextTypes = False
 
 
 class FeatureLayout:
@@ -54,6 +57,7 @@ class FeatureLayout:
         types = tuple(VertexType(type, 0, 0) for type in self.example.counts if type is not None)
         named = Schema(0, vertex_types=types, edge_types=self.directions.edge_types())
         self.rules = rules_of(choices.keep, named)  # for each type of edge that is written
+        self.text_types = text_types(choices.text_ids, list(self.example.counts))
         for type, tables in choices.tables.items():
             count = self.example.counts[type] if self.example.has_size(type) else None
             for name, table in tables.items():
@@ -131,9 +135,16 @@ class FeatureLayout:
 
 
 def batches_of(
-    graph: ReferenceGraph, schema: Schema, times: Int64s | None = None
+    graph: ReferenceGraph, schema: Schema, times: Int64s | None = None, ids: VertexIds | None = None
 ) -> Iterator[Batch]:
-    """Checked updates that make the graph. A vertex's id is its number."""
+    """Checked updates that make the graph. Without `ids`, a vertex's id is its number."""
+    batches = _numbered_batches(graph, schema.without_text(), times)
+    return map(ids.naming(list(map(len, graph.features)), schema), batches) if ids else batches
+
+
+def _numbered_batches(
+    graph: ReferenceGraph, schema: Schema, times: Int64s | None
+) -> Iterator[Batch]:
     for type, features in enumerate(graph.features):
         for ids in _pieces(np.arange(len(features) if features.size else 0), features.shape[1]):
             named = type if schema.is_typed else None

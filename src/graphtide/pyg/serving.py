@@ -47,6 +47,7 @@ from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
 from graphtide.pyg.layout import batches_of
 from graphtide.pyg.translation import ExportOptions
+from graphtide.pyg.vertex_ids import GivenIds, VertexIds
 
 T = TypeVar("T")
 
@@ -58,10 +59,12 @@ def serve(
     example: object,
     *,
     clock: ClockMode = "real",
+    ids: GivenIds | None = None,
     **options: Unpack[ExportOptions],
 ) -> "LocalClient":
     """Serve the model on the example's graph, where a vertex's id is its row number.
 
+    With `ids` it is that row of those: text or integers, and with types a dict of those.
     It takes the options of `export`, and refuses what that refuses. It prints what it decided.
     With `keep`, the `clock` follows real time. A "manual" one starts at the example's latest
     `edge_time`, and moves only by `advance_clock`.
@@ -73,9 +76,11 @@ def serve(
     if clock == "manual" and options.get("keep") is None:
         raise InvalidInput("without keep=, edges have no times and there is no clock to set")
     with only_invalid_input("serve the model"):
+        own = VertexIds(ids)
+        options["text_ids"] = own.with_text_ids(options.get("text_ids"))
         exported = checked(model, example, options)
         layout = exported.translation.layout
-        graph = list(batches_of(layout.graph(), exported.model.schema, layout.times()))
+        graph = list(batches_of(layout.graph(), exported.model.schema, layout.times(), own))
     client = LocalClient(exported, graph, clock)
     lines = *exported.translation.decisions, *client._describe_clock()
     print(f"Serving {type(model).__name__}", *lines, sep="\n  ")
@@ -225,11 +230,12 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
 
     @cached_property
     def _assumer(self) -> Assumer:
-        return Assumer(self._model)
+        assert self._worker is not None
+        return Assumer(self._model, self._worker.graph.names)
 
     def _edges(self, query: Query, limit: int) -> EdgesResult:
         found, position, _ = self._look(
-            query, lambda worker, base: stored_edges(base, worker.graph, query.ids[0], limit)
+            query, lambda worker, base: stored_edges(base, worker.graph, query.ids, limit)
         )
         return edges_result([found], position, limit, self.schema)
 

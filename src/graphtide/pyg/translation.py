@@ -20,7 +20,7 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.pyg import calling, latest_trial, reference, trials
 from graphtide.pyg.borrowing import borrowed, exporting
 from graphtide.pyg.directions import Override
-from graphtide.pyg.layout import Choices, FeatureLayout, Identity
+from graphtide.pyg.layout import Choices, FeatureLayout, Identity, TextTypes
 from graphtide.pyg.model_copy import SIZES, Expectation, ModelCopy
 from graphtide.pyg.own_output import OwnOutput
 from graphtide.pyg.probes import probe
@@ -39,6 +39,7 @@ class ExportOptions(TypedDict, total=False):
     omit: Collection[str]
     keep: Keeps | None
     identity: Identity
+    text_ids: TextTypes
 
 
 class Translation(NamedTuple):
@@ -62,6 +63,7 @@ def translate(
     omit: Collection[str] = (),
     keep: Keeps | None = None,
     identity: Identity = (),
+    text_ids: TextTypes = False,
 ) -> Translation:
     """Raises `InvalidInput` for whatever cannot be served exactly. `export` has the options."""
     if not isinstance(model, torch.nn.Module):
@@ -83,6 +85,7 @@ def translate(
         raise InvalidInput('the direction "inverse" is for a model with R-GCN; pass "both"')
     called = calling.Method(model, method)
     choices = Choices(direction, called.names, omit, kinds or 0, keep=keep, identity=identity)
+    choices = choices._replace(text_ids=text_ids)
     layout = FeatureLayout(
         _invented(width or 0, bool(kinds)) if example is None else example, choices
     )

@@ -6,6 +6,7 @@ by name. A cell may be null wherever its row's op ignores it. Without `op`, a ta
 edges, and any other sets features. So the files of a graph are tables of updates.
 """
 
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,9 @@ from numpy.typing import NDArray
 from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.id_columns import Ids, UntypedIds
+from graphtide.protocol.schema import MAX_ID, MAX_TYPED_ID, Schema
+from graphtide.protocol.text_ids import NamedIds, to_text
 from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR
 from graphtide.protocol.updates import Op, Updates, are_edges
@@ -72,8 +75,8 @@ def updates_from_fields(
         kind = (_names if schema.is_typed else integers)(table, "kind", is_edge)
     return Updates(
         op,
-        integers(table, _first_column(names, is_edge), np.ones(len(op), bool)),
-        integers(table, "dst", is_edge),
+        ids(table, _first_column(names, is_edge), np.ones(len(op), bool), schema),
+        ids(table, "dst", is_edge, schema),
         kind,
         _rows(table, "features", has_features, schema.width),
         _rows(table, "attributes", is_copy, schema.attribute_width)
@@ -124,6 +127,29 @@ def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:
     _refuse_nulls(name, column, needed)
     column = as_integers(name, column, needed)
     return np.asarray(column.fill_null(0) if column.null_count else column)
+
+
+def ids(table: pa.Table, name: str, needed: Bools, schema: Schema) -> Ids:
+    """As `integers`, unless some types have ids that are text. Then each row's type decides."""
+    return (untyped_ids if schema.text_types else integers)(table, name, needed)
+
+
+def untyped_ids(table: pa.Table, name: str, needed: Bools) -> Ids:
+    if _column(table, name, needed) is None:
+        return np.zeros(len(table), np.int64)
+    return UntypedIds(table.column(name), partial(integers, table, name))
+
+
+def id_column(named: NamedIds, schema: Schema, *, is_text: bool) -> pa.Array:
+    """As their writers gave them. In a column that `is_text`, integers are in decimal."""
+    numbers = pa.array(named.ids & (MAX_TYPED_ID if schema.is_typed else MAX_ID))
+    if not is_text:
+        return numbers
+    text, bounds = to_text(named, schema)
+    column = pa.LargeStringArray.from_buffers(len(numbers), *map(pa.py_buffer, (bounds, text)))
+    if not (lengths := np.diff(bounds)).all():
+        column = pc.if_else(lengths != 0, column, numbers.cast(pa.large_string()))
+    return column.cast(pa.string())
 
 
 def times(table: pa.Table, name: str, needed: Bools) -> NDArray[np.datetime64]:

@@ -40,6 +40,7 @@ class BackupManifest(FileList, frozen=True, kw_only=True):
     clock_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME)] = 0  # at the position, since 1970
     loaded: tuple[Beginning, ...] = ()  # of its cluster, and of those it was restored from
     first_tables: str = ""  # as in its cluster's description
+    text_ids: Conventions = ()  # which its model need not say
     checksum: str = ""  # of the file's bytes, with this left empty
 
     def encoded(self) -> bytes:
@@ -79,6 +80,12 @@ def loaded_before(folder: Path) -> tuple[Beginning, ...]:
     """If it is a backup, how the files begin that its edges were first loaded from."""
     manifest = manifest_in(folder)
     return manifest.loaded if manifest else ()
+
+
+def text_ids_in(folder: Path) -> Conventions:
+    """If it is a backup, whose ids are text."""
+    manifest = manifest_in(folder)
+    return manifest.text_ids if manifest else ()
 
 
 def first_tables(folder: Path) -> str:

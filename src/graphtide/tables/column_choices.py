@@ -53,6 +53,7 @@ class ColumnChoices(NamedTuple):
     syntax: Syntax = "command"
     is_begun: bool = False  # some of it was applied before, so it is read as it was then
     used_by_others: Collection[str] = ()  # fields that another input of the command may use
+    has_text_ids: bool = False  # so any cell may be an id, whatever it looks like
 
     @staticmethod
     def of(
@@ -71,7 +72,8 @@ class ColumnChoices(NamedTuple):
         """Raises `InvalidInput` if a column was chosen for times that the model has no use for."""
         if "time" in self.sources and not schema.has_times:
             raise InvalidInput(NO_KEEP)
-        return self._replace(has_times=schema.has_times, has_types=schema.is_typed)
+        own = self._replace(has_times=schema.has_times, has_types=schema.is_typed)
+        return own._replace(has_text_ids=bool(schema.text_types))
 
     @property
     def counts_rows(self) -> bool:

@@ -177,7 +177,8 @@ class TextTable(TableFile):
 
     def _tables(self, columns: list[str]) -> Iterator[pa.Table]:
         numbers = self._stored("features", "attributes") if self._layout.separator == ";" else []
-        for table in text_tables.read_text(self._open, self._layout, columns):
+        ids = self._stored("src", "dst", "id")
+        for table in text_tables.read_text(self._open, self._layout, columns, ids):
             try:
                 used = [table[name].cast(pa.string()) for name in self._used]
             except pa.ArrowInvalid as error:

@@ -11,7 +11,7 @@ Whatever else is wrong raises `InvalidInput` naming the file, the reason, and th
 import dataclasses
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -23,26 +23,29 @@ import pyarrow.parquet as pq
 import xxhash
 
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
-from graphtide.protocol.columns import refuse_rows
+from graphtide.protocol.columns import TEXT_ADVICE, refuse_rows
 from graphtide.protocol.conventions import (
     Conventions,
     merged,
+    of_ids,
     require_agreement,
 )
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.schema import MAX_TYPED_ID, NO_TIME, TYPE_SHIFT, Schema
+from graphtide.protocol.id_columns import is_text_type, not_text
+from graphtide.protocol.schema import NO_TIME, TYPE_SHIFT, Schema
+from graphtide.protocol.text_ids import some_ids
 from graphtide.protocol.type_names import type_folders
 from graphtide.protocol.updates import (
-    MAX_ID,
     Batch,
     Op,
     attribute_widths,
     check,
+    ends_of,
     feature_widths,
     type_tables,
 )
 from graphtide.protocol.x_alone import are_kept, has_kept
-from graphtide.tables.arrow import embedding_column, ops, updates_from_fields
+from graphtide.tables.arrow import embedding_column, id_column, ops, updates_from_fields
 from graphtide.tables.casts import not_integers, not_numbers
 from graphtide.tables.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.tables.files import ParquetTable, TableFile, TextTable
@@ -126,9 +129,19 @@ def conventions_of(pieces: list[FilePiece]) -> Conventions:
     return merged(*recorded)
 
 
+def first_conventions(folder: Path, schema: Schema) -> Conventions:
+    """Those of its first file. What is wrong with the folder is for `find_pieces` to say."""
+    with suppress(InvalidInput, OSError, pa.ArrowException):
+        for name in table_files(str(folder), children_on_disk(folder), schema)[:1]:
+            return recorded_in(pq.read_schema(folder / name))
+    return ()
+
+
 def require_conventions(model: Conventions, columns: pa.Schema) -> None:
     """Raises `InvalidInput` if a file with these columns was saved to be read in another way."""
-    require_agreement(model, recorded_in(columns), _REMEDY)
+    require_agreement(model, recorded := recorded_in(columns), _REMEDY)
+    for name, _ in sorted({*of_ids(recorded)} - {*model}):
+        raise InvalidInput(f"the {name} are text here, but the model's are integers{TEXT_ADVICE}")
 
 
 def share_of(items: Sequence[T], sizes: list[int], part: int, parts: int) -> list[T]:
@@ -214,7 +227,7 @@ def _vertex_tables(batch: Batch, schema: Schema) -> Iterator[tuple[int, pa.Table
     for number in np.unique(types[widths > 0]).tolist():
         chosen = (types == number) & (widths > 0)
         features = _lists(batch.features.reshape(-1), widths, chosen)
-        yield number, pa.table({"id": _own_ids(batch.src[chosen], schema), "features": features})
+        yield number, pa.table({"id": _ends(batch, chosen, schema)[0], "features": features})
 
 
 def _edge_tables(batch: Batch, schema: Schema) -> Iterator[tuple[int, pa.Table]]:
@@ -222,7 +235,7 @@ def _edge_tables(batch: Batch, schema: Schema) -> Iterator[tuple[int, pa.Table]]
     types = batch.kind if schema.is_typed else np.zeros_like(batch.kind)
     for number in np.unique(types[is_edge]).tolist():
         chosen = (types == number) & is_edge
-        src, dst = _own_ids(batch.src[chosen], schema), _own_ids(batch.dst[chosen], schema)
+        src, dst = _ends(batch, chosen, schema)
         columns: dict[str, Any] = {"src": src, "dst": dst}
         if not schema.is_typed:
             columns["kind"] = batch.kind[chosen]
@@ -234,8 +247,11 @@ def _edge_tables(batch: Batch, schema: Schema) -> Iterator[tuple[int, pa.Table]]
         yield number, pa.table(columns)
 
 
-def _own_ids(ids: Int64s, schema: Schema) -> Int64s:
-    return ids & (MAX_TYPED_ID if schema.is_typed else MAX_ID)
+def _ends(batch: Batch, chosen: Bools, schema: Schema) -> list[pa.Array]:
+    """The src and the dst of some updates, all of one type."""
+    ends, firsts = ends_of(batch), 2 * np.flatnonzero(chosen)
+    both = (some_ids(ends, firsts + end, schema) for end in range(2))
+    return [id_column(each, schema, is_text=len(each.words) > 0) for each in both]
 
 
 def _lists(values: Float32s, widths: Int64s, chosen: Bools) -> pa.Array:
@@ -278,7 +294,7 @@ def _split(path: Path, table: str, file: TableFile, schema: Schema) -> Iterator[
     if not any(file.group_rows):
         return
     if not file.choices.is_begun:
-        _check_columns(table, _width(table, number, schema), file, schema)
+        _check_columns(table, number, file, schema)
     require_conventions(schema.conventions, file.columns)
     first_group = first_row = rows = 0
     for end, group_rows in enumerate(file.group_rows, 1):
@@ -302,8 +318,11 @@ def _columns_to_check(table: str, width: int, found: pa.Schema) -> list[str]:
     return [*columns, numbers] if width or numbers in found.names else columns
 
 
-def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> None:
-    found = file.columns
+def _check_columns(table: str, number: int, file: TableFile, schema: Schema) -> None:
+    found, width, tables = file.columns, _width(table, number, schema), type_tables(schema)
+    types = {"id": number}
+    if table == "edges":
+        types = {"src": tables.src_types[number], "dst": tables.dst_types[number]}
     timed = ["time"] * (table == "edges" and schema.has_times)
     for name in _columns_to_check(table, width, found) + timed:
         if found.names.count(name) != 1:
@@ -311,7 +330,10 @@ def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> N
                 f"there must be one column named {name}, but the columns are {file.their_names}. "
                 "If it has another name, give that in columns.toml, in the graph's folder"
             )
-        if problem := _column_problem(name, found.field(name).type, width):
+        if types.get(name) in schema.text_types:
+            if not is_text_type(cells := found.field(name).type):
+                raise InvalidInput(not_text(name, cells))
+        elif problem := _column_problem(name, found.field(name).type, width):
             raise InvalidInput(problem)
     file.choices.refuse(file.unused)
 

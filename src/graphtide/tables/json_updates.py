@@ -4,7 +4,9 @@ Ids go up to 2^63 - 1, and many languages round JSON numbers beyond 2^53. So a 6
 always written as a decimal string, and is read from a string or from an exact integer.
 """
 
+import re
 from collections.abc import Sequence
+from functools import partial
 from itertools import chain
 from typing import Annotated, Any, Literal
 
@@ -12,8 +14,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.protocol.columns import Ragged, as_coded, refuse_rows
+from graphtide.protocol.arrays import Bools
+from graphtide.protocol.columns import Ragged, advice_on_strings, as_coded, refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.id_columns import UntypedIds
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import NEEDS_KIND, NO_EDGE_TYPES
 from graphtide.protocol.updates import MAX_ID, Op, Updates, are_edges
@@ -21,7 +25,10 @@ from graphtide.tables.column_choices import OF_A_RECORD, ColumnChoices, our_name
 from graphtide.tables.column_refusals import refuse_types_of_edges
 
 Decimal = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}$")]
-Int64 = Decimal | Annotated[int, msgspec.Meta(ge=0, le=MAX_ID)]
+IdText = Annotated[
+    str, msgspec.Meta(description="Up to 19 digits; or 1 to 255 bytes, where ids are text.")
+]
+JsonId = IdText | Annotated[int, msgspec.Meta(ge=0, le=MAX_ID)]
 # Beside a bounded int, `tuple[str, str, str]` makes msgspec 0.23 crash the garbage collector.
 Triple = Annotated[tuple[str, ...], msgspec.Meta(min_length=3, max_length=3)]
 Kind = Annotated[int, msgspec.Meta(ge=0, le=255)] | str | Triple
@@ -48,9 +55,9 @@ class Update(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     and the oldest copy is removed. clear_edges removes every copy, and needs neither.
     """
 
-    src: Int64
+    src: JsonId
     op: OpName | Literal[0, 1, 2, 3, 4] | msgspec.UnsetType = msgspec.UNSET
-    dst: Int64 | None = None
+    dst: JsonId | None = None
     kind: Kind | None = None
     features: list[float] | None = None
     attributes: float | list[float] | None = None
@@ -77,8 +84,8 @@ def updates_from_objects(
     times = [row.time for row in rows]
     return Updates(
         op,
-        id_column([row.src for row in rows]),
-        id_column([row.dst or 0 for row in rows]),
+        json_ids("src", [row.src for row in rows]),
+        json_ids("dst", ["0" if row.dst is None else row.dst for row in rows]),
         [row.kind for row in rows] if schema.is_typed else _plain_kinds(rows),
         _ragged([row.features for row in rows]),
         None if is_plain else _ragged([as_list(row.attributes) for row in rows]),
@@ -116,8 +123,22 @@ def as_list(attributes: float | list[float] | None) -> list[float] | None:
     return [attributes] if isinstance(attributes, float) else attributes
 
 
-def id_column(ids: Sequence[Int64]) -> NDArray[np.uint64]:
+def json_ids(name: str, ids: Sequence[JsonId]) -> UntypedIds:
+    """A string is an integer, unless its type's ids are text."""
+    return UntypedIds(ids, partial(_integers, name, ids))
+
+
+def _integers(name: str, ids: Sequence[JsonId], needed: Bools) -> NDArray[np.uint64]:
     """Unsigned, which holds any 19 digits, so that `check` can name the row that is too large."""
+    if not needed.all():
+        ids = [each if is_due else 0 for each, is_due in zip(ids, needed.tolist(), strict=True)]
+    texts = [each for each in ids if type(each) is str]
+    digits = "".join(texts)
+    is_sound = digits.isascii() and digits.isdigit() and all(texts) and max(map(len, texts)) < 20
+    for row, each in enumerate(ids if texts and not is_sound else ()):
+        if isinstance(each, str) and not re.fullmatch("[0-9]{1,19}", each):
+            advice = advice_on_strings(name) if any(map(str.isalpha, each)) else ""
+            raise InvalidRow(row, f"{name} must be an integer from 0, not {each[:40]!r}{advice}")
     return np.fromiter(map(int, ids), np.uint64, len(ids))
 
 

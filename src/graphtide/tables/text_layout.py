@@ -46,6 +46,7 @@ class TextLayout(NamedTuple):
     has_header: bool
     has_rows: bool = True
     has_dated_index: bool = False  # whether its first column has no name, and begins with a date
+    has_text_ids: bool = False
 
 
 class _Line(NamedTuple):
@@ -79,6 +80,8 @@ def layout_of(head: bytes, choices: ColumnChoices) -> TextLayout:
     raw = body.splitlines(keepends=True)
     starts = list(accumulate(map(len, raw), initial=len(head) - len(body)))
     texts = [each.decode(errors="replace") for each in raw]
+    if choices.has_text_ids:
+        return _layout_as_declared(texts, starts, choices)
     if not (lines := list(islice(_lines(texts), _LINES_JUDGED))):
         raise InvalidInput("it has neither a header nor a row: export it again")
     if any(texts[each.first].startswith('{"') for each in lines[:2]):
@@ -107,6 +110,23 @@ def layout_of(head: bytes, choices: ColumnChoices) -> TextLayout:
     if is_spacing and empty < first.first:  # below a title. An empty row would have separators
         empty = 0
     return TextLayout(names, first.separator, starts[first.first - empty], bool(named))
+
+
+def _layout_as_declared(texts: list[str], starts: list[int], choices: ColumnChoices) -> TextLayout:
+    """A row of ids that are text may look like a title, a comment or a header. So the first line
+    is the header, or else the user has said that there is none."""
+    if (at := next((at for at, text in enumerate(texts) if not is_empty(text)), None)) is None:
+        raise InvalidInput("it has neither a header nor a row: export it again")
+    first = _split(texts, at)
+    if choices.has_header is False:
+        names = [str(each + 1) for each in range(len(first.cells))]
+        return TextLayout(names, first.separator, starts[at], False, has_text_ids=True)
+    if not (choices.has_header or choices.names_a_key(first.cells)):
+        shown = texts[at].strip()[:60]
+        raise InvalidInput(f"its first line {shown!r} could be a header or ids. {_HOW_TO_SAY}")
+    has_rows = not all(map(is_empty, texts[first.end :])) or starts[-1] == HEAD_BYTES
+    named = _filled_in(first.cells), first.separator, starts[first.end]
+    return TextLayout(*named, True, has_rows, has_text_ids=True)
 
 
 def _filled_in(header: list[str]) -> list[str]:

@@ -79,8 +79,14 @@ def read_layout(opener: Opener, choices: ColumnChoices) -> TextLayout:
     return layout_of(head, choices)
 
 
-def read_text(opener: Opener, layout: TextLayout, columns: list[str]) -> Iterator[pa.Table]:
-    """Those columns, as bytes. Comments and blank lines are left out. Raises PyArrow's errors."""
+def read_text(
+    opener: Opener, layout: TextLayout, columns: list[str], ids: Collection[str] = ()
+) -> Iterator[pa.Table]:
+    """Those columns, as bytes. Comments and blank lines are left out. Raises PyArrow's errors.
+
+    If they may be text, the `ids` are null only where they are empty, and no line is a comment.
+    """
+    is_skipped = is_empty if layout.has_text_ids else _is_blank
     is_spaced = layout.separator == SPACES
     names = ["line"] if is_spaced else [str(each) for each in range(len(layout.names))]
     wanted = list(map(layout.names.index, columns))
@@ -99,20 +105,20 @@ def read_text(opener: Opener, layout: TextLayout, columns: list[str]) -> Iterato
                 delimiter="\x01" if is_spaced else layout.separator,
                 quote_char=False if is_spaced else '"',
                 newlines_in_values=not is_spaced,
-                invalid_row_handler=lambda row: "skip" if _is_blank(row.text) else "error",
+                invalid_row_handler=lambda row: "skip" if is_skipped(row.text) else "error",
             ),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(names, pa.binary()),
                 include_columns=[] if is_spaced else [names[at] for at in wanted],
-                null_values=_NULLS,
+                null_values=[""] if layout.has_text_ids else _NULLS,
                 strings_can_be_null=True,
             ),
         )
         for batch in batches:
-            if is_spaced:
-                cells = _spaced_cells(batch[0], len(layout.names), wanted)
-            else:
-                cells = batch.columns
+            cells = _spaced_cells(batch[0], layout, wanted) if is_spaced else batch.columns
+            if layout.has_text_ids and not is_spaced:
+                pairs = zip(columns, cells, strict=True)
+                cells = [each if name in ids else _with_nulls(each) for name, each in pairs]
             yield pa.Table.from_arrays(cells, columns)
 
 
@@ -145,6 +151,10 @@ def refuse_gaps(opener: Opener, layout: TextLayout) -> None:
         if not all(map(_is_blank, lines)):
             reason = "it is empty, which leaves the later rows' numbers in doubt: fill or remove it"
             raise InvalidRow(rows, reason)
+
+
+def _with_nulls(cells: pa.Array) -> pa.Array:
+    return pc.if_else(pc.is_in(cells, pa.array(_NULLS, pa.binary())), None, cells)
 
 
 def _codec(file: pa.NativeFile) -> str | None:
@@ -186,6 +196,8 @@ def _are_rows(lines: list[str], layout: TextLayout, used: Collection[str]) -> bo
             cell.strip() for name, cell in zip(layout.names, cells, strict=False) if name in used
         ]
         is_whole = len(cells) >= len(layout.names) and not any(x.count('"') % 2 for x in own)
+        if layout.has_text_ids:
+            return len(cells) >= len(layout.names)
         return is_whole and all(map(is_value, own)) and any(x.strip('"').isdecimal() for x in own)
 
     return is_row(lines[0]) and any(map(is_row, lines[1:]))
@@ -195,8 +207,9 @@ def _is_blank(line: str) -> bool:
     return is_comment(line) or is_empty(line)
 
 
-def _spaced_cells(lines: pa.Array, count: int, wanted: list[int]) -> list[pa.Array]:
-    lines = lines.filter(pc.match_substring_regex(lines, rf"^\s*[^\s#%\x1a]|{FAILED_FORMULA}"))
+def _spaced_cells(lines: pa.Array, layout: TextLayout, wanted: list[int]) -> list[pa.Array]:
+    of_a_row = r"\S" if layout.has_text_ids else rf"^\s*[^\s#%\x1a]|{FAILED_FORMULA}"
+    lines, count = lines.filter(pc.match_substring_regex(lines, of_a_row)), len(layout.names)
     cells = pc.ascii_split_whitespace(pc.ascii_trim_whitespace(lines.view(pa.string())))
     if (row := pc.index(pc.not_equal(pc.list_value_length(cells), count), True).as_py()) >= 0:
         line = lines[row].as_py().decode(errors="replace")

@@ -130,10 +130,11 @@ def halved(loops: list[Batch], relations: Collection[int], schema: Schema) -> li
         return loops
     edges = concatenated(loops)
     identities = np.column_stack(
-        [edges.src, edges.kind, _copy_hashes(edges, schema).view(np.int64)]
+        [edges.src, edges.dst, edges.kind, _copy_hashes(edges, schema).view(np.int64)]
     )
     _, places, copies = np.unique(identities, axis=0, return_index=True, return_counts=True)
-    copies -= copies // 2 * _kinds_of(relations, schema).take(edges.kind[places])
+    are_loops = (edges.src == edges.dst).take(places)  # the others only had ends with one key
+    copies -= copies // 2 * (are_loops & _kinds_of(relations, schema).take(edges.kind[places]))
     return [take(edges, places.repeat(copies), schema)]
 
 

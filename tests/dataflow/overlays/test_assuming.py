@@ -165,7 +165,7 @@ def test_windows_that_run_back_to_back_let_a_visitor_in_between():
         try:
             while lone.worker.position < first + 200:
                 with lone.worker.publication.visit(quiet_within_s=60) as base:
-                    found = stored_edges(base, lone.worker.graph, 0, 3)
+                    found = stored_edges(base, lone.worker.graph, np.array([0]), 3)
                     assert found.total == 5000 + (base.position - first) // 2
                     assert found.newest["copies"].sum() == 3
         finally:

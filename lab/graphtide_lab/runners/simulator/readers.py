@@ -83,7 +83,9 @@ class ReadersTrial(Trial):
             if position:
                 oracle.apply(batches[position - 1], clock)
             rows = np.sort(self._random.permutation(_assumable(fullest))[:_ASSUMED])
-            self._answers.append(_answers(oracle, take(fullest, rows, model.schema), clock))
+            self._answers.append(
+                _answers(oracle, take(fullest, rows, model.schema.without_text()), clock)
+            )
 
     def _new_pool(self, cores: int) -> Pool:
         return _InterruptedPool(cores, self._interrupt)
@@ -105,7 +107,8 @@ class ReadersTrial(Trial):
         """With no memo, and unnoticed by the cache. One position always has the same bits."""
         view, owned = worker.reader._published().last_layer, self._owners == worker.index
         self._reader.publish(position, view._replace(cached=view.cached.unnoticed()))
-        rows = self._reader.read(self._ids[owned])[1]
+        self._reader.names = worker.graph.names
+        rows = self._reader.read(self._spelling.rows(self._ids[owned]))[1]
         if (worker.index, position) not in self._verified:
             self._judge(position, owned, rows)
         if self._verified.setdefault((worker.index, position), rows.tobytes()) != rows.tobytes():
@@ -117,6 +120,7 @@ class ReadersTrial(Trial):
             worker.publication.keep_totals()
         with worker.publication.visit() as base:
             if base and self._setup.workers == 1:
+                self._assumer.names = worker.graph.names
                 self._assume(base, self._answers[base.position])
             if base and base.graph.is_quiet and (self._owners == worker.index).any():
                 vertex = int(self._random.choice(self._ids[self._owners == worker.index]))
@@ -125,18 +129,21 @@ class ReadersTrial(Trial):
     def _assume(self, base: Base, right: _Answers) -> None:
         if len(right.ends) == 0:
             return
-        if (rows := self._assumer.read_quickly(base, right.ends, right.assumed)) is not None:
+        asked = self._spelling.rows(right.ends), self._spelling.batch(right.assumed)
+        if (rows := self._assumer.read_quickly(base, *asked)) is not None:
             if right.assuming.wrong(rows).any():
                 raise Violation(f"`assuming` is wrong at position {base.position}")
             self.events["assumptions during windows"] += not base.graph.is_quiet
 
     def _inspect(self, worker: Worker, base: Base, vertex: int, right: _Answers) -> None:
-        graph = worker.graph
+        graph, asked = worker.graph, self._spelling.rows(np.array([vertex]))
         vertex_type = (vertex >> TYPE_SHIFT) * graph.schema.is_typed
-        [features] = stored_features(base, graph, vertex_type, np.array([vertex]))
+        [features] = stored_features(base, graph, vertex_type, asked)
         if (features != np.array(right.features.get(vertex, 0.0))).any():
             raise Violation(f"the features of {vertex} are wrong at position {base.position}")
-        listed, found = stored_edges(base, graph, vertex, 1 << 20), Counter[Edge]()
+        listed, found = stored_edges(base, graph, asked, 1 << 20), Counter[Edge]()
+        for end in "src", "dst":
+            listed.newest[end] = self._spelling.integers(graph, listed.newest[end])
         for src, dst, kind, copies in listed.newest[["src", "dst", "kind", "copies"]].tolist():
             found[src, dst, kind] += copies
         edges = Counter(edge for edge in right.edges if vertex in edge[:2])

@@ -30,6 +30,7 @@ from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica, fine_pool
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
+from graphtide_lab.runners.simulator.spelling import Spelling
 from graphtide_lab.runners.simulator.times import with_times
 
 _MOST_STEPS = 3_000_000
@@ -67,6 +68,7 @@ class Setup:
     keep: Keep | None = None  # of a model like the stand-in. A program has its own
     clears: bool = False  # whether the stream has op 4, as it always does if edges have times
     shrinks: bool = False  # whether the memory for caches, and the time for dumps, keep changing
+    text_types: tuple[int, ...] = ()  # whose ids are text, if there is one worker
 
     @staticmethod
     def draw(seed: int) -> "Setup":
@@ -208,6 +210,17 @@ def _script_for_program(seed: int, setup: Setup, program: Program) -> _Script:
     return _Script(model, batches, ids, references, [0, *clocks])
 
 
+class _Spelled(Gathered):
+    """It keeps the oracle's ids, since a worker's may go to others once the dump has ended."""
+
+    def __init__(self, worker: Worker, spelling: Spelling) -> None:
+        super().__init__(worker.reader.width)
+        self._graph, self._spelling = worker.graph, spelling
+
+    def __call__(self, ids: Int64s, embeddings: Float32s) -> None:
+        super().__call__(self._spelling.integers(self._graph, ids), embeddings)
+
+
 class Trial:
     """Raises `Violation` from `run` if any read is wrong, goes backwards, or never catches up."""
 
@@ -218,6 +231,8 @@ class Trial:
             if setup.program
             else _script_for_plain(seed, setup)
         )
+        model = model._replace(schema=model.schema._replace(text_types=setup.text_types))
+        self._spelling = Spelling(seed, model.schema, self._ids, batches)
         self._model, self._unsent = model, batches[::-1]
         self._owners = setup.partitioner.owners(self._ids, setup.workers)
         # A memo with room for every row would hide what is folded in the middle of a window.
@@ -304,7 +319,7 @@ class Trial:
     def _append(self) -> None:
         log = self.replica.log
         if self._unsent:
-            log.batches.append(self._unsent.pop())
+            log.batches.append(self._spelling.batch(self._unsent.pop()))
             if self._chance.random() < 0.2:
                 stripes = self._chance.choice((1, 3))
                 mark = Audit(len(log.batches), self._chance.randrange(stripes), stripes)
@@ -373,7 +388,7 @@ class Trial:
         """Now and then one begins, and outlasts a few windows. It holds up sweeps meanwhile."""
         if worker not in self._dumps:
             if worker.position % 7 == 3 and worker.exact_position is not None:
-                self._dumps[worker] = worker.begin_dump()
+                self._dumps[worker] = worker.begin_dump(_Spelled(worker, self._spelling))
             return
         if not self._dumps[worker].has_ended and worker.position % 3 == 0:
             is_short = self._setup.shrinks and self._memory.random() < 0.3
@@ -435,7 +450,7 @@ class Trial:
         with worker._withdrawing:  # or a helper thread might give up the view in between
             if worker.published is None:
                 return
-            position, embeddings = worker.read(self._ids[asked])
+            position, embeddings = worker.read(self._spelling.rows(self._ids[asked]))
         self._judge(position, asked, embeddings)
         if (clocks := self.replica.log.clocks) and worker.reader.clock != clocks[position]:
             raise Violation(f"worker {worker.index} has a wrong clock at position {position}")
@@ -445,6 +460,7 @@ class Trial:
             raise Violation(f"an audit found wrong state: {worker.audits}")
         self._seen[worker] = position
         self.events["reads"] += 1
+        self.events["reads amid collisions"] += len(worker.graph.names.collisions.ids) > 0
 
 
 def run_trial(

@@ -19,6 +19,7 @@ from graphtide.client.read.relayed import RelayedRoute
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.reads import STALE, UNPROVEN
+from graphtide.protocol.text_ids import joined_rows
 
 TIME = np.dtype("datetime64[ms]")
 
@@ -78,7 +79,7 @@ class Bundle:
         on_unproven: Callable[[Read, ReadResult, Bools], None],
         on_end: Callable[["Bundle"], None],
     ) -> None:
-        wanted = np.concatenate([read.ids for read in reads])
+        wanted = joined_rows([read.ids for read in reads])
         deadline = max([read.deadline for read in reads])
         self.lookup = RowLookup(wanted, at_least, deadline, replica_set, self._progress)
         self._model = replica_set.model

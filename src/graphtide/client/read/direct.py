@@ -20,6 +20,7 @@ from graphtide.client.read.slices import Slices
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Float64s
 from graphtide.protocol.reads import MAX_IDS, PROMISE_S
+from graphtide.protocol.text_ids import row_words
 
 MEETING_S = 0.5
 
@@ -186,11 +187,12 @@ class _PendingRequest:
         needed = self._min_positions.between(offset, offset + count)
         if at_least:
             needed = [max(each, at_least) for each in needed]
+        most = MAX_IDS // (1 + row_words(lookup.ids))
         for first in range(0, count, step):
             bounds = whole = lookup.bounds[offset + first : offset + first + step + 1]
-            for start in range(whole[0], whole[-1], MAX_IDS):
-                if whole[-1] - whole[0] > MAX_IDS:
-                    bounds = [min(max(each, start), start + MAX_IDS) for each in whole]
+            for start in range(whole[0], whole[-1], most):
+                if whole[-1] - whole[0] > most:
+                    bounds = [min(max(each, start), start + most) for each in whole]
                 ids, own = lookup.ids[start : bounds[-1]], needed[first : first + step]
                 parts.append(
                     PartitionRead(

@@ -11,6 +11,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.queries import EdgeList, most_edges, newest_copies
 from graphtide.protocol.schema import MAX_TYPED_ID, Schema
+from graphtide.protocol.text_ids import own_ids
 from graphtide.protocol.type_names import triple
 from graphtide.protocol.updates import type_tables
 
@@ -18,7 +19,7 @@ from graphtide.protocol.updates import type_tables
 class EdgesResult(NamedTuple):
     """The n newest stored copies of a vertex's edges, as `remove_edges` takes them.
 
-    src, dst     int64 [n]
+    src, dst     int64 [n]; or objects, str or int, if any type has ids that are text
     kind         uint8 [n]; in a graph with types, each is a triple (src type, name, dst type)
     attributes   float32 [n, width]; or a list of rows, if their types differ in width
     time         datetime64[ms] [n], which never rises; NaT without `keep`, where no write takes it
@@ -26,8 +27,8 @@ class EdgesResult(NamedTuple):
     count        of all its copies, of which these may be only some
     """
 
-    src: Int64s
-    dst: Int64s
+    src: NDArray[Any]
+    dst: NDArray[Any]
     kind: NDArray[Any]
     attributes: Float32s | list[Float32s]
     time: NDArray[np.datetime64]
@@ -50,7 +51,7 @@ def edges_result(
     parts: Sequence[EdgeList], position: int, limit: int, schema: Schema
 ) -> EdgesResult:
     """From all the workers that keep any."""
-    count, most = sum(part.total for part in parts), most_edges(schema.attribute_width)
+    count, most = sum(part.total for part in parts), most_edges(schema)
     if min(count, limit) > most:
         raise InvalidInput(f"the vertex has {count:,} edges: give a limit of at most {most:,}")
     rows = newest_copies(np.concatenate([part.newest for part in parts]), limit)
@@ -64,5 +65,9 @@ def edges_result(
         elif widths:
             attributes = padded[:, : widths[0]]
         kind = np.fromiter(map(triple, schema.edge_types), object)[kind]
+    if schema.text_types:  # so one worker has all
+        own = own_ids(ends := parts[0].ends, schema)
+        src, dst = (own[ends.ids.searchsorted(each)] for each in (src, dst))
+    elif schema.is_typed:
         src, dst = src & MAX_TYPED_ID, dst & MAX_TYPED_ID
     return EdgesResult(src, dst, kind, attributes, time.view(TIME), position, count)

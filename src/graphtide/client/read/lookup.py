@@ -45,7 +45,7 @@ class RowLookup:
         replica_set: ReplicaSet,
         on_progress: Callable[[], None],
     ) -> None:
-        """`wanted` is int64 [1 or more], and may have repeats."""
+        """`wanted` is int64 [1 or more], or rows of ids that are text. It may have repeats."""
         # `bounds` has where each range begins in `ids`, and then their end.
         # `rows` says where each of `wanted` is in `ids`.
         self.ids, self.bounds, self.rows = _distinct(wanted, replica_set)
@@ -102,13 +102,17 @@ def _distinct(ids: Int64s, replica_set: ReplicaSet) -> tuple[Int64s, list[int], 
     keys.view(np.uint32)[::2] = np.arange(len(ids), dtype=np.uint32)
     keys.sort()
     order = keys.view(np.uint32)[::2].astype(np.int64)
-    ordered = ids.take(order)
+    ordered = ids.take(order, axis=0)
     is_first = np.empty(len(ids) + 1, np.bool_)  # the last stands for the end
     is_first[0] = is_first[-1] = True
-    np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:-1])
+    if ids.ndim == 1:
+        np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:-1])
+    else:
+        is_first[1:-1] = False
+        is_first[1 + np.flatnonzero(ordered[1:] != ordered[:-1]) // ids.shape[1]] = True
     places = is_first.cumsum() - 1
     rows = np.empty(len(ids), np.int64)
     rows[order] = places[:-1]
-    distinct = ordered[is_first[:-1]]
+    distinct = ordered.compress(is_first[:-1], axis=0)
     starts = places.take(keys.searchsorted(replica_set.slices.starts)).tolist()
     return distinct, [*starts, len(distinct)], rows

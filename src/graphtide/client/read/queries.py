@@ -79,7 +79,9 @@ class Questions:
     ) -> FeaturesResult:
         """Of ids whose type has this width."""
         proof, began_s = admin_proof(self._token), time.monotonic()
-        found = FeaturesResult(np.empty((len(ids), width), np.float32), np.empty_like(ids))
+        found = FeaturesResult(
+            np.empty((len(ids), width), np.float32), np.empty(len(ids), np.int64)
+        )
         for partition, rows in self._pieces(ids, MAX_REPLY_BYTES // (4 * width + 1)):
             body = encode_body(ids[rows], proof)
             question = QueryRequest(Topic.FEATURES, partition, at_least, body)

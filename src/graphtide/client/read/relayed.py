@@ -128,7 +128,7 @@ class RelayedRoute:
 
     def begin(self, lookup: RowLookup) -> None:
         """Fetch the rows, for as long as it takes or until `end`."""
-        if not self._relays:
+        if not self._relays or lookup.ids.ndim > 1:  # text needs whole copies, which need no relay
             self.direct.begin(lookup)
             return
         needed = np.maximum(self.direct.min_positions.of(lookup.ranges), lookup.at_least)

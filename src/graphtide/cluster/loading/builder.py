@@ -15,6 +15,7 @@ from graphtide.cluster.loading.messages import Orders, Sources
 from graphtide.graph.changes import Changes
 from graphtide.graph.features import NoEncoder
 from graphtide.graph.loading import Chunk, GraphSource, load, without_expired
+from graphtide.graph.naming import Naming
 from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import LANES
 from graphtide.kernels.threads import Pool
@@ -45,7 +46,8 @@ class PartitionBuilder(NamedTuple):
         graph.clock = self.sources.clock
         if len(split_ids := np.frombuffer(self.sources.split_ids, np.int64)):
             graph.split(split_ids.copy(), Changes())
-        vertices, edges, loops = (self._chunks(graph, table) for table in RowTable)
+        naming = Naming(schema)
+        vertices, edges, loops = (self._chunks(graph, naming, table) for table in RowTable)
 
         def halved_loops() -> list[Batch]:
             batches = [batch for chunk in loops for batch in chunk()]
@@ -57,20 +59,24 @@ class PartitionBuilder(NamedTuple):
             chance = random.Random(partition)
             vertices = _fetched_in_any_order(vertices, chance, readers)
             chance.shuffle(edges)
-        load(graph, GraphSource(vertices, [*edges, halved_loops]), progress, readers)
+        source = GraphSource(vertices, [*edges, halved_loops], partial(naming.hand_to, graph))
+        load(graph, source, progress, readers)
         return graph
 
-    def _chunks(self, graph: Partition, table: RowTable) -> list[Chunk]:
+    def _chunks(self, graph: Partition, naming: Naming, table: RowTable) -> list[Chunk]:
         layout, partition, chunks = self.orders.layout, graph.worker, list[Chunk]()
         for part, size_bytes in enumerate(self.sources.size_bytes):
             count = math.ceil(size_bytes[table] / layout.workers / _CHUNK_BYTES)
             asking = partial(shuffle.ShuffleRequest, self.token, layout.number, partition, table)
             chunks += (
-                partial(self._fetch, graph, asking((at, count)), part) for at in range(count)
+                partial(self._fetch, graph, naming, asking((at, count)), part)
+                for at in range(count)
             )
         return chunks
 
-    def _fetch(self, graph: Partition, request: shuffle.ShuffleRequest, part: int) -> list[Batch]:
+    def _fetch(
+        self, graph: Partition, naming: Naming, request: shuffle.ShuffleRequest, part: int
+    ) -> list[Batch]:
         schema = self.orders.description.schema
         if part == self.own_part:
             batches = list(self.own_rows.read(request))
@@ -78,7 +84,8 @@ class PartitionBuilder(NamedTuple):
             batches = shuffle.fetch(
                 request, self.sources.addresses[part], schema, self.stop_if_over
             )
-        relations = self.sources.mirrored if request.table is RowTable.EDGES else []
+        batches = [naming.resolved(batch) for batch in batches]
+        relations = self.sources.mirrored if request.table is not RowTable.VERTICES else []
         batches = [undirected.folded(batch, relations, schema) for batch in batches]
         if request.table is RowTable.VERTICES or not schema.has_times:
             return batches

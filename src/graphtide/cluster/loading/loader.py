@@ -385,7 +385,7 @@ class _Loader:
     def _keep_chunks(self, chunks: Chunks, orders: Orders, rows: CheckedRows) -> Int64s:
         inputs = (
             _Input(table, chunk, chunk, "a chunk of the graph")
-            for table, every in zip(RowTable, chunks.source, strict=False)
+            for table, every in zip(RowTable, chunks.source[:2], strict=False)
             for chunk in share_of(every, [1] * len(every), self._part.number, orders.loaders)
         )
         return self._keep(inputs, chunks.rows / orders.loaders, orders, rows)

@@ -410,7 +410,13 @@ def _change_memory_limit(folder: ClusterFolder, limit_bytes: int) -> None:
 def _create(folder: ClusterFolder, options: ClusterOptions) -> Origin:
     """Check the operator's choices, and write a new cluster's files over any unfinished one."""
     model = bootstrap.checked_model(
-        options.model, options.graph, options.feature_limit, options.clock, options.removals
+        options.model,
+        options.graph,
+        options.feature_limit,
+        options.clock,
+        options.removals,
+        options.text_ids,
+        workers=options.shape.workers,
     )
     options = bootstrap.with_feature_limit(options, model)
     if options.cpus and not set(options.cpus) <= set(range(os.cpu_count() or 1)):
@@ -467,7 +473,7 @@ def _start(
             bootstrap.initialise(config.access, options, model, folder.path, patience)
             loaded = msgspec.structs.replace(origin, loaded=True)
             write_private(folder.origin_file, msgspec.json.encode(loaded))
-        bootstrap.await_upgrade(config.access, patience, options.removals)
+        bootstrap.await_upgrade(config.access, patience, options.removals, chosen.text_ids)
         if expected_model is not None:
             bootstrap.require_model(config.access, expected_model, patience)
     folder.model_file.unlink(missing_ok=True)

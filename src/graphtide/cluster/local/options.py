@@ -35,6 +35,7 @@ class ClusterOptions:
     unchecked: bool | None = None  # load a backup or a saved graph even if it may not be whole
     feature_limit: float | None = None
     clock: ClockMode | None = None
+    text_ids: bool | None = None
     removals: RemovalOrder | None = None  # for a graph that an earlier release left in doubt
     bucket: Bucket | None = None
     snapshot_interval_s: float | None = None
@@ -139,13 +140,14 @@ class ClusterOptions:
 
 _ALL = [field.name for field in fields(ClusterOptions)]
 _CHANGEABLE = ["model", "certificate", "gateway_cores", "memory_limit_bytes", "plaintext"]
-_FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked", "removals")]
+_FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked", "removals", "text_ids")]
 _RESIZED = ["workers", "cores", "replicas"]
 _COUNTS = ["workers", "replicas", "spares", "relays"]
 _SHAPE = [*_COUNTS, "cores"]
 _SETTINGS = [
     "feature_limit",
     "clock",
+    "text_ids",
     "bucket",
     "snapshot_interval_s",
     "memory_limit_bytes",

@@ -31,7 +31,11 @@ from graphtide.connectors.postgres.publication import SlotPublication
 from graphtide.connectors.postgres.slot import DATA, DATA_HEADER_BYTES, KEEPALIVE, Slot
 from graphtide.connectors.postgres.soft_deletes import check_published, require_sent_markers
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
-from graphtide.connectors.postgres.tables import MappedTable, find_tables
+from graphtide.connectors.postgres.tables import (
+    MappedTable,
+    find_tables,
+    require_ids_of_their_types,
+)
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
 from graphtide.log.registry import Registry
@@ -114,6 +118,7 @@ class PostgresSource:
         if not self._has_streamed:
             publication.protect()
         tables = find_tables(database, self._sources)
+        require_ids_of_their_types(tables, self._destination.schema)
         for table in tables:
             require_sent_markers(table)
         catalogue = TableCatalogue(database, self._slot, tables, self._destination.schema)

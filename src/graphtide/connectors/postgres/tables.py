@@ -12,12 +12,16 @@ import xxhash
 from psycopg import sql
 from psycopg.pq.abc import PGresult
 
-from graphtide.connectors.mapping import MappingEntry
+from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.sums import LANES
 from graphtide.connectors.rows import Row, RowMapper, numbers_in
 from graphtide.connectors.streams import SourceError
+from graphtide.protocol.columns import TEXT_ADVICE
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.type_names import edge_type_number, vertex_type_number
+from graphtide.protocol.updates import type_tables
 
 _TABLE = """
     SELECT c.oid, n.nspname, c.relname, c.relkind = 'p',
@@ -25,14 +29,13 @@ _TABLE = """
               WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '' AND NOT attisdropped),
         ARRAY(SELECT attname::text FROM pg_attribute
               WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped),
-        (SELECT coalesce(json_object_agg(attname, 8 * attlen - 1), '{}')
-         FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-         WHERE attrelid = c.oid AND typoutput::text IN ('int2out', 'int4out', 'int8out')),
         ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid
               WHERE attrelid = c.oid AND contype = 'p' AND NOT condeferrable
                 AND attnum = ANY(conkey) ORDER BY attnum),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
-              AND NOT has_column_privilege(attrelid, attnum, 'SELECT'))
+              AND NOT has_column_privilege(attrelid, attnum, 'SELECT')),
+        (SELECT json_object_agg(attname, typoutput::text)
+         FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid)
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
 """
@@ -45,6 +48,10 @@ _PUBLISHED_WHOLE = """
 """
 YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock ends only this
 _ONLY = re.compile(r"\A\s*only\s+", re.IGNORECASE)
+_BITS = {"int2out": 15, "int4out": 31}
+_TEXT_OUTPUTS = ("uuid_out", "textout", "varcharout", "bpcharout", "citextout")
+_UUID = re.compile(rb"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+_SPECIAL = re.compile(rb'["\\]')  # within an array's element
 _NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
 
 
@@ -56,7 +63,7 @@ class MappedTable:
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
     generated: frozenset[str]  # but for these, which only some publications send
-    bits: dict[str, int]  # for each column of integers, the most that one has
+    outputs: dict[str, str]  # by column, the function that gives its values as text
     lane: int = 0  # of the sums, for its rows
     is_partitioned: bool = False
     primary_key: tuple[str, ...] = ()
@@ -111,7 +118,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
     for name, entries in sources.items():
         if not (found := database.execute(_TABLE, [bare_name(name)]).fetchone()):
             raise SourceError(f"there is no table {name}")
-        oid, schema, own_name, is_partitioned, columns, generated, bits, key, unreadable = found
+        oid, schema, own_name, is_partitioned, columns, generated, key, unreadable, outputs = found
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
         if missing := [column for column in mapper.columns if column not in columns]:
             raise SourceError(
@@ -126,7 +133,7 @@ def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> l
             mapper,
             unmapped,
             frozenset(generated),
-            bits,
+            outputs,
             is_partitioned=is_partitioned,
             primary_key=tuple(key),
             unreadable=frozenset(unreadable),
@@ -187,18 +194,47 @@ def read_rows(
 
 
 def find_rows(database: Database, table: MappedTable, column: str, ids: list[bytes]) -> list[Row]:
-    """Those that have one of these ids. Another table's may be too large for the column."""
-    bits = table.bits.get(column, 63)
-    digits = (each for each in ids if each.isdigit() and len(each) < 20)
-    listed = b",".join(each for each in digits if not int(each) >> bits).decode()
-    if not listed:
+    """Those that have one of these ids. Another table's may not fit the column."""
+    fitting = [each for each in ids if _fits(each, table.outputs.get(column, ""))]
+    if not (listed := b",".join(b'"%s"' % _SPECIAL.sub(rb"\\\g<0>", x) for x in fitting).decode()):
         return []
     names = table.mapper.columns
     query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
     select = _select(table, names)
     cursor = database.execute(query.format(select, sql.Identifier(column), f"{{{listed}}}"))
     cursor.nextset()
-    return _rows(names, cursor.pgresult)
+    rows, wanted = _rows(names, cursor.pgresult), set(fitting)
+    if table.outputs.get(column) in _TEXT_OUTPUTS:  # whose equality may ignore case or spaces
+        return [row for row in rows if row[column] in wanted]
+    return rows
+
+
+def require_ids_of_their_types(tables: list[MappedTable], schema: Schema) -> None:
+    """Raises `SourceError`. The stream has all values as text, so only this can tell."""
+    of_edges = type_tables(schema)
+    for table, entry in ((each, entry) for each in tables for entry in each.mapper.entries):
+        types: dict[str, Collection[int]] = {}
+        if isinstance(entry, VertexMapping):
+            types[entry.id] = [vertex_type_number(entry.type, schema)]
+        elif isinstance(entry, EdgeMapping):
+            is_one = schema.is_typed and not entry.kind_column
+            kinds = [edge_type_number(entry.kind, schema)] if is_one else slice(None)
+            types = {entry.src: of_edges.src_types[kinds], entry.dst: of_edges.dst_types[kinds]}
+        for column, numbers in types.items():
+            if {*numbers} <= {*schema.text_types} and table.outputs[column] not in _TEXT_OUTPUTS:
+                raise SourceError(
+                    f"the graph's ids are text, so the column {column} of {table.name} must be "
+                    "of type uuid, text or varchar"
+                )
+            if {*numbers}.isdisjoint(schema.text_types) and table.outputs[column] == "uuid_out":
+                raise SourceError(f"the column {column} of {table.name} has UUIDs{TEXT_ADVICE}")
+
+
+def _fits(id: bytes, output: str) -> bool:
+    """Whether a column's type can have this value."""
+    if output in _TEXT_OUTPUTS:
+        return output != "uuid_out" or bool(_UUID.fullmatch(id))
+    return id.isdigit() and len(id) < 20 and not int(id) >> _BITS.get(output, 63)
 
 
 def _rounded(cell: bytes | None) -> bytes | None:

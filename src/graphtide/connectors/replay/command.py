@@ -21,6 +21,7 @@ from graphtide.connectors.replay.events import merged
 from graphtide.connectors.replay.graph import first_clock, starting_graph
 from graphtide.connectors.replay.history import History
 from graphtide.connectors.replay.queries import OUTPUT_KEY, read_queries, widths_of, write_answers
+from graphtide.graph.naming import Naming
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s
@@ -77,19 +78,22 @@ def _is_output(path: Path) -> bool:
 
 def _replay(model: Model, inputs: ReplayInputs, target: Path, pool: Pool, report: Report) -> int:
     schema, start, clock = model.schema, None, first_clock(model.schema)
+    naming = Naming(schema)
     if inputs.graph:
-        start, clock = starting_graph(inputs.graph, schema, partial(report, "loading the graph"))
-    queries = read_queries(inputs.queries, schema, clock)
+        start, clock = starting_graph(inputs.graph, naming, partial(report, "loading the graph"))
+    queries = read_queries(inputs.queries, naming, clock)
     widths_of(queries.ids, schema, model.output_width)
     choices = settled_choices(
-        inputs.events, schema, inputs.choices._replace(has_types=schema.is_typed)
+        inputs.events,
+        schema,
+        inputs.choices._replace(has_types=schema.is_typed, has_text_ids=bool(schema.text_types)),
     )
     extents = _judged_extents(inputs, schema, choices)
     events = merged(inputs.events, schema, choices, inputs.is_listed_once, extents)
     order = queries.times.argsort(kind="stable")
     embeddings = _on_disk(target.with_name(f"{target.name}.rows"), len(order), model.output_width)
     report("loading kernels", None)
-    history, done = History(model, start, clock, events, pool), 0
+    history, done = History(model, start, clock, events, pool, naming=naming), 0
     for rows in history.answer(queries.ids[order], queries.times[order]):
         embeddings[order[done : done + len(rows)]] = rows
         report("replaying", (done := done + len(rows)) / len(order))

@@ -8,6 +8,7 @@ import numpy as np
 
 from graphtide.dataflow.worker import Start
 from graphtide.graph.loading import Chunk, GraphSource, load, without_expired
+from graphtide.graph.naming import Naming
 from graphtide.graph.partition import Partition
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -20,10 +21,14 @@ from graphtide.tables.listed_files import ListedFiles
 
 
 def starting_graph(
-    folder: Path, schema: Schema, progress: Callable[[float], None]
+    folder: Path, naming: Naming, progress: Callable[[float], None]
 ) -> tuple[Start, int]:
     """With the time at which a manual clock would start. Raises `InvalidInput`."""
-    files = ListedFiles(folder, schema)
+    files = ListedFiles(folder, schema := naming.table.schema)
+
+    def read(piece: FilePiece) -> Iterator[Batch]:
+        return map(naming.resolved, read_piece(piece, schema))
+
     pieces, is_backup = files.pieces, backups.is_backup(folder)
     paths, listed = (
         [each.path for each in pieces if not each.first_row],
@@ -36,7 +41,7 @@ def starting_graph(
     balances: undirected.Balances = {}
     latest, loops = first_clock(schema), list[Batch]()
     for piece in edges:
-        for batch in read_piece(piece, schema):
+        for batch in read(piece):
             latest = int(batch.time.max(initial=latest))
             loops.append(
                 take(batch, np.flatnonzero(undirected.are_halvable_loops(batch, schema)), schema)
@@ -52,7 +57,7 @@ def starting_graph(
     clock = latest if of_backup is None else of_backup
 
     def edges_of(piece: FilePiece) -> Iterator[Batch]:
-        for batch in read_piece(piece, schema):
+        for batch in read(piece):
             others = np.flatnonzero(~undirected.are_halvable_loops(batch, schema))
             yield undirected.folded(take(batch, others, schema), mirrored, schema)
 
@@ -65,10 +70,10 @@ def starting_graph(
 
         chunks: list[Chunk] = [partial(edges_of, each) for each in edges]
         chunks.append(partial(undirected.halved, loops, mirrored, schema))
-        vertices = [
-            partial(read_piece, each, schema) for each in pieces if each.table == "vertices"
-        ]
-        load(graph, GraphSource(vertices, [partial(lasting, each) for each in chunks]), progress)
+        vertices = [partial(read, each) for each in pieces if each.table == "vertices"]
+        ordering = partial(graph.follow_ties, naming.table.collisions.ties)
+        source = GraphSource(vertices, [partial(lasting, each) for each in chunks], ordering)
+        load(graph, source, progress)
         files.require_same()
 
     return Start(0, fill), clock

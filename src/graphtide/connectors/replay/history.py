@@ -23,6 +23,7 @@ from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_rem
 from graphtide.dataflow.serving.inspection import with_whole_features
 from graphtide.dataflow.worker import Start, Tuning, Worker, hub_order_for
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
+from graphtide.graph.naming import Naming
 from graphtide.graph.records import Undirected
 from graphtide.graph.retention.times import times_in
 from graphtide.kernels.threads import Pool
@@ -47,7 +48,8 @@ _ADDITIONS = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
 class History:
     """A graph as of `clock`, and its `events`. Each is a batch of its own, with its own clock.
 
-    Their positions count up, and their clocks never fall.
+    Their positions count up, and their clocks never fall. With ids that are text, `naming` gives
+    the engine's to the events, and must have given them to the graph and the queries.
     """
 
     def __init__(
@@ -58,7 +60,10 @@ class History:
         events: Iterator[Batches],
         pool: Pool,
         tuning: Tuning | None = None,
+        naming: Naming | None = None,
     ) -> None:
+        self._naming = naming or Naming(model.schema)
+        model = model._replace(schema=model.schema.without_text())
         self.steps = 0  # the times at which queries were answered without an overlay
         self._model, self._first_clock, self._unread, self._pool = model, clock, events, pool
         # An overlay starts from the totals of hubs alone, so it wants as many as a shard has.
@@ -74,6 +79,7 @@ class History:
         self._evaluators = [Evaluator(model, ARCS_FOR_A_QUERY) for _ in range(pool.cores)]
         self._worker.graph.clock = clock
         run_together([self._worker.join(self._feed)])
+        self._worker.graph.follow_ties(self._naming.table.collisions.ties)
 
     def answer(self, ids: Int64s, times: Int64s) -> Iterator[Float32s]:
         """The embeddings, some at a time. The times never fall, and are not before the graph's."""
@@ -113,6 +119,8 @@ class History:
         while not self._held or (len(self._held) < most and self._held.clocks[-1] < clock):
             if (more := next(self._unread, None)) is None:
                 break
+            more = replace(more, updates=self._naming.resolved(more.updates))
+            self._worker.graph.follow_ties(self._naming.table.collisions.ties)
             self._held = Batches.join([self._held, more]) if self._held else more
         if not (held := self._held):
             return held
@@ -149,6 +157,7 @@ class History:
             assert base is not None
             updates = with_whole_features(base, self._worker.graph, block.updates)
             events = self._encoder.encode(updates, firsts, clocks)
+            base = base.with_ties(self._naming.table.collisions.ties)
             add_events(base.graph, self._overlay, events.table, events.payloads, named)
             stop = min(self._remove(base, block, events, named), len(clocks))
             count = int(moments.searchsorted(min(stop, self._expire(base, clocks[:stop]))))

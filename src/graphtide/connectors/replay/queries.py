@@ -17,6 +17,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide.connectors.files import is_json
+from graphtide.graph.naming import Naming
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
@@ -43,13 +44,13 @@ class Queries(NamedTuple):
     times: Int64s
 
 
-def read_queries(path: Path, schema: Schema, earliest: int) -> Queries:
+def read_queries(path: Path, naming: Naming, earliest: int) -> Queries:
     """Raises `InvalidInput`, also for a time before the `earliest`."""
     parts, count = list[Queries](), 0
     with _naming(path):
-        for table in _tables(path):
+        for table in _tables(path, naming.table.schema):
             try:
-                parts.append(_checked(table, schema, earliest))
+                parts.append(_checked(table, naming, earliest))
             except InvalidRow as bad:
                 raise InvalidRow(count + bad.row, bad.reason) from None
             count += len(table)
@@ -67,14 +68,15 @@ def widths_of(ids: Int64s, schema: Schema, widest: int) -> dict[int, int]:
 def write_answers(
     path: Path, queries: Queries, embeddings: Float32s, schema: Schema, target: Path
 ) -> None:
-    """Text stays text, but for the ids and the times."""
+    """Text stays text, but for integer ids and the times."""
     widths, first = widths_of(queries.ids, schema, embeddings.shape[1]), 0
     writer = None
-    for table in _tables(path):
+    for table in _tables(path, schema):
         rows = slice(first, first := first + len(table))
         ids, names = queries.ids[rows], _our_names(table)
-        own = {"id": ids & MAX_TYPED_ID if schema.is_typed else ids}
-        own["time"] = queries.times[rows].view("datetime64[ms]")
+        own: dict[str, Any] = {"time": queries.times[rows].view("datetime64[ms]")}
+        if not schema.text_types:
+            own["id"] = ids & MAX_TYPED_ID if schema.is_typed else ids
         for name, column in own.items():
             if pa.types.is_string(table.field(at := names.index(name)).type):
                 table = table.set_column(at, table.column_names[at], pa.array(column))
@@ -95,8 +97,8 @@ def _lists(rows: Float32s, ids: Int64s, widths: dict[int, int]) -> pa.Array:
     return pa.ListArray.from_arrays(np.append(0, each.cumsum()).astype(np.int32), values)
 
 
-def _checked(table: pa.Table, schema: Schema, earliest: int) -> Queries:
-    names = _our_names(table)
+def _checked(table: pa.Table, naming: Naming, earliest: int) -> Queries:
+    names, schema = _our_names(table), naming.table.schema
     if EMBEDDING in names:
         raise InvalidInput(f"it has a column {EMBEDDING} already: rename or drop it")
     if not {"id", "time"}.issubset(names):
@@ -114,14 +116,14 @@ def _checked(table: pa.Table, schema: Schema, earliest: int) -> Queries:
         f"it is before {time_text(earliest)}, at which the clock starts. Edges that are "
         "later than a query must be given as events",
     )
-    return Queries(check(named, schema).src, times)
+    return Queries(naming.resolved(check(named, schema)).src, times)
 
 
 def _our_names(table: pa.Table) -> list[str]:
     return our_names(table.column_names)
 
 
-def _tables(path: Path) -> Iterator[pa.Table]:
+def _tables(path: Path, schema: Schema) -> Iterator[pa.Table]:
     """With all the file's columns. There is at least one, which may be empty."""
     with text_tables.open_bytes(path) as file:
         head = file.read(len(MAGIC))
@@ -129,26 +131,26 @@ def _tables(path: Path) -> Iterator[pa.Table]:
         yield from _parquet_tables(path)
     elif is_json(head, path):
         # A column may be null or whole in the first rows, so its type is settled by all of them.
-        parts = [pa.schema(pa.array(rows).type) for rows in _json_rows(path)]
+        parts = [pa.schema(pa.array(rows).type) for rows in _json_rows(path, schema)]
         columns = pa.unify_schemas(parts or [_NO_QUERIES], promote_options="permissive")
-        for rows in _json_rows(path) if parts else [[]]:
+        for rows in _json_rows(path, schema) if parts else [[]]:
             yield pa.Table.from_pylist(rows, columns)
     else:
         opener = partial(text_tables.open_bytes, path)
-        layout = text_tables.read_layout(opener, NO_CHOICES)
+        layout = text_tables.read_layout(opener, NO_CHOICES.for_schema(schema))
         ids = [name for name in layout.names if name.strip().lower() == "id"]
         text_tables.refuse_stray_quotes(opener, layout, ids)
         yield (empty := pa.schema((name, pa.string()) for name in layout.names).empty_table())
-        for table in text_tables.read_text(opener, layout, layout.names):
+        for table in text_tables.read_text(opener, layout, layout.names, ids):
             yield table.cast(empty.schema)
 
 
-def _json_rows(path: Path) -> Iterator[list[dict[str, Any]]]:
+def _json_rows(path: Path, schema: Schema) -> Iterator[list[dict[str, Any]]]:
     """Arrow's own reader would make a timestamp of any text that looks like one."""
     decode = msgspec.json.Decoder(dict[str, Any]).decode
     with io.TextIOWrapper(text_tables.open_bytes(path), "utf-8-sig") as lines:
         while rows := [*map(decode, islice(filter(str.strip, lines), _ROWS_AT_ONCE))]:
-            for row in rows:
+            for row in rows if len(schema.text_types) < len(schema.type_names) else ():
                 if isinstance(row.get("id"), int):  # others may be strings
                     row["id"] = str(row["id"])
             yield rows

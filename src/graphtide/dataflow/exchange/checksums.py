@@ -162,7 +162,7 @@ class _Taken(NamedTuple):
             updates.attributes.view(np.uint32),
             batches.positions,
             batches.clocks if graph.widths.has_times else batches.clocks[:0],
-            batches.bounds * (1, graph.widths.unit, 1),
+            batches.bounds[:, :3] * (1, graph.widths.unit, 1),
             is_cut,
             removed,
             np.full(len(removals) + 1, -1),

@@ -105,6 +105,7 @@ class SlicingRouter(CheckedRouter):
     def _records_in_slices(self, position: int, clock: int, batch: Batch) -> Iterator[Routed]:
         """They are made twice, since there is no memory to keep those that have been checked."""
         graph = self._graph
+        batch = graph.resolved(batch)
         size = max(1, SLICE_BYTES // (2 * record_bytes(graph.widths)))
         parts = (Batches.of([(position, each)]) for each in slices_of(batch, graph.schema, size))
         slices = [join_batches([each.at(clock)], graph.widths) for each in parts]

@@ -34,7 +34,7 @@ def take_removals(
     details = positions[removals] << POSITION_SHIFT | int(Op.REMOVE_VERTEX) << OP_SHIFT
     records = np.stack([updates.src[removals], np.zeros_like(details), details], axis=1)
     lasts = ~_are_undone(updates, positions, removals)
-    op, src, dst, kind, features, attributes, time = updates
+    op, src, dst, kind, features, attributes, time, _ = updates
     rows = widths.select(src[op == Op.SET_FEATURES], features, lasts[op == Op.SET_FEATURES])
     if widths.attributes:
         attributes = attributes[lasts.repeat(widths.count_attributes(op, kind))]

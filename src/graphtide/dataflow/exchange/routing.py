@@ -11,6 +11,7 @@ any other change of the list they are routed again.
 
 from bisect import bisect_right
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -153,7 +154,10 @@ class Router:
     def _batches_between(self, feed: Feed, after: int, reach: int) -> Batches:
         if (after, reach) not in self._joined:
             due = [each.between(after, reach) for each in feed.peek(reach)]
-            self._joined[after, reach] = join_batches(due, self._graph.widths)
+            joined = join_batches(due, self._graph.widths)
+            if len(joined.updates.names):  # so it is a lone worker, which applies them at once
+                joined = replace(joined, updates=self._graph.resolved(joined.updates))
+            self._joined[after, reach] = joined
         return self._joined[after, reach]
 
     def _deal_batches(self, batches: Batches) -> tuple[list[Table], Int64s]:
@@ -311,9 +315,9 @@ class _Addressed(NamedTuple):
 
 def join_batches(runs: Sequence[Batches], widths: Widths) -> Batches:
     """As one run, which may be empty, with its columns as kernels take them."""
-    none = Batches(np.zeros(0, np.int64), np.zeros((1, 3), np.int64), Batch._make(np.zeros((7, 0))))
+    none = Batches(np.zeros(0, np.int64), np.zeros((1, 4), np.int64), Batch._make(np.zeros((8, 0))))
     joined = Batches.join([each for each in runs if len(each)] or [none])
-    types = (np.uint8, np.int64, np.int64, np.uint8, np.float32, np.float32, np.int64)
+    types = (np.uint8, np.int64, np.int64, np.uint8, np.float32, np.float32, np.int64, np.int64)
     pairs = zip(joined.updates, types, strict=True)
     updates = Batch._make(np.require(column, dtype, ["C", "W", "A"]) for column, dtype in pairs)
     updates = updates._replace(features=updates.features.reshape(-1, widths.unit))

@@ -11,13 +11,15 @@ from graphtide.dataflow.overlays.overlay import Overlay, add_events, empty_overl
 from graphtide.dataflow.overlays.planning import Reads
 from graphtide.dataflow.overlays.publication import Base, BaseGraph
 from graphtide.graph.adjacency.cells import length_of
+from graphtide.graph.names import NameTable
 from graphtide.kernels.compiling import brief_kernel, kernel, uncompiled
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.queries import MAX_ASSUMED, MAX_FEATURED_ARCS, MAX_QUESTION_IDS
-from graphtide.protocol.updates import Batch, Op, stamped
+from graphtide.protocol.text_ids import NamedIds, from_rows
+from graphtide.protocol.updates import Batch, Op, ends_of, stamped, with_ends
 
 QUICK_ARCS = 1 << 15  # about a millisecond
 MOST_ARCS = 1 << 22  # for one read, which then holds up windows for some tenths of a second
@@ -28,9 +30,10 @@ _ROW_BYTES_FOR_AN_ARC = 16  # in each layer, which bounds the rows that are comp
 
 
 class Assumer:
-    """For one thread."""
+    """For one thread. Ids that are text come as rows, and need the graph's `names`."""
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, names: NameTable | None = None) -> None:
+        self.names = names
         self._model, self._encoder = model, EventEncoder(model)
         self._quick = _Room(model, QUICK_ARCS)
 
@@ -63,6 +66,11 @@ class Assumer:
     def _read_in(self, room: "_Room", base: Base, ids: Int64s, batch: Batch) -> Float32s | None:
         assert 0 < len(ids) <= MAX_QUESTION_IDS
         assert len(batch.op) <= MAX_ASSUMED
+        if self.names and self.names.schema.text_types:
+            both = zip(ends_of(batch), from_rows(ids, self.names.schema), strict=True)
+            own, ties = self.names.imagine(NamedIds._make(map(np.concatenate, both)))
+            ends, ids = np.split(own, [2 * len(batch.op)])
+            base, batch = base.with_ties(ties), with_ends(batch, NamedIds(ends))
         events = self._encoder.encode(stamped(batch, base.clock), 0, np.array([base.clock]))
         embeddings = np.empty((len(ids), self._model.output_width), np.float32)
         named = np.concatenate([batch.src, batch.dst, ids])

@@ -406,7 +406,8 @@ def _is_older(base: BaseGraph, overlay: Overlay, one: Any, other: Any) -> bool:
     time, others = time_in_payload(one.attributes, words), time_in_payload(other.attributes, words)
     if time != others:
         return time < others
-    return compare(words - TIME_WORDS, _rank(base, overlay, one), _rank(base, overlay, other)) < 0
+    first, second = _rank(base, overlay, one), _rank(base, overlay, other)
+    return compare(words - TIME_WORDS, base.ties, first, second) < 0
 
 
 @inline

@@ -22,6 +22,7 @@ from graphtide.dataflow.operators.layer import Layer
 from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.buckets import IdTable
 from graphtide.graph.columns import Column
+from graphtide.graph.names import NO_COLLISIONS
 from graphtide.graph.number_sets import Members
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions
@@ -48,6 +49,7 @@ class BaseGraph(NamedTuple):
     hubs: Int64s  # by slot: the vertices whose totals can be read
     looped: Members  # it has every hub with a self loop
     is_quiet: bool  # or else neither hashed lists nor links may be read
+    ties: Int64s = NO_COLLISIONS.ties  # whoever has ids that are text sets them, by `with_ties`
 
 
 class BaseLayer(NamedTuple):
@@ -65,6 +67,10 @@ class Base(NamedTuple):
     clock: int
     graph: BaseGraph
     layers: list[BaseLayer]
+
+    def with_ties(self, ties: Int64s) -> "Base":
+        """Those of `graphtide.graph.names`, once all ids that the overlay names have theirs."""
+        return self._replace(graph=self.graph._replace(ties=ties))
 
 
 class Publication:

@@ -16,6 +16,8 @@ Reads, which take no lock against a window (`view`):
     ids to numbers    An id is checked against the ids by number, and a miss is tried again if the
                       table has grown meanwhile. Ids leave only while no reader runs, and readers
                       then get the present table. A frozen table lacks only ids that came later.
+    names             A published vertex's words and its place among the collisions change only
+                      when ids leave. Readers may miss later names, which read as unknown anyway.
     a later number    Beyond the published lists, it reads as unknown. A reused one has an empty
                       published list, and its rows are made its type's blanks before the id can be
                       found, in the readers' arrays too (`Rows.reset`).

@@ -15,6 +15,7 @@ from graphtide.graph.adjacency.cells import (
 )
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, copy_attributes
 from graphtide.graph.buckets import look_up
+from graphtide.graph.columns import distinct
 from graphtide.graph.kept_features import whole_features
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
@@ -24,8 +25,9 @@ from graphtide.kernels.compiling import kernel, uncompiled
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.queries import EdgeList, edge_row, most_edges, newest_copies
 from graphtide.protocol.schema import KINDS, TYPE_SHIFT
+from graphtide.protocol.text_ids import NamedIds, from_rows
 from graphtide.protocol.times import NO_TIME
-from graphtide.protocol.updates import Batch, Op, are_edges
+from graphtide.protocol.updates import Batch, Op, are_edges, ends_of
 from graphtide.protocol.x_alone import has_kept
 
 _LOOP, _IS_SRC = 1 << LOOP_SHIFT + COPY_BITS, 1 << COPY_BITS  # in an entry
@@ -33,7 +35,7 @@ _LOOP, _IS_SRC = 1 << LOOP_SHIFT + COPY_BITS, 1 << COPY_BITS  # in an entry
 
 def stored_features(base: Base, graph: Partition, vertex_type: int, ids: Int64s) -> Float32s:
     """Of owned ids of one type. The base must be quiet."""
-    return graph.features_of(vertex_type, _numbers(base, ids))
+    return graph.features_of(vertex_type, _numbers(base, _own(graph, ids)))
 
 
 def with_whole_features(base: Base, graph: Partition, batch: Batch) -> Batch:
@@ -41,7 +43,7 @@ def with_whole_features(base: Base, graph: Partition, batch: Batch) -> Batch:
     if not has_kept(batch.features):
         return batch
     is_named, widths = ~are_edges(batch.op), graph.widths
-    ids = batch.src[is_named]
+    ids = (graph.names.imagine(ends_of(batch))[0][::2] if len(batch.names) else batch.src)[is_named]
     is_set = (batch.op[is_named] == Op.SET_FEATURES).repeat(widths.spans.take(ids >> TYPE_SHIFT))
     features = widths.zeros(len(is_set))  # which is what a removal sets
     features[is_set] = batch.features.reshape(-1, widths.unit)
@@ -50,14 +52,15 @@ def with_whole_features(base: Base, graph: Partition, batch: Batch) -> Batch:
     return batch._replace(features=whole[is_set].reshape(batch.features.shape))
 
 
-def stored_edges(base: Base, graph: Partition, vertex_id: int, limit: int) -> EdgeList:
-    """Those that this partition keeps for the vertex. The base must be quiet.
+def stored_edges(base: Base, graph: Partition, ids: Int64s, limit: int) -> EdgeList:
+    """Those that this partition keeps for the first id. The base must be quiet.
 
     It reads the list once, in order, and looks up only the neighbours that it returns.
     """
-    [vertex], lists, widths = _numbers(base, np.array([vertex_id])), base.graph.stored, graph.widths
+    [vertex_id] = ids = _own(graph, ids[:1])
+    [vertex], lists, widths = _numbers(base, ids), base.graph.stored, graph.widths
     head = int(lists.heads[vertex]) if graph.flags[vertex] & (OWNED | SPLIT) else 0
-    limit = min(limit, most_edges(widths.attributes))
+    limit = min(limit, most_edges(graph.schema))
     count, entries, payloads = _newest(lists, head, limit, widths.has_times)
     rows = np.zeros(len(entries), edge_row(widths.attributes))
     others, is_src = base.graph.table.ids[entries >> NUMBER_SHIFT], entries & _IS_SRC != 0
@@ -69,7 +72,13 @@ def stored_edges(base: Base, graph: Partition, vertex_id: int, limit: int) -> Ed
     rows["time"] = times_in(payloads) if widths.has_times else NO_TIME
     rows["attributes"] = payloads[:, : widths.attributes]
     split_edition = (1 + graph.split_list.version) * bool(graph.flags[vertex] & SPLIT)
-    return EdgeList(count, split_edition, newest_copies(rows, limit))
+    rows = newest_copies(rows, limit)
+    ends = distinct(np.append(rows["src"], rows["dst"]) if graph.schema.text_types else ids[:0])
+    return EdgeList(count, split_edition, rows, NamedIds(ends, graph.names.named(ends).words))
+
+
+def _own(graph: Partition, ids: Int64s) -> Int64s:
+    return ids if ids.ndim == 1 else graph.names.find(from_rows(ids, graph.schema))
 
 
 def _numbers(base: Base, ids: Int64s) -> Int64s:

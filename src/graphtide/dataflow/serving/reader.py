@@ -14,12 +14,14 @@ import numpy as np
 
 from graphtide.dataflow.operators.scan import Scratch, empty_scratch
 from graphtide.dataflow.serving.view import LAST_EDITION, Memo, View, empty_memo, fold
+from graphtide.graph.names import NameTable, NameView
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel, unchecked
 from graphtide.kernels.threads import PerThread, Pool, Work
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.reads import UNPUBLISHED
+from graphtide.protocol.text_ids import from_rows
 from graphtide.protocol.times import NO_TIME
 
 _IDS_AT_ONCE = 256
@@ -36,6 +38,7 @@ class Published(NamedTuple):
     last_layer: View  # Numba would take an attribute named `view` for the method of arrays
     memo: Memo
     clock: int  # the log's, at the position
+    names: NameView
 
 
 @inline
@@ -68,6 +71,7 @@ class Reader:
         self.position: int | None = None
         self.clock = NO_TIME
         self.width = model.output_width
+        self.names = NameTable(model.schema)  # or the graph's, if it is asked for ids that are text
         self.gate, self._lock = np.zeros(2, np.int64), threading.Lock()
         self.on_publish: Callable[[Published], object] = lambda _: None  # while the gate is closed
         self._view: View | None = None
@@ -112,6 +116,8 @@ class Reader:
         ids = np.array(ids, np.int64)  # a copy has the one layout that `fold` is compiled for
         embeddings = np.empty((len(ids), self._memo.rows.shape[1]), np.float32)
         with self._lock:
+            if ids.ndim > 1:
+                ids = self.names.find(from_rows(ids, self.names.schema))
             position, view, *_ = self._published()
             is_small = len(ids) <= _FEW_CLAIMS * _IDS_AT_ONCE
             (self._fold_here if is_small else self._fold)(view, ids, embeddings)
@@ -142,4 +148,4 @@ class Reader:
     def _as_published(self) -> Published:
         assert self._view is not None
         position = UNPUBLISHED if self.position is None else self.position
-        return Published(position, self._view, self._memo, self.clock)
+        return Published(position, self._view, self._memo, self.clock, self.names.view)

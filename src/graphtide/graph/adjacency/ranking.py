@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.graph.adjacency.entries import TAG_BITS, Arc
+from graphtide.graph.names import NO_COLLISIONS, outranks
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.retention.times import time_in_payload
 from graphtide.kernels.compiling import inline, kernel
@@ -35,6 +36,7 @@ class Ranking(NamedTuple):
     group_of: Int32s  # by tag
     ids: Int64s  # by number
     width: int  # of the attributes
+    ties: Int64s = NO_COLLISIONS.ties  # as `outranks` takes them
 
 
 UNRANKED = Ranking(np.zeros(0, np.int32), np.zeros(0, np.int64), -1)
@@ -51,12 +53,12 @@ def _sign(difference: int) -> int:
 
 
 @inline
-def compare(width: int, one: Rank, other: Rank) -> int:
+def compare(width: int, ties: Int64s, one: Rank, other: Rank) -> int:
     """1 if the first is the later, -1 if the other is, or 0. Each has `width` attributes."""
     if one.time != other.time:
         return 1 if one.time > other.time else -1
     if one.sender != other.sender:
-        return 1 if one.sender > other.sender else -1
+        return 1 if outranks(ties, one.sender, other.sender) else -1
     kinds = (one.tag >> 1 & KINDS - 1) - (other.tag >> 1 & KINDS - 1)
     if kinds:
         return _sign(kinds)
@@ -88,4 +90,4 @@ def _break_tie(ranking: Ranking, one: Arc, other: Arc) -> int:
     ids, differ = ranking.ids, one.key != other.key
     first = Rank(0, ids[(one.key >> TAG_BITS) * differ], one.key & TAG_MASK, one.attributes)
     second = Rank(0, ids[(other.key >> TAG_BITS) * differ], other.key & TAG_MASK, other.attributes)
-    return compare(ranking.width, first, second) or _sign(one.key - other.key)
+    return compare(ranking.width, ranking.ties, first, second) or _sign(one.key - other.key)

@@ -20,6 +20,7 @@ from graphtide.graph.adjacency.lists import Lists
 from graphtide.graph.adjacency.ranking import TIME_WORDS, Ranking
 from graphtide.graph.columns import Column, places_in
 from graphtide.graph.index import Index
+from graphtide.graph.names import NO_COLLISIONS
 from graphtide.graph.number_sets import NumberSet
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.retention.bars import FULL_BAR, Counted
@@ -40,7 +41,8 @@ class Latest:
         self, limits: LatestLimits, stored: Lists, index: Index, flags: Column, pool: Pool
     ) -> None:
         width = stored.attribute_width - TIME_WORDS
-        stored.ranking = lambda: Ranking(limits.group_of, index.ids, width)
+        self._ties = ties = [NO_COLLISIONS.ties]  # in a list, so that no cycle refers to this
+        stored.ranking = lambda: Ranking(limits.group_of, index.ids, width, ties[0])
         # The counted arcs of the types that have a limit. A giant's others must not be searched.
         self.chosen = stored.empty_like()
         self.limits, self.counted, self.chosen.ranking = limits, self.chosen, stored.ranking
@@ -136,6 +138,12 @@ class Latest:
     def distrust(self) -> None:
         """Before all choose again: have them scan all that they store."""
         self.shortlists.close(np.flatnonzero(self.shortlists.places.array))
+
+    def follow_ties(self, ties: Int64s) -> None:
+        """The order of the vertices that stay is the same, but a floor's sender may have gone."""
+        if ties is not self._ties[0]:
+            self._ties[0] = ties
+            self.distrust()
 
     def _foresee(self, selections: Iterable[Selection]) -> Iterator[Arcs]:
         for selection in selections:

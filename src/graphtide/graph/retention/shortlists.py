@@ -148,7 +148,7 @@ def _is_below(ranking: Ranking, floors: _Floors, row: int, arcs: Arcs, i: int) -
     floor = Rank(time_of(floors.payloads, row), *of_floor)
     sender = ranking.ids[(key >> TAG_BITS) * (time == floor.time)]  # only a tie needs it
     arc = Rank(time, sender, key & TAG_MASK, address_of(arcs.attributes, i))
-    return compare(ranking.width, arc, floor) < 0
+    return compare(ranking.width, ranking.ties, arc, floor) < 0
 
 
 @kernel

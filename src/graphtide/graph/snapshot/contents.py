@@ -15,6 +15,7 @@ from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct, places_in
 from graphtide.graph.index import FREE, Index
+from graphtide.graph.naming import Naming
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import NEIGHBOUR, TAG_MASK, VERTEX, ops_of
 from graphtide.graph.snapshot.pieces import (
@@ -26,13 +27,15 @@ from graphtide.graph.snapshot.pieces import (
     features_piece,
     names_in,
     names_piece,
+    text_piece,
 )
-from graphtide.graph.snapshot.restoring import adopt_list
+from graphtide.graph.snapshot.restoring import adopt_list, texts_in
 from graphtide.graph.snapshot.snapshot import Snapshot
 from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.text_ids import NamedIds, keys_with_types
 from graphtide.protocol.updates import Op, are_edges
 
 _CELLS_FOR_A_CHANGE = 64  # in the filter, so about one edge in so many is taken for changed
@@ -75,12 +78,16 @@ def contents_of(
     graph: Partition,
     later: tuple[Int64s, Float32s] | None = None,
     progress: Callable[[float], None] = lambda _: None,
+    naming: Naming | None = None,
 ) -> Iterator[SnapshotFeatures | SnapshotEdges]:
     """After the `later` records and their features. `graph` is an empty one of its partition.
 
     No vertex comes twice. Edges that the split list assigns elsewhere may come too.
+    For an image's text, `naming` gives the ids, as it has for the records. The graph has no text.
     """
     reader = _Reader(image, graph)
+    if naming:
+        reader.rename(naming)
     records = later[0] if later else np.zeros((0, 3), np.int64)
     if not (len(records) or image.find(PieceKind.CHANGED_EDGES, PieceKind.CHANGED_FEATURES)):
         yield from reader.read(PieceKind.FEATURES, PieceKind.EDGES, progress=progress)
@@ -100,7 +107,9 @@ def contents_of(
 
 
 def pieces_of(
-    contents: Iterable[SnapshotFeatures | SnapshotEdges], summary: Summary
+    contents: Iterable[SnapshotFeatures | SnapshotEdges],
+    summary: Summary,
+    naming: Naming | None = None,
 ) -> Iterator[memoryview]:
     """A snapshot that holds these. It counts the summary's `numbers` itself."""
     index, widths = Index(), summary.widths
@@ -112,7 +121,9 @@ def pieces_of(
             order = (numbers := index.add(part.ids)).argsort()
             yield features_piece(PieceKind.FEATURES, numbers[order], widths.take(*part, order))
         if len(index.ids) > known:
-            yield names_piece(np.arange(known, len(index.ids)), index.ids[known:])
+            yield names_piece(np.arange(known, len(index.ids)), ids := index.ids[known:])
+            if naming and naming.table.schema.text_types:
+                yield text_piece(NamedIds(ids, naming.table.named(ids).words))
     yield summary._replace(numbers=len(index.ids)).piece()
 
 
@@ -123,6 +134,16 @@ class _Reader:
         for _, group in image.read({PieceKind.NAMES: names_in}, self.pool):
             for numbers, ids in group:
                 self.ids[numbers] = ids
+
+    def rename(self, naming: Naming) -> None:
+        """The ids differ only where keys collide."""
+        changes = [np.zeros((0, 2), np.int64)]
+        for named in texts_in(self.image, naming.table, self.pool):
+            ids = naming.ids_of(named._replace(ids=keys_with_types(named, naming.table.schema)))
+            changes.append(np.column_stack([named.ids, ids])[named.ids != ids])
+        if len(pairs := np.unique(np.vstack(changes), axis=0)):
+            places, are_changed = places_in(pairs[:, 0], self.ids)
+            self.ids[are_changed] = pairs[places[are_changed], 1]
 
     def read(
         self,

@@ -8,6 +8,7 @@ is there once, whichever of its ends the partition owns. `graphtide.graph.snapsh
 columns and the chunks.
 
     NAMES                       a count, the first number, a column of the gaps, and the ids
+    TEXT                        a count, the ids of such a piece, and the words of any that are text
     FEATURES, CHANGED_FEATURES  the same, with how many float32 follow and those, in place of ids
     EDGES, CHANGED_EDGES        chunks
     SUMMARY                     see `Summary`. It is the last, and says that the stream is whole
@@ -40,10 +41,11 @@ from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import MAX_VERTEX_TYPES
+from graphtide.protocol.text_ids import NamedIds
 
 MAGIC = b"GTsnap"
-SNAPSHOT_FORMAT = 7  # covers the bits of a tag too
-OLDEST_FORMAT_OF_PIECES = 6  # which is the same, but has no times
+SNAPSHOT_FORMAT = 8  # covers the bits of a tag too
+OLDEST_FORMAT_OF_PIECES = 6  # which is the same, but has no times. 7 has no `TEXT`
 HEADER = struct.Struct("<6sHQII")
 HEADER_WORDS = HEADER.size // 8
 FEATURES_IN_A_PIECE = 1 << 20  # at most, and one vertex more. A vertex counts for one at least
@@ -60,6 +62,7 @@ class PieceKind(IntEnum):
     CHANGED_FEATURES = 3
     CHANGED_EDGES = 4
     SUMMARY = 5
+    TEXT = 6
 
 
 class Summary(NamedTuple):
@@ -144,6 +147,17 @@ def names_in(words: Int64s) -> tuple[Int64s, Int64s]:
     numbers, ids = _unpack_numbers(words)
     require_sound(len(ids) == len(numbers) and ids.min() >= 0)
     return numbers, ids
+
+
+def text_piece(named: NamedIds) -> memoryview:
+    piece = seal(PieceKind.TEXT, np.array([len(named.ids)]), *named)
+    _require_equal(text_in(words_of(piece)), named)
+    return piece
+
+
+def text_in(words: Int64s) -> NamedIds:
+    require_sound(len(words) > 1 and 0 < words[0] < len(words))
+    return NamedIds(words[1 : 1 + words[0]], words[1 + words[0] :])
 
 
 def features_piece(kind: PieceKind, numbers: Int64s, features: Float32s) -> memoryview:

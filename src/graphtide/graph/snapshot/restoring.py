@@ -20,6 +20,7 @@ from graphtide.graph.adjacency.building import ListBuilder
 from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
+from graphtide.graph.names import NameTable
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.ids_by_owner import IdsByOwner
@@ -29,6 +30,7 @@ from graphtide.graph.snapshot.pieces import (
     features_in,
     names_in,
     require_sound,
+    text_in,
 )
 from graphtide.graph.snapshot.snapshot import Snapshot, in_groups
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
@@ -36,8 +38,10 @@ from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList
 from graphtide.graph.views import OWNED
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Pool
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int32s, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
+from graphtide.protocol.text_ids import NamedIds, word_counts
 
 _CHANGED_BYTES_AT_ONCE = 1 << 19  # of pieces, for each core. They take many times that as arcs
 _ARCS_AT_ONCE = 1 << 17
@@ -96,6 +100,14 @@ def restore_patches(
     adopt_list(graph, listed._replace(is_gathered=is_gathered), is_symmetric=is_symmetric)
 
 
+def texts_in(image: Snapshot, names: NameTable, pool: Pool) -> Iterator[NamedIds]:
+    """Those of its ids, as far as they can be checked for such a table."""
+    for _, group in image.read({PieceKind.TEXT: text_in}, pool):
+        for ids, words in group:
+            require_sound(ids.min() >= 0 and word_counts(ids, names.schema).sum() == len(words))
+            yield NamedIds(ids, words)
+
+
 def adopt_list(graph: Partition, listed: SplitList, *, is_symmetric: bool = True) -> None:
     """For a graph that has all the edges of an image, and no split list yet."""
     leaving = listed.leaving[graph.flags[graph.index.find(listed.leaving)] & OWNED != 0]
@@ -119,6 +131,11 @@ class _Restoring:
 
     def run(self) -> None:
         graph, patches, numbering_for = self._graph, self._patches, self._add_vertices()
+        for image, _ in patches:
+            for named in texts_in(image, graph.names, graph.pool):
+                require_sound(graph.numbers_of(named.ids).all())
+                graph.restore_names(named)
+        require_sound(graph.names.are_complete())
         builder, into_mirrors = ListBuilder(graph.lists, graph.pool), Filter(graph.flags, OWNED, 0)
         reverse = into_mirrors if patches[0].selects else EVERY_ENTRY
         count, place = (partial(each, reverse=reverse) for each in (builder.count, builder.place))

@@ -72,7 +72,7 @@ class Snapshot(NamedTuple):
         places, offset = [], 0
         while offset + HEADER.size <= content.size_bytes:
             *_, kind, words = HEADER.unpack(content.read(offset, HEADER.size))
-            require_sound(kind <= PieceKind.SUMMARY)
+            require_sound(kind < len(PieceKind))
             places.append(PiecePlace(PieceKind(kind), offset, HEADER.size + 8 * words))
             offset += places[-1].size_bytes
             progress(min(1, offset / content.size_bytes))

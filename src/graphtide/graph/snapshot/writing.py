@@ -45,6 +45,8 @@ from graphtide.graph.snapshot.pieces import (
     names_piece,
     room_for_features,
     seal_in_place,
+    text_in,
+    text_piece,
     words_of,
 )
 from graphtide.graph.snapshot.snapshot import Snapshot
@@ -55,6 +57,7 @@ from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Work, claims
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.formats import UnknownFormat
+from graphtide.protocol.text_ids import NamedIds
 
 _CELLS_IN_A_STEP = 1 << 19  # for each thread
 _CELLS_FOR_A_VERTEX = 4  # besides one for each feature: so many take about as long
@@ -204,7 +207,7 @@ class Save:
         _require_intact(all(graph.pool.share(len(ids), _VERTICES_FOR_A_THREAD, _agree, *found)))
         is_named[:] = (graph.adjacency.heads[some] != 0) | is_featured
         if len(named := first + np.flatnonzero(is_named)):
-            self._emit(names_piece(named, ids if is_named.all() else ids[is_named]))
+            self._write_names(named, ids if is_named.all() else ids[is_named])
         if len(featured := first + np.flatnonzero(is_featured)):
             self._write_features(PieceKind.FEATURES, featured)
 
@@ -235,7 +238,14 @@ class Save:
     def _name(self, numbers: Int64s) -> None:
         if len(numbers := distinct(numbers)):
             self._is_named.array[numbers] = True
-            self._emit(names_piece(numbers, self._graph.ids.take(numbers)))
+            self._write_names(numbers, self._graph.ids.take(numbers))
+
+    def _write_names(self, numbers: Int64s, ids: Int64s) -> None:
+        self._emit(names_piece(numbers, ids))
+        if self._graph.schema.text_types:
+            piece = text_piece(NamedIds(ids, self._graph.names.words_of(numbers, ids)))
+            _require_intact(self._graph.names.are_intact(text_in(words_of(piece))))
+            self._emit(piece)
 
     def _end(self, position: int) -> Summary:
         graph, listed = self._graph, self._graph.split_list
@@ -295,6 +305,8 @@ def snapshot_bytes(graph: Partition) -> int:
     edges = graph.cell_count // 2
     edge_bits = len(graph.ids).bit_length() + _BITS_FOR_A_TAG + 32 * graph.widths.payload
     of_vertices = 10 * graph.vertex_count + 4 * graph.widths.unit * graph.feature_rows
+    if graph.schema.text_types:
+        of_vertices += 8 * graph.vertex_count + graph.names.size_bytes
     return of_vertices + edges * edge_bits // 8
 
 

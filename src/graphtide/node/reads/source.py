@@ -16,6 +16,7 @@ from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.serving.reader import Published, Reader, enter, leave
 from graphtide.dataflow.serving.view import fold
 from graphtide.dataflow.worker import Worker
+from graphtide.graph.names import resolve
 from graphtide.kernels.compiling import c_function
 from graphtide.kernels.parcels import Parcel, unwrap
 from graphtide.kernels.threads import Work
@@ -84,11 +85,13 @@ def _read(view_cell: Any, context_cell: Any, count: int) -> int:
     own = unwrap(context_cell)
     while not enter(own.gate):
         libc.usleep(_GATE_POLL_US)
-    position, view, memo, own.call.log_clock[0] = unwrap(view_cell)
+    position, view, memo, own.call.log_clock[0], names = unwrap(view_cell)
     own.call.fresh_until_s[0] = own.fresh_until_s[0]  # before a later position can raise it
     own.call.position[0] = UNPUBLISHED
     if own.call.fresh_until_s[0] > -np.inf and position != UNPUBLISHED:
         own.call.position[0], own.cursor[0] = position, 0
+        if names.has_text:
+            resolve(names, own.call.ids[:count], own.call.starts, own.call.words, own.vertices)
         work = Work(own.cursor, count, _IDS_AT_ONCE, 0, 0)
         fold(work, view, memo, own.call.ids, own.vertices, own.scratch, own.call.rows)
     leave(own.gate)

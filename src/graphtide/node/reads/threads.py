@@ -23,6 +23,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.routing import owner_of
+from graphtide.graph.names import NO_TEXT
 from graphtide.kernels.atomics import compare_and_swap, fence, fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, padded
@@ -46,6 +47,7 @@ from graphtide.protocol.reads import (
     Answer,
     read_checksum,
 )
+from graphtide.protocol.text_ids import MOST_WORDS
 from graphtide.protocol.times import NO_TIME
 
 MAX_DESCRIPTOR = 1 << 16
@@ -116,11 +118,14 @@ class SourceCall(NamedTuple):
     position: Int64s  # [1]; with `UNPUBLISHED` there are no rows
     fresh_until_s: Float64s  # [1], by the boot clock
     log_clock: Int64s  # [1], at the position
+    starts: Int64s  # by id: where its words are, or `NO_TEXT`
+    words: Int64s
 
     @classmethod
     def empty(cls, width: int) -> Self:
         ids, rows = np.zeros(MAX_IDS, np.int64), np.zeros((MAX_IDS, padded(width)), np.float32)
-        return cls(ids, rows, np.full(1, UNPUBLISHED), np.full(1, -np.inf), np.full(1, NO_TIME))
+        about = np.full(1, UNPUBLISHED), np.full(1, -np.inf), np.full(1, NO_TIME)
+        return cls(ids, rows, *about, ids.copy(), np.zeros(_TURN_WORDS + MOST_WORDS, np.int64))
 
 
 class OwnedIds(NamedTuple):
@@ -350,13 +355,15 @@ def _parse(shared: _Shared, space: _Space, descriptor: int, now_s: float) -> tup
     arrived, at, reads, ids = connection.received_bytes // ID_BYTES, 0, 0, 0
     while at + _HEADER_WORDS <= arrived:
         first, count = at + _HEADER_WORDS, inbox[at] & 0xFFFFFFFF
-        if count > MAX_IDS:
+        step = 1 + (inbox[at] >> 40 & 0xFF)
+        stop = first + count * step
+        if stop - first > MAX_IDS:
             return reads, ids, Ending.TOO_MANY_IDS.value
-        if first + count > arrived:
+        if stop > arrived:
             break
         if count:
             seed, words = connection.greeting_checksum, inbox.view(np.uint32)
-            space.checksums[reads] = xxh64(words, 2 * at, 2 * (first + count), seed)
+            space.checksums[reads] = xxh64(words, 2 * at, 2 * stop, seed)
         if count == 0:
             connection.watched, connection.is_watching = inbox[at + 1], True
             if inbox[at] >> 32 & 1:  # the header's flag
@@ -366,11 +373,14 @@ def _parse(shared: _Shared, space: _Space, descriptor: int, now_s: float) -> tup
             space.counts[reads], reads = 0, reads + 1
         else:
             for i in range(count):
-                vertex_id = space.call.ids[ids + i] = inbox[first + i]
+                vertex_id = space.call.ids[ids + i] = inbox[first + i * step]
+                space.call.starts[ids + i] = NO_TEXT if step == 1 else first + i * step + 1
                 if vertex_id < 0 or owner_of(vertex_id, multipliers, workers) != partition:
                     return reads, ids, Ending.FOREIGN_ID.value
+            for word in range(first, first if step == 1 else stop):
+                space.call.words[word] = inbox[word]
             space.counts[reads], reads, ids = count, reads + 1, ids + count
-        at = first + count
+        at = stop
     connection.received_bytes -= at * ID_BYTES
     for word in range(-(-connection.received_bytes // ID_BYTES)):
         inbox[word] = inbox[at + word]

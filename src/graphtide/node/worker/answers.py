@@ -40,6 +40,7 @@ from graphtide.protocol.queries import (
     Topic,
 )
 from graphtide.protocol.reads import STALE
+from graphtide.protocol.text_ids import keys_in
 from graphtide.protocol.updates import Batch, decode
 from graphtide.protocol.x_alone import has_kept
 
@@ -67,7 +68,7 @@ class Answerer:
         self._publication, self._graph, self._view = worker.publication, worker.graph, view
         self._proof = queries.admin_proof(token)
         self._loop, self._desk = asyncio.get_running_loop(), desk
-        self._of_loop, self._of_thread = Assumer(model), Assumer(model)
+        self._of_loop, self._of_thread = (Assumer(model, worker.graph.names) for _ in range(2))
         self._early: list[_Job] = []  # for a position that is not published yet
         self._resumed: deque[_Job] = deque()  # those that wait for a turn at the desk
         self._review: asyncio.TimerHandle | None = None
@@ -145,10 +146,10 @@ class Answerer:
         if question.topic == Topic.FEATURES:
             if (graph.partitioner.owners(ids, graph.workers) != graph.worker).any():
                 raise InvalidInput("an id belongs to another partition")
-            vertex_type = int(graph.widths.types_of(ids)[0])
+            vertex_type = int(graph.widths.types_of(keys_in(ids))[0])
             return None, lambda base: stored_features(base, graph, vertex_type, ids).tobytes()
         limit = int.from_bytes(rest[:-PROOF_BYTES], "little")
-        return None, lambda base: stored_edges(base, graph, int(ids[0]), limit).encode()
+        return None, lambda base: stored_edges(base, graph, ids, limit).encode()
 
     def _run(self) -> None:
         paid_s = 0.0  # when the windows will have been made up for the time that it has taken

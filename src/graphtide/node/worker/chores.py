@@ -83,7 +83,7 @@ class Chores:
         self._dumps.note(dump_id, 0.0)
         self._drop_dump()
         try:
-            file = DumpFile(self._dumps.folder, worker.reader.width)
+            file = DumpFile(self._dumps.folder, worker.reader.width, worker.graph.names)
             dump = worker.begin_dump(file, self.dump_memory_bytes, vertex_type)
             self._dumping, self._has_overrun = (Copy(dump_id, dump.position, file), dump), False
             file.require_room(dump.total)

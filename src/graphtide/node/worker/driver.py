@@ -56,6 +56,7 @@ class Driver:
         worker.on_phase = self.timer.begin
         self.chores = Chores(worker, dumps, self.timer.begin)
         self.largest_hubs: dict[int, int] = {}
+        self.hub_texts: dict[int, str] = {}
         self.outline: PartitionOutline | None = None
         self.edge_ends = 0
         self.has_mesh = False
@@ -179,6 +180,8 @@ class Driver:
         hubs = graph.largest_hubs(count, self._least_listed)
         self._least_listed = min(hubs.values()) // 2 if len(hubs) == count else 0
         self.largest_hubs = dict(islice(hubs.items(), HUBS_LISTED))
+        if graph.schema.text_types:
+            self.hub_texts = graph.hub_texts(2 * HUBS_LISTED)  # with any of equal degree
         self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
 
 

@@ -57,6 +57,7 @@ class Piece(msgspec.Struct, frozen=True):
     total_rows: int  # of the copy
     ids: bytes  # int64 [n]
     embeddings: bytes  # float32 [n, width]
+    words: bytes = b""  # of the ids that are text
 
 
 Answer = Piece | float | str | bool

@@ -159,6 +159,7 @@ class RunningWorker:
         status.cache_fraction = self._capacity.cache_fraction
         status.room = room.additions if (room := self._capacity.room) else None
         status.largest_hubs, status.edge_ends = self.driver.largest_hubs, self.driver.edge_ends
+        status.hub_texts = self.driver.hub_texts
         status.snapshots_saved = self._snapshotter.saved
         status.save_failure, status.delete_failure = self._copies.failures()
         status.audits = list(worker.audits)

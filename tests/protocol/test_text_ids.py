@@ -1,0 +1,156 @@
+"""From a caller's text to keys and words, through the log's records, and back."""
+
+import uuid
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from graphtide import InvalidInput, Op, Updates
+from graphtide.protocol.batches import Batches
+from graphtide.protocol.schema import EdgeType, Schema, VertexType
+from graphtide.protocol.text_ids import from_rows, joined_rows, own_ids
+from graphtide.protocol.updates import (
+    check,
+    check_ids,
+    concatenated,
+    decode,
+    encode,
+    ends_of,
+    most_updates,
+    slices_of,
+    take,
+    vertices_set_or_removed,
+)
+from graphtide.tables.arrow import id_column, updates_from_table
+from tests.text_ids import ODD, documented_key
+
+PLAIN = Schema(1, text_types=(0,))
+TYPES = (VertexType("user", 1, 1), VertexType("item", 1, 1))
+MIXED = Schema(1, vertex_types=TYPES, edge_types=(EdgeType("user", "buys", "item"),))
+MIXED = MIXED._replace(text_types=(0,))
+ONE = uuid.UUID("0F8FAD5B-D9CB-469F-A165-70867728950E")
+
+
+def ends(batch, schema=PLAIN):
+    return own_ids(ends_of(batch), schema).tolist()
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        list,
+        tuple,
+        lambda ids: np.array(ids, object),
+        lambda ids: np.array(ids, np.dtypes.StringDType()),
+        lambda ids: [each.encode() for each in ids],
+        pd.Series,
+        pd.Index,
+        pd.Categorical,
+        lambda ids: pd.Series(ids, dtype=object),
+        lambda ids: pd.Series(ids, dtype="category"),
+        lambda ids: pa.array(["before", *ids])[1:],
+        lambda ids: pa.array(ids, pa.string_view()),
+        lambda ids: pa.array(ids, pa.binary()),
+        lambda ids: pa.array(ids).dictionary_encode(),
+        lambda ids: pa.chunked_array([ids[:3], ids[3:]], pa.large_string()),
+    ],
+)
+def test_every_form_of_a_column_keeps_every_byte(form):
+    ids = ODD
+    if getattr(form(ids), "dtype", None) == "category":
+        ids = [each for each in ids if "\0" not in each]  # pandas itself merges those
+    rows = check_ids(form(ids), PLAIN)
+    assert own_ids(named := from_rows(rows, PLAIN), PLAIN).tolist() == ids
+    assert id_column(named, PLAIN, is_text=True).to_pylist() == ids
+    assert rows[:, 0].tolist() == list(map(documented_key, ids))
+
+
+def test_keys_never_change_and_do_not_depend_on_the_other_ids():
+    assert [check_ids([each], PLAIN)[0, 0] for each in ODD] == list(map(documented_key, ODD))
+    assert documented_key("ann") == 0x896083C9EC3803
+
+
+def test_a_uuid_is_its_text_in_lower_case():
+    column = pa.array([uuid.uuid4().bytes, ONE.bytes], pa.uuid())[1:]
+    for given in [ONE], column, pa.chunked_array([column]), pd.Series([ONE]), np.array([str(ONE)]):
+        assert np.array_equal(check_ids(given, PLAIN), check_ids([str(ONE).lower()], PLAIN))
+
+
+@pytest.mark.parametrize(
+    ("given", "reason"),
+    [
+        (["a", 7], "row 1: id must be text or a UUID, .* not the integer 7"),
+        (np.arange(2), "row 0: id must be text"),
+        (pa.array([1, 2]), "row 0: id must be text .* not int64"),
+        (["a", ""], "row 1: id has 0 bytes, not 1 to 255"),
+        (["a", "é" * 128], "row 1: id has 256 bytes"),
+        (["a", None], "row 1: id is null"),
+        (pa.array(["a", None]), "row 1: id is null"),
+        (pd.Series(["a", None]), "row 1: id is null"),
+        (["a", "\ud800"], "row 1: id is not UTF-8"),
+        (pa.array([b"a", b"\xff"]), "row 1: id is not UTF-8"),
+        (pa.array([ONE.bytes], pa.binary(16)), "row 0: id must be text"),
+        ([["a"], ["b"]], "row 0: id must be text"),
+        ("ann", "a list or an array of ids"),
+        (ONE, "a list or an array of ids"),
+        ({"a"}, "a list or an array of ids"),
+    ],
+)
+def test_what_is_no_id_is_refused_by_its_row(given, reason):
+    with pytest.raises(InvalidInput, match=reason):
+        check_ids(given, PLAIN)
+
+
+def test_each_row_has_the_ids_of_its_own_type():
+    op, features = [Op.ADD_EDGE, Op.SET_FEATURES, Op.REMOVE_VERTEX], np.ones((3, 1))
+    given = {"op": op, "type": [None, "item", "user"], "features": features.tolist()}
+    in_python = Updates(src=["007", 7, "7"], dst=[7, None, "ignored"], **given)
+    in_a_file = pa.table({"src": ["007", "007", "7"], "dst": ["7", None, None], **given})
+    for updates in in_python, updates_from_table(in_a_file, MIXED):
+        batch = decode(encode(check(updates, MIXED)), MIXED)
+        assert ends(batch, MIXED) == ["007", 7, 7, 0, "7", 0]
+    with pytest.raises(InvalidInput, match="row 1: src must be an integer"):
+        check(Updates(src=["007", "7", "7"], dst=[7, 0, 0], **given), MIXED)
+    with pytest.raises(InvalidInput, match="dst must hold integers"):
+        check(Updates(Op.ADD_EDGE, ["ann"], ["7"]), MIXED)
+
+
+def test_names_stay_with_their_updates_however_a_batch_is_cut_or_joined():
+    count = len(ODD)
+    op = np.resize([Op.ADD_EDGE, Op.SET_FEATURES, Op.REMOVE_VERTEX, Op.CLEAR_EDGES], count)
+    batch = check(Updates(op, ODD, ODD[::-1], features=np.ones((count, 1))), PLAIN)
+    pairs = np.array(ends(batch), object).reshape(-1, 2)
+    assert pairs[:, 0].tolist() == ODD
+    assert ends(take(batch, np.array([5, 0, 5]), PLAIN)) == pairs[[5, 0, 5]].ravel().tolist()
+    parts = list(slices_of(batch, PLAIN, 3))
+    assert encode(concatenated(parts)) == encode(batch)
+    run = Batches.decode(range(1, len(parts) + 1), list(map(encode, parts)), PLAIN, True)
+    assert [ends(each) for _, each in run.between(1, 3)] == list(map(ends, parts[1:3]))
+    assert vertices_set_or_removed(encode(batch))[:2] == list(map(documented_key, ODD[1:3]))
+
+
+def test_no_record_with_a_damaged_id_is_accepted():
+    record = encode(check(Updates(Op.ADD_EDGE, ["ann", "é" * 4], ["sku-17", "x" * 20]), PLAIN))
+    for at in {*range(16, len(record) - 4)} - {16, 24, 32, 40}:  # a longer one may end in NUL
+        damaged = bytearray(record)
+        damaged[at] ^= 1
+        with pytest.raises(InvalidInput):
+            decode(bytes(damaged), PLAIN)
+    with pytest.raises(InvalidInput):
+        decode(record, PLAIN.without_text())
+    with pytest.raises(InvalidInput):
+        decode(encode(check(Updates(Op.ADD_EDGE, [1], [2]), PLAIN.without_text())), PLAIN)
+
+
+def test_the_most_updates_fit_with_the_longest_ids():
+    ids = ["x" * 255] * most_updates(PLAIN)
+    assert encode(check(Updates(Op.ADD_EDGE, ids, ids), PLAIN))
+    with pytest.raises(InvalidInput, match="split it"):
+        encode(check(Updates(Op.ADD_EDGE, 2 * ids, 2 * ids), PLAIN))
+
+
+def test_reads_of_any_types_and_lengths_can_be_joined():
+    parts = [check_ids(["a"], MIXED), check_ids([5], MIXED, 1), check_ids(["b" * 20], MIXED)]
+    assert own_ids(from_rows(joined_rows(parts), MIXED), MIXED).tolist() == ["a", 5, "b" * 20]
