@@ -96,7 +96,7 @@ def test_every_replica_a_dump_a_backup_and_a_replay_agree_with_serve(tmp_path):
         write()
         rig.kill(local.status(folder).nodes[-2].name)
         write()
-        run("up", "--dir", folder)
+        run("up", "--dir", folder, "--cores", 1)
         position = write()
         assert rig.audit().findings == []
         assert "one worker each" in refusal("resize", "--dir", folder, "--workers", 2)

@@ -65,7 +65,8 @@ def word_counts(ids: Int64s, schema: Schema) -> Int64s:
 
 def starts_of(counts: Int64s) -> Int64s:
     """Where each of some runs begins, if they follow each other."""
-    return counts.cumsum() - counts
+    starts: Int64s = counts.cumsum() - counts
+    return starts
 
 
 def places_of(starts: Int64s, counts: Int64s, step: int = 1) -> Int64s:
