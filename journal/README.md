@@ -175,6 +175,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [what-a-read-token-sees.md](what-a-read-token-sees.md): keeping the weights from guests, and why the partitioning key cannot be hidden
 - [whose-name-is-it.md](whose-name-is-it.md): writers' names and repeated sequences: what is fixed, and proofs for the rest
 - [nats-server-flaws.md](nats-server-flaws.md): what a client can do to a NATS server, written to be sent upstream
+- [text-ids.md](text-ids.md): ids that are text, and why two never become one vertex
 - [keyed-partitioning.md](keyed-partitioning.md): ids that outsiders cannot aim at one worker, and a hash table inside NumPy
 
 **Data in and out, and watching**

@@ -9,7 +9,7 @@ _ODD_NUMBER, _MODULUS = 0x9E3779B97F4A7C15, 2**64
 
 
 def documented_key(id: str) -> int:
-    """As docs/time.md has it."""
+    """As `graphtide.protocol.text_ids` describes it."""
     text = id.encode()
     total = sum(_term(text[at : at + 8], at // 8 + 1) for at in range(0, len(text), 8))
     return _mixed(total % _MODULUS) * _ODD_NUMBER % _MODULUS >> 16 << 8 | len(text)

@@ -1,6 +1,6 @@
 # Two names with one hash become one vertex (no fix is possible)
 
-**How it showed.** The documents admit it, where they show [how to hash ids that are strings](../../docs/data.md#ids-that-are-strings). It has not been seen.
+**How it showed.** The documents admit it, where they showed how to hash ids that are strings. It has not been seen. [Ids that are text](../text-ids.md) have since ended it.
 
 **Found by.** The review of `4293658`.
 

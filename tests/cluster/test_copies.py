@@ -69,7 +69,9 @@ def shop(tmp_path, monkeypatch) -> Path:
     monkeypatch.setattr(ports, "_is_free", lambda _: True)
     monkeypatch.setattr(local, "_start", start)
     monkeypatch.setattr(local, "_end_replacement", lambda *_: None)
-    monkeypatch.setattr(bootstrap, "checked_model", lambda *_: bootstrap.model_or_stand_in(None))
+    monkeypatch.setattr(
+        bootstrap, "checked_model", lambda *_, **__: bootstrap.model_or_stand_in(None)
+    )
     monkeypatch.setattr(waiting.StepWaiter, "wait", lambda _, step, __: step.close())
     local.up(tmp_path / "shop", ClusterOptions(relays=1))
     return tmp_path / "shop"

@@ -74,7 +74,7 @@ def test_a_graph_may_lack_vertices_or_edges(tmp_path):
         (
             "vertices",
             {"id": ["1", "b", "3"]},
-            "row 1: id must hold integers from 0, not 'b'. Give each vertex",
+            "row 1: id must hold integers from 0, not 'b'. For ids that are text",
         ),
         ("vertices", {"features": [1.0, 2.0, 3.0]}, "features must hold lists of numbers"),
         ("vertices", {"features": [[1, 2], None, [1, 2]]}, "row 1: features have width 0"),

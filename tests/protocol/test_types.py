@@ -38,7 +38,7 @@ def edge(kind=None, attributes=None, op=0):
 
 def test_types_go_into_ids_and_kinds_and_each_row_keeps_its_own_width():
     record = encode(check(MIXED, TYPED))
-    assert [column.tolist() for column in decode(record, TYPED)] == [
+    assert [column.tolist() for column in decode(record, TYPED)[:-1]] == [
         [2, 0, 2, 1, 0, 3],
         [7, 7, MOVIE | 7, MOVIE | 1, MAX_TYPED_ID, MOVIE | 9],
         [0, MOVIE | 7, 0, MOVIE | 2, 3, 0],

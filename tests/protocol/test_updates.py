@@ -25,8 +25,8 @@ MIXED = Updates(
         (Updates([0, 0], [1, -7], [2, 2]), "row 1: src is -7"),
         (Updates([0], [1], np.array([2**63], np.uint64)), "row 0: dst"),
         (Updates([0], [1], [2], [256]), "row 0: kind is 256"),
-        (Updates([0], ["ann"], [2]), "src must hold integers.* Give each vertex a number"),
-        (Updates([0], [1], np.array(["ann"], object)), "dst must .* Give each vertex a number"),
+        (Updates([0], ["ann"], [2]), "src must hold integers.* For ids that are text"),
+        (Updates([0], [1], np.array(["ann"], object)), "dst must .* For ids that are text"),
         (
             Updates([3, 2], [1, 1], features=[[0, 0], [0, 25_000]]),
             "row 1: .* column 1 is 25000.0: .* --feature-limit",

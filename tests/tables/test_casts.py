@@ -49,7 +49,7 @@ def test_exact_ids_are_cast(ids: pa.Array) -> None:
         (["1", "9007199254740993.0"], "row 1: src must hold integers"),
         (["1", "7.000"], "row 1: src must hold integers"),
         (["1", "9" * 20], "row 1: src must hold integers"),
-        (["1", "ann"], "row 1: .*'ann'. Give each vertex a number"),
+        (["1", "ann"], "row 1: .*'ann'. For ids that are text"),
         ([1.0, 2.0], "not double. Cast it to int64"),
     ],
 )

@@ -67,6 +67,7 @@ PopularEdits = Annotated[
 Within = Annotated[
     bool, typer.Option("--within", help="Remove no edge, and let as many expire as arrive.")
 ]
+TextIds = Annotated[bool, typer.Option("--text-ids", help="Write and read UUIDs as ids.")]
 Latest = Annotated[
     int | None, typer.Option(min=1, help="Give edges times, and the stand-in this `latest`.")
 ]
@@ -108,6 +109,7 @@ def bench(
     popular_edits: PopularEdits = 0,
     latest: Latest = None,
     within: Within = False,
+    text_ids: TextIds = False,
     assuming: Annotated[
         float, typer.Option(min=0, help="Further reads a second, each assuming one new edge.")
     ] = 0,
@@ -212,6 +214,9 @@ def bench(
     if within and is_large:
         raise typer.BadParameter("--within is for the standard rig")
     scenario = serving(scenario, model_file(model, tripled, scenario.market.seed), latest, within)
+    if text_ids and (is_large or assuming):
+        raise typer.BadParameter("--text-ids is for the standard rig, without --assuming")
+    scenario = _with_uuids(scenario) if text_ids else scenario
     scenario = replace(scenario, assumed_per_second=assuming, popular_edits=popular_edits)
     scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
@@ -245,6 +250,7 @@ def rated(
     model: ModelChoice = None,
     tripled: Tripled = False,
     popular_edits: PopularEdits = 0,
+    text_ids: TextIds = False,
     on: Annotated[
         list[Workload] | None, typer.Option(help="A workload that must hold (default: all four).")
     ] = None,
@@ -265,6 +271,7 @@ def rated(
             workload, shares, workers, f"{rate:.0f}", "1x", seconds, None, width, scale
         )
         scenario = replace(serving(scenario, served), popular_edits=popular_edits)
+        scenario = _with_uuids(scenario) if text_ids else scenario
         trials.extend(_run([scenario], plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)))
         if not trials[-1].is_right:
             raise typer.Exit(WRONG)
@@ -321,6 +328,12 @@ def scenario_of(
     if workload is Workload.OVERLOAD:
         return replace(plain, updates_per_second=2 * updates, recovery_seconds=20)
     return plain
+
+
+def _with_uuids(scenario: "Scenario") -> "Scenario":
+    if scenario.market.has_times or scenario.market.edge_types:  # the oracle's ties go by integers
+        raise typer.BadParameter("--text-ids is for a model with neither `keep` nor types")
+    return replace(scenario, market=replace(scenario.market, has_text_ids=True))
 
 
 def _go_on_in_a_sandbox() -> None:

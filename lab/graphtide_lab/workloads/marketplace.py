@@ -37,6 +37,7 @@ from graphtide.protocol.updates import MAX_ID
 from graphtide.tables.arrow import embedding_column as as_lists
 from graphtide_lab.workloads import numbering
 from graphtide_lab.workloads.numbering import CELEBRITIES, FOLLOW, KINDS, LISTING_STRIDE
+from graphtide_lab.workloads.uuids import as_uuids
 
 SHARE_VERTICES = 300_000
 SHARE_EDGES = 6_000_000
@@ -90,6 +91,7 @@ class Marketplace:
     scale: float = 1.0
     attribute_width: int = 0
     edge_types: tuple[str, ...] = ()  # the name of each kind, if the graph has types
+    has_text_ids: bool = False  # they are UUIDs, where they leave the lab
     has_times: bool = False
     history_ms: int = 20 * 86_400_000  # over which the loaded edges came
 
@@ -241,7 +243,7 @@ class Marketplace:
         order = self.random(Purpose.FILE_ORDER, share).permutation(len(edges.kinds))
         edges = Edges._make(column[order] for column in edges)
         tables = {
-            "vertices": pa.table({"id": self.own_ids(numbers), "features": as_lists(features)}),
+            "vertices": pa.table({"id": self._written(numbers), "features": as_lists(features)}),
             "edges": self._edge_table(edges),
         }
         if self.edge_types:
@@ -256,8 +258,12 @@ class Marketplace:
             path = folder / part / f"share-{share:04}.parquet"
             pq.write_table(table, path, compression="none", use_dictionary=False)
 
+    def _written(self, numbers: Int32s | Int64s) -> Int64s | pa.Array:
+        ids = self.own_ids(numbers)
+        return as_uuids(ids) if self.has_text_ids else ids
+
     def _edge_table(self, edges: Edges) -> pa.Table:
-        ends = {"src": self.own_ids(edges.buyers), "dst": self.own_ids(edges.listings)}
+        ends = {"src": self._written(edges.buyers), "dst": self._written(edges.listings)}
         table = pa.table({**ends, "kind": edges.kinds})
         if self.has_times:
             table = table.append_column("time", pa.array(START + self.times(edges)))

@@ -27,6 +27,7 @@ from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.formats import NotUpgraded
 from graphtide.protocol.histogram import Histogram
 from graphtide.protocol.id_columns import Ids
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import vertex_type_number
 from graphtide.protocol.updates import Updates, check_ids
 from graphtide.system.events import happens_within
@@ -69,6 +70,11 @@ class Backend:
     @property
     def log_urls(self) -> list[str]:
         return self._access.urls
+
+    @property
+    def schema(self) -> Schema | None:
+        """None until the cluster has been reached."""
+        return self._client.schema if self._connected.is_set() else None
 
     @property
     def backlog(self) -> Backlog:

@@ -127,7 +127,7 @@ class DataEndpoints:
     async def vertex(self, request: Request) -> Response:
         query, text = requests.query(request, ReadQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
-        schema = (await self._backend.client(deadline.left_s)).schema
+        schema = await self._schema(request, deadline)
         ids = _checked(json_ids("id", [text]), query, schema)
         found, _ = await requests.while_connected(request, self._read(_Asked(ids), query, deadline))
         position, stale = str(found.positions[0]), bool(found.stale[0])
@@ -172,6 +172,14 @@ class DataEndpoints:
     async def log(self, _: Request) -> Response:
         return json_response(LogLocation(self._backend.log_urls))
 
+    async def _schema(self, request: Request, deadline: Deadline) -> Schema:
+        """Any body must have been received."""
+        if schema := self._backend.schema:
+            return schema
+        return (
+            await requests.while_connected(request, self._backend.client(deadline.left_s))
+        ).schema
+
     async def _write(self, request: Request) -> int:
         async with AsyncExitStack() as held:
             saving = await self._receive_write(request, held)
@@ -203,7 +211,7 @@ class DataEndpoints:
         """Only what was asked takes room while it waits, and its body takes none."""
         async with self._read_bodies.receive(request, deadline) as body:
             given, seen, assumed = _arrow_read(body) if is_arrow else _json_read(body)
-            schema = (await self._backend.client(deadline.left_s)).schema
+            schema = await self._schema(request, deadline)
             ids = _checked(given, query, schema)
             asked, size_bytes = _Asked(ids, seen), ids.nbytes + len(seen or "")
             if assumed is not None:

@@ -4,6 +4,7 @@ Whole columns are converted at once. Cells are looked at one by one only to name
 or if they are objects of other classes than `str`. Arrow is imported only if it was given.
 """
 
+import binascii
 from collections.abc import Callable, Sequence, Sized
 from contextlib import suppress
 from numbers import Integral
@@ -28,7 +29,8 @@ from graphtide.protocol.text_ids import MAX_TEXT_BYTES, NamedIds, from_text, sta
 
 TYPED_ID_ADVICE = " (2^56 - 1), as ids are in a graph with types: export it with text_ids"
 
-_UUID_DIGITS = np.delete(np.arange(36), [8, 13, 18, 23])  # the others are dashes
+_UUID_DASHES = [8, 13, 18, 23]
+_UUID_DIGITS = np.insert(np.arange(32), [8, 12, 16, 20], 0)  # that each letter shows
 
 _Text = tuple[Bytes, Int64s, Int64s]  # some bytes, and where each id starts there, and its length
 
@@ -171,11 +173,7 @@ def _from_arrow(name: str, column: Any, is_text: Bools) -> _Text:
         raise InvalidRow(int(np.argmax(is_text)), not_text(name, column.type))
     if _is_uuid(column.type):
         raw = column.storage.buffers()[1][16 * column.storage.offset :][: 16 * count]
-        text = np.full((count, 36), ord("-"), np.uint8)
-        text[:, _UUID_DIGITS] = np.frombuffer(memoryview(raw).hex().encode(), np.uint8).reshape(
-            -1, 32
-        )
-        return text.ravel(), 36 * np.arange(count), np.full(count, 36)
+        return uuid_texts(np.frombuffer(raw, np.uint8)), 36 * np.arange(count), np.full(count, 36)
     try:
         column = column.cast(pa.large_string())
         column.validate(full=True)
@@ -185,6 +183,14 @@ def _from_arrow(name: str, column: Any, is_text: Bools) -> _Text:
     bounds = np.frombuffer(offsets, np.int64, count + 1, 8 * column.offset)
     text = np.frombuffer(content or b"", np.uint8)[bounds[0] : bounds[-1]]
     return text, bounds[:-1] - bounds[0], np.diff(bounds)
+
+
+def uuid_texts(uuids: Bytes) -> Bytes:
+    """The 36 letters for each 16 bytes."""
+    digits = np.frombuffer(binascii.hexlify(uuids.data), np.uint8).reshape(-1, 32)
+    texts = digits.take(_UUID_DIGITS, axis=1)
+    texts[:, _UUID_DASHES] = ord("-")
+    return texts.ravel()
 
 
 def is_text_type(found: Any) -> bool:

@@ -7,7 +7,8 @@ padded with zeros to whole int64, and travel beside it.
 
 Different ids may have one key. So a key may choose a replica, or make a batch wait its turn, but
 only `graphtide.graph.names` says which vertex is meant. The hash orders ties under `latest`, and is
-stored, so it can never change.
+stored, so it can never change. With K = 0x9E3779B97F4A7C15, mix(x) = x ^ x >> 32, and little-endian
+words w[1] to w[n], it is the top 48 bits of K * mix(sum of K^i * mix(K^i * w[i])), modulo 2^64.
 """
 
 from typing import Any, NamedTuple

@@ -113,7 +113,10 @@ def test_format_6_opens_as_it_was_first_written():
         "AQC06TjM"
     )
     image = Snapshot.of([zlib.decompress(base64.b64decode(sample))])
-    assert (image.position, {place.kind for place in image.places}) == (3, set(PieceKind))
+    assert (image.position, {place.kind for place in image.places}) == (
+        3,
+        set(PieceKind) - {PieceKind.TEXT},
+    )
     assert held(restored(image, Partition(SCHEMA))) == (
         {7: [1, 2, 3], 8: [4, 5, 6], 9: [0, 0, 0]},
         {(7, 7, 514): 1, (7, 7, 515): 1, (8, 9, 11): 1, (9, 8, 10): 1},

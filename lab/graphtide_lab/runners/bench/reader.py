@@ -17,6 +17,7 @@ from graphtide_lab.runners.bench.records import NO_ROW, READ, Rows, Table
 from graphtide_lab.workloads.marketplace import START
 from graphtide_lab.workloads.requests import Request
 from graphtide_lab.workloads.scenario import Scenario
+from graphtide_lab.workloads.uuids import as_uuids
 
 READ_TIMEOUT_S = 3.0
 SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make one sample
@@ -36,7 +37,8 @@ def read_vertices(
     """By the engine's ids. Each type takes a read of its own, and narrow rows are padded."""
     if client.schema.is_typed:
         return _read_by_type(client, ids, timeout_s, at_least)
-    return client.read(ids, at_least=at_least, timeout=timeout_s)
+    given = as_uuids(ids) if client.schema.text_types else ids
+    return client.read(given, at_least=at_least, timeout=timeout_s)
 
 
 async def _read_by_type(

@@ -52,6 +52,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         tls=rig.tls,
         model=model,
         clock="manual" if scenario.expires else None,
+        text_ids=scenario.market.has_text_ids,
         cpus=rig.server_cpus,
         memory_limit_bytes=rig.memory_limit_bytes,
         partitioner=scenario.partitioner,

@@ -7,6 +7,7 @@ refused batch is sent again at a later tick, in place of a new one, because the 
 import asyncio
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import Changes
 from graphtide_lab.workloads.marketplace import START
 from graphtide_lab.workloads.scenario import TICK_MS, TICKS_PER_SECOND, Scenario
+from graphtide_lab.workloads.uuids import as_uuids
 from graphtide_lab.workloads.writers import open_stream
 
 TICKS_AHEAD = 10
@@ -60,6 +62,9 @@ class _Sender:
         changes = self._stream.batch(tick)
         self._ticks.append(tick)
         updates = changes.as_updates(self._scenario.market, tick * TICK_MS)
+        if self._scenario.market.has_text_ids:
+            src, dst = (as_uuids(np.asarray(each)) for each in (updates.src, updates.dst))
+            updates = replace(updates, src=src, dst=dst)
         return _Batch(len(self._ticks) - 1, tick, changes, updates)
 
     async def _write(self, batch: _Batch, attempt: int, due: float) -> None:

@@ -91,7 +91,7 @@ def _read(view_cell: Any, context_cell: Any, count: int) -> int:
     if own.call.fresh_until_s[0] > -np.inf and position != UNPUBLISHED:
         own.call.position[0], own.cursor[0] = position, 0
         if names.has_text:
-            resolve(names, own.call.ids[:count], own.call.starts, own.call.words, own.vertices)
+            resolve(names, own.call.ids[:count], own.call.starts, own.call.text, own.vertices)
         work = Work(own.cursor, count, _IDS_AT_ONCE, 0, 0)
         fold(work, view, memo, own.call.ids, own.vertices, own.scratch, own.call.rows)
     leave(own.gate)

@@ -118,8 +118,8 @@ class SourceCall(NamedTuple):
     position: Int64s  # [1]; with `UNPUBLISHED` there are no rows
     fresh_until_s: Float64s  # [1], by the boot clock
     log_clock: Int64s  # [1], at the position
-    starts: Int64s  # by id: where its words are, or `NO_TEXT`
-    words: Int64s
+    starts: Int64s  # by id: where its words are in `text`, or `NO_TEXT`
+    text: Int64s
 
     @classmethod
     def empty(cls, width: int) -> Self:
@@ -378,7 +378,7 @@ def _parse(shared: _Shared, space: _Space, descriptor: int, now_s: float) -> tup
                 if vertex_id < 0 or owner_of(vertex_id, multipliers, workers) != partition:
                     return reads, ids, Ending.FOREIGN_ID.value
             for word in range(first, first if step == 1 else stop):
-                space.call.words[word] = inbox[word]
+                space.call.text[word] = inbox[word]
             space.counts[reads], reads, ids = count, reads + 1, ids + count
         at = stop
     connection.received_bytes -= at * ID_BYTES
