@@ -91,9 +91,9 @@ class Marketplace:
     scale: float = 1.0
     attribute_width: int = 0
     edge_types: tuple[str, ...] = ()  # the name of each kind, if the graph has types
-    has_text_ids: bool = False  # they are UUIDs, where they leave the lab
     has_times: bool = False
     history_ms: int = 20 * 86_400_000  # over which the loaded edges came
+    has_text_ids: bool = False  # they are UUIDs, where they leave the lab
 
     @property
     def share_vertices(self) -> int:
