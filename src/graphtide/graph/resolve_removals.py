@@ -8,6 +8,9 @@ What such a removal takes depends on the records before it. So all records of th
 replayed in order, on counts. Their additions stay as they are, and their removals are replaced by
 exact ones, to be applied afterwards. See journal/open-removals.md.
 
+Most edges have only one record in a slice, and a short list at one end. Such a *lone* removal needs
+no replay: it is given the time of its copy, and stays where it is.
+
 An edge may have any number of copies. If they are too many to replay at once, they are read a slice
 at a time. More copies can only spare a copy from removals that take one, so the replay of a slice
 shows which of its copies may still matter. Those are no more than the records, and are kept for the
@@ -22,8 +25,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.adjacency.arcs import EITHER_SIDE, Arcs, arc_of
-from graphtide.graph.adjacency.cells import Adjacency, attributes_at, entry_at, length_of
+from graphtide.graph.adjacency.arcs import EITHER_SIDE, NO_ARCS, Arcs, arc_of
+from graphtide.graph.adjacency.cells import (
+    Adjacency,
+    attributes_at,
+    entry_at,
+    is_hashed,
+    length_of,
+    prefetch_list,
+)
 from graphtide.graph.adjacency.entries import (
     COPY_BITS,
     MAX_COPIES,
@@ -33,14 +43,15 @@ from graphtide.graph.adjacency.entries import (
     copy_attributes,
 )
 from graphtide.graph.adjacency.lists import Lists
+from graphtide.graph.adjacency.ranking import TIME_WORDS
 from graphtide.graph.adjacency.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.graph.columns import distinct
 from graphtide.graph.records import LOOP_SHIFT, TAG_MASK
-from graphtide.graph.retention.times import times_in
+from graphtide.graph.retention.times import put_time, time_at, time_of, times_in
 from graphtide.graph.widths import Widths
 from graphtide.kernels.atomics import compare_and_swap, fetch_add, peek
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.lanes import number_at, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int64s
 
@@ -52,8 +63,11 @@ _RECORDS_AT_ONCE = 1 << 12
 _RECORDS_FOR_A_THREAD = 1 << 14  # at least, whose groups it sorts and replays
 _FOUND_AT_ONCE = 64  # places that a thread takes, so that no two write to one cache line
 _AHEAD = 32
+_LISTS_AHEAD = 8
+_CELLS_PREFETCHED = 48
 _HINT_BITS = 6
 _HINT_MASK = (1 << _HINT_BITS) - 1
+_NO_COPY = 1 << 62
 _LEVELS = 3  # of counts
 _LEVEL_BITS = 6
 _SINGLY, _CLEARED = range(2)  # the ways in which a copy goes
@@ -116,7 +130,10 @@ def resolve(
     table = np.full(2 << int(np.count_nonzero(placed.matches)).bit_length(), -1)
     groups = _Groups(placed, is_symmetric, lists.adjacency, table, *np.zeros((2, count), np.int64))
     pool.share(count, _RECORDS_AT_ONCE, _enter, groups)
-    pool.share(count, _RECORDS_AT_ONCE, _look_up, groups)
+    are_lone, space = np.ones(count, np.bool_), np.empty((pool.cores, _RECORDS_AT_ONCE), np.int64)
+    pool.share(count, _RECORDS_AT_ONCE, _look_up, groups, are_lone)
+    if not any(pool.share(count, _RECORDS_AT_ONCE, _date_lone, groups, are_lone, space)):
+        return NO_ARCS, 0
     stored = _stored_copies(groups, pool, CELLS_IN_A_SLICE * pool.cores // lists.arc_size)
     if stored is None:
         stored = _copies_that_matter(groups, lists, widths, pool, remove)
@@ -288,13 +305,66 @@ def _enter(work: Work, groups: _Groups) -> None:
 
 
 @kernel
-def _look_up(work: Work, groups: _Groups) -> None:
+def _look_up(work: Work, groups: _Groups, are_lone: Bools) -> None:
     arcs, group_of = groups.placed.arcs, groups.group_of
     for some in claims(work):
         for i in some:
             at, group_of[i] = i * groups.placed.step, -1
             if _leads(groups, i):
                 group_of[i] = groups.table[_cell_for(groups, arcs.vertices[at], arcs.keys[at])]
+                if group_of[i] >= 0 and group_of[i] != i:
+                    are_lone[group_of[i]] = False
+
+
+@inline
+def _date(groups: _Groups, i: int) -> bool:
+    """Make a removal of the oldest copy exact, unless it has none or needs a long search."""
+    placed, lists, number = groups.placed, groups.lists, groups.sought[i] >> _HINT_BITS
+    arcs, at, block = placed.arcs, i * placed.step, lists.heads[number]
+    vertex, key, either = (
+        arcs.vertices[at],
+        arcs.keys[at] & ~EITHER_SIDE,
+        arcs.keys[at] & EITHER_SIDE != 0,
+    )
+    if placed.matches[i] != OLDEST or is_hashed(block) or key >> TAG_BITS == vertex:
+        return False
+    key, earliest, best = (
+        key if number == vertex else _reverse_of(vertex, key)[1],
+        time_of(arcs.attributes, at),
+        _NO_COPY,
+    )
+    for cell in range(length_of(block)):
+        other_side = entry_at(lists, block, cell) >> COPY_BITS ^ key
+        if other_side <= either and time_at(lists, block, cell) >= earliest:
+            stored, is_alike = attributes_at(lists, block, cell), True
+            for column in range(lists.payload - TIME_WORDS):
+                is_alike &= number_at(stored, column, np.float32(0)) == arcs.attributes[at, column]
+            best = min(best, time_at(lists, block, cell)) if is_alike else best
+    for record in (i, _twin_of(groups, i)):
+        for at in range(record * placed.step, (record + 1) * placed.step * (best != _NO_COPY)):
+            put_time(arcs.attributes, at, best)
+    return best != _NO_COPY
+
+
+@kernel
+def _date_lone(work: Work, groups: _Groups, are_lone: Bools, space: Int64s) -> bool:
+    """Says whether any group is left to replay."""
+    lists, leaders, is_any_left = groups.lists, space[work.thread], False
+    for some in claims(work):
+        count = 0
+        for i in some:
+            leaders[np.uint64(count)] = i
+            count += groups.group_of[i] == i
+        for at in range(-2 * _LISTS_AHEAD * (count > 0), count):
+            far = leaders[min(at + 2 * _LISTS_AHEAD, count - 1)]
+            near = leaders[min(max(0, at + _LISTS_AHEAD), count - 1)]
+            prefetch(lists.heads, groups.sought[far] >> _HINT_BITS)
+            prefetch_list(lists, lists.heads[groups.sought[near] >> _HINT_BITS], _CELLS_PREFETCHED)
+            if at >= 0 and are_lone[leaders[at]] and _date(groups, leaders[at]):
+                groups.group_of[leaders[at]], groups.sought[leaders[at]] = -1, 0
+            else:
+                is_any_left |= at >= 0
+    return is_any_left
 
 
 @inline
