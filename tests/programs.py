@@ -139,10 +139,10 @@ def functions():
     return s.plain(s.concatenate(*parts))
 
 
-def gcn(is_weighted=False, hidden=8):
+def gcn(is_weighted=False, hidden=8, width=WIDTH):
     """Each vertex has one self loop: of the mean weight of those in the graph, or else of 1."""
     s = Sketch()
-    x, loop = s.features(), s.constant(1)
+    x, loop = s.features(width), s.constant(1)
     if is_weighted:
         loops = Relation(None, "forward", "only")
         count, total = (s.aggregate(loops, None, "sum", each) for each in ("one", "weight"))
@@ -150,11 +150,11 @@ def gcn(is_weighted=False, hidden=8):
         loop = s.combine(mean, "add", s.combine(loop, "subtract", s.combine(count, "min", loop)))
     degree = s.aggregate(NO_LOOPS, None, "sum", "weight" if is_weighted else "one")
     factor = s.apply(s.combine(degree, "add", loop), "power", -0.5)
-    for width in (hidden, 4):
-        sent = s.combine(s.linear(x, width), "multiply", factor)
+    for outputs in (hidden, 4):
+        sent = s.combine(s.linear(x, outputs), "multiply", factor)
         x = s.aggregate(NO_LOOPS, sent, "sum", "weighted" if is_weighted else "row")
         x = s.combine(s.combine(x, "add", s.combine(sent, "multiply", loop)), "multiply", factor)
-        x = s.apply(x, "relu") if width == hidden else x
+        x = s.apply(x, "relu") if outputs == hidden else x
     return s.plain(x, int(is_weighted))
 
 

@@ -33,6 +33,12 @@ PATCHED = {
     "narrowed inputs": means((100, 40, 40)),
     "types": typed_means(),
     "latest": msgspec.structs.replace(means(), keep=(KeepRule(0, 4),)),
+    # These keep sums.
+    "wider outputs": means((32, 128, 32)),
+    "relations of sums": means((32, 128, 128), RELATIONS),
+    "gcn": programs.gcn(hidden=32, width=32),
+    "latest gcn": msgspec.structs.replace(programs.gcn(False, 32, 32), keep=(KeepRule(0, 9),)),
+    "norms": programs.skips(hidden=32),
 }
 
 
@@ -57,7 +63,7 @@ def stream(model, batches, sizes=(1.0,), count=24):
 
 def arcs_saved(model, batches):
     """The share of the first layer's folding that patches save. All rows must be the same."""
-    pair = [model, model._replace(splits=(None,) * len(model.layers))]
+    pair = [model, model._replace(patchings=(None,) * len(model.layers))]
     replicas, scanned = [Replica(each, 1, 0, Tuning(hub_order=6)) for each in pair], []
     ids = typed_ids(np.arange(VERTICES), model.schema)
     for number, batch in enumerate(batches):
@@ -80,7 +86,9 @@ def test_patches_spare_folds_and_change_no_bit(name):
     assert arcs_saved(model, stream(model, 40)) > 0.2
 
 
-@pytest.mark.parametrize("name", ["plain", "large weights", "types"])
+@pytest.mark.parametrize(
+    "name", ["plain", "large weights", "types", "gcn", "norms", "wider outputs"]
+)
 def test_features_of_every_size_come_and_go(name):
     model = model_of(PATCHED[name])
     assert arcs_saved(model, stream(model, 60, (0.0, 1e-6, *[1.0] * 20, 30.0, 1e4))) > 0
@@ -91,7 +99,7 @@ def test_a_patch_near_the_middle_of_a_step_is_not_trusted(monkeypatch):
     monkeypatch.setattr(precision, "_INNER_SHARE", 2.0**-9)
     monkeypatch.setattr(splitting, "_USUAL_DOUBT", 1.0)
     model = model_of(means(scale=5.0))
-    assert model.splits[0].step <= 2.0**-30
+    assert model.patchings[0].split.step <= 2.0**-30
     assert 0 < arcs_saved(model, stream(model, 400, count=60)) < 0.9
 
 
@@ -115,13 +123,15 @@ def test_each_is_exact_at_every_position_amid_crashes(name):
     "program",
     [
         means((16, 16, 16)),  # cheap to fold
-        means((32, 128, 4)),  # its memory would more than double
+        means(
+            (32, 128, 4), (*RELATIONS, Relation((1,), "forward"))
+        ),  # its memory would more than double
         programs.sage(width=32, hidden=32),  # a maximum is not linear
-        programs.skips(hidden=32),  # a norm would magnify the step
+        programs.gcn(True, 32),  # messages depend on the edge
     ],
 )
-def test_what_cannot_gain_is_not_split(program):
-    assert not any(model_of(program).splits)
+def test_what_cannot_gain_keeps_nothing(program):
+    assert not any(model_of(program).patchings)
 
 
 @pytest.mark.parametrize("name", PATCHED)

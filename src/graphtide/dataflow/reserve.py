@@ -123,9 +123,7 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: i
     of_vertices += _CHANGED_BYTES * (graph.owned_count + mirrors)
     cached_bytes = max(len(layer.cache.members) * layer.cache.slot_bytes for layer in worker.layers)
     of_audit = _COPIES_IN_AN_AUDIT * min(cached_bytes, CACHED_BYTES_AT_ONCE)
-    of_images = sum(
-        each.preactivations.image_bytes for each in worker.layers if each.preactivations
-    )
+    of_images = sum(each.patches.image_bytes for each in worker.layers if each.patches)
     return of_hubs + int(share * of_vertices) + of_exchange + of_audit + of_images
 
 

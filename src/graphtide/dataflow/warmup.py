@@ -88,7 +88,7 @@ def compile_kernels(model: Model | None = None) -> None:
     sum_of_edges(workers[0].graph.adjacency, words, PackingSpace.empty(0))
     _remove_a_busy_vertex(model)
     _load_a_graph(model)
-    if any(model.splits):  # only a whole copy patches
+    if any(model.patchings):  # only a whole copy patches
         worker, feed = Worker(model, 0, 1, None, pool=_EagerPool()), OneAtATime(batches[:2])
         for _ in batches[:2]:
             run_together([worker.window(feed)])
@@ -145,7 +145,7 @@ def compile_for(model: Model) -> None:
     aggregations = [weights.aggregation for weights in model.layers]
     is_unlike = any(each.row_type != np.float32 or only_sums(each) for each in aggregations)
     has_payload = model.schema.attribute_width or model.schema.has_times
-    if is_unlike or model.encoder or has_payload or any(model.splits):
+    if is_unlike or model.encoder or has_payload or any(model.patchings):
         compile_kernels(model)
 
 

@@ -232,6 +232,9 @@ class Bounds:
                 return self._total(parts)
             case Aggregate(_, int(sent), "sum"):
                 return self._summed(node, errors[sent])
+            case Apply(given):
+                slope = max(self._slope(node, value), _LEAST_FLOAT32)
+                return errors[given]._replace(size=errors[given].size * slope)
             case Attend():
                 return Bound(self._attention_error(node, errors, whole))
         largest = max(self._flat(errors[each]) for each in inputs_of(node))

@@ -30,7 +30,7 @@ class Cost(NamedTuple):
     layers: tuple[LayerCost, ...]
     feature_bytes: int  # that the owner holds beside its rows, if there is an encoder
     is_capped: bool = False  # `latest` limits every type of edge, so no vertex gathers many rows
-    patched_bytes: int = 0  # of the pre-activations that a whole copy keeps for a vertex
+    patched_bytes: int = 0  # of the sums or pre-activations that a whole copy keeps for a vertex
 
     @property
     def mirror_bytes(self) -> int:
@@ -63,7 +63,7 @@ def cost_of(model: Model) -> Cost:
     """It is counted from the model's layers, and nothing is run."""
     feature_bytes = 4 * model.schema.width if model.encoder else 0
     is_capped = model.schema.has_times and all(rule.latest for rule in model.schema.keep)
-    patched_bytes = sum(8 * each.linear.output_width for each in model.splits if each)
+    patched_bytes = sum(8 * each.width for each in model.patchings if each)
     return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped, patched_bytes)
 
 

@@ -8,6 +8,7 @@ like any other change of a row. Its first layer sends nothing, and only counts.
 """
 
 import math
+from collections.abc import Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -23,7 +24,13 @@ from graphtide.model.precision import Precision, choose_precision
 from graphtide.model.program import InputFeatures, Program, Value
 from graphtide.model.scheduling import Stage, schedule
 from graphtide.model.simplifying import Affine, ShapedProgram, simplify
-from graphtide.model.splitting import SplitUpdate, finest_steps, preactivations_of, split_update
+from graphtide.model.splitting import (
+    Patching,
+    finest_steps,
+    kept_sums,
+    preactivations_of,
+    split_update,
+)
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.errors import InvalidInput
 
@@ -51,10 +58,11 @@ def lower(program: Program, feature_limit: float) -> Model:
     steps = [*(precision.step for precision in precisions[1:]), 0.0]
     parts = zip(stages, precisions, layouts, following, steps, strict=True)
     layers, splits = zip(*(_layer(graph, *each, feature_limit) for each in parts), strict=True)
+    patchings = _with_sums(splits, layers, room)
     schema, tables = schema_of(program, feature_limit), program.category_tables
     if any(np.abs(each.rows).max(initial=0) > feature_limit for each in tables):
         raise InvalidInput(f"a table has a number beyond the limit on features, {feature_limit:g}")
-    return Model(layers, schema, output_widths, encoder, program.name, splits, tables)
+    return Model(layers, schema, output_widths, encoder, program.name, patchings, tables)
 
 
 def _preactivations(
@@ -68,6 +76,18 @@ def _preactivations(
         chosen.append(found if size <= room else {})
         room -= size * (size <= room)
     return [*chosen, {}]
+
+
+def _with_sums(
+    splits: Sequence[Patching | None], layers: Sequence[Weights], room: int
+) -> tuple[Patching | None, ...]:
+    """The other hidden layers keep their sums, as far as those fit too."""
+    chosen, room = list(splits), room - sum(8 * each.width for each in splits if each)
+    for number, weights in enumerate(layers[:-1]):
+        sums = None if chosen[number] else kept_sums(weights.aggregation)
+        if sums and 8 * sums.width <= room:
+            chosen[number], room = sums, room - 8 * sums.width
+    return tuple(chosen)
 
 
 def _lay_out(graph: ShapedProgram, stage: Stage, value_step: float) -> RowLayout:
@@ -99,7 +119,7 @@ def _layer(
     following: RowLayout,
     output_step: float,
     limit: float,
-) -> tuple[Weights, SplitUpdate | None]:
+) -> tuple[Weights, Patching | None]:
     plan, identity = stage.plan, precision.row_type(precision.floor)
     numbers = identity, precision.scales, precision.largest, limit
     aggregation = plan.build(layout.columns, *numbers, layout.packing)

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import structs
 
 from graphtide.kernels.lanes import LANES, aligned_zeros, padded
-from graphtide.model.aggregation import tags_of
+from graphtide.model.aggregation import Aggregation, tags_of
 from graphtide.model.assembling import RowLayout, assemble, plain_layout
 from graphtide.model.bounds import row_sums
 from graphtide.model.program import Aggregate, Value
@@ -26,6 +26,7 @@ _ROUNDING = 1.01 * 2.0**-53  # of one operation, with room for the products of s
 _SPARE_TERMS = 16  # roundings in making one input of the map
 _USUAL_SIZE, _USUAL_DOUBT = 4.0, 1 / 16  # with such inputs, at most so many patches may be in doubt
 _NARROWEST = 2 * LANES  # a fold of one cache line for each arc is about as cheap as a patch
+_FINEST_KEPT_SCALE = 2.0**54  # then a word holds sums of up to 64
 
 
 class SplitUpdate(NamedTuple):
@@ -40,6 +41,22 @@ class SplitUpdate(NamedTuple):
     # For inputs of size 1, the most by which float64 is off:
     sum_error: float  # in one operation on a pre-activation
     map_error: float  # in `linear` or `images`
+
+
+class Patching(NamedTuple):
+    """A whole copy keeps so many words for a vertex: its pre-activation, or else its sums."""
+
+    width: int
+    split: SplitUpdate | None
+
+
+def kept_sums(aggregation: Aggregation) -> Patching | None:
+    """If they are all that a layer aggregates, and the usual ones fit one word each."""
+    only_sums = aggregation.functions is None and not aggregation.extremes
+    if not only_sums or aggregation.row_width < _NARROWEST or not 1 <= aggregation.limbs <= 2:
+        return None
+    width = aggregation.relations * aggregation.width
+    return Patching(width, None) if aggregation.scales[0] <= _FINEST_KEPT_SCALE else None
 
 
 def preactivations_of(graph: ShapedProgram, stage: Stage, following: Stage) -> dict[Value, Affine]:
@@ -80,7 +97,7 @@ def split_update(
     given: Mapping[Value, int],
     output: RowLayout,
     whole: UpdateProgram,
-) -> SplitUpdate | None:
+) -> Patching | None:
     """Of the update that `assemble` made of these, if that rounds a pre-activation."""
     results = output.values
     maps = {
@@ -102,7 +119,7 @@ def split_update(
     needed = needed_for(graph, [each for some in results for each in some], {*columns, *maps})
     rest = {value: width + at for value, at in columns.items()} | dict.fromkeys(maps, 0)
     after = range(width, width + len(own) * any(each in columns for each in needed))
-    return SplitUpdate(
+    split = SplitUpdate(
         assemble(graph._replace(nodes=nodes), given, plain_layout(graph, by_type, width), own, 0.0),
         biases,
         assemble(graph, rest, output, after, whole.output_step),
@@ -110,6 +127,7 @@ def split_update(
         next(iter(maps.values())).step,
         *_errors([*maps.values()]),
     )
+    return Patching(width, split)
 
 
 def _images(

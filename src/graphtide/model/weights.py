@@ -9,7 +9,7 @@ from typing import NamedTuple
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.encoder import Encoder
 from graphtide.model.program import CategoryTable
-from graphtide.model.splitting import SplitUpdate
+from graphtide.model.splitting import Patching
 from graphtide.model.update import UpdateProgram
 from graphtide.protocol.schema import Schema
 
@@ -38,7 +38,7 @@ class Model(NamedTuple):
     output_widths: tuple[int, ...]  # by vertex type
     encoder: Encoder | None  # without one, the first layer's rows are the features
     name: str
-    splits: tuple[SplitUpdate | None, ...]  # by layer
+    patchings: tuple[Patching | None, ...]  # by layer
     category_tables: tuple[CategoryTable, ...] = ()
 
     @property

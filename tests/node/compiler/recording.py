@@ -37,7 +37,7 @@ from graphtide.node.worker.warmup import compile_all
 from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.updates import Op
 from graphtide.system.cores import allowed_cores
-from tests.programs import FAMILIES
+from tests.programs import FAMILIES, gcn, means
 
 # One for each type of rows, and one that mixes two.
 PROGRAMS = [read_program(stand_in())]
@@ -49,6 +49,7 @@ def samples():
     for keep in KEEPS:
         for program in PROGRAMS:
             yield save_program(replace(program, keep=keep * max(1, len(program.edge_types))))
+    yield from map(save_program, (means(), means(scale=5.0), gcn(hidden=32, width=32)))
 
 
 def as_export_does(model):

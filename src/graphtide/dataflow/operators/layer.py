@@ -32,7 +32,7 @@ from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.hubs import Density, HubGroup, HubUpdate
 from graphtide.dataflow.operators.partials import Partials
-from graphtide.dataflow.operators.patches import Preactivations
+from graphtide.dataflow.operators.patches import Patches
 from graphtide.dataflow.operators.reach import Reach
 from graphtide.dataflow.recovery import RecoveryLevel
 from graphtide.graph.adjacency.arcs import Arcs
@@ -43,7 +43,7 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.rows import VertexRows
 from graphtide.graph.views import SPLIT
 from graphtide.kernels.threads import PerThread, Work
-from graphtide.model.splitting import SplitUpdate
+from graphtide.model.splitting import Patching
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Floats, Int64s
 
@@ -54,6 +54,7 @@ _VERTICES_IN_A_SLICE = 1 << 16  # for each core, when all are computed
 _USUALLY_CHANGED, _CHANGED_BY_A_GIANT = 1 / 32, 1 / 9  # of the rows, in one window
 _VAST = 1 << 26  # vertices. Among so many, fresh pages would add much to a giant's window
 _MOSTLY = 0.25  # with this share of the rows changed, nearly every vertex is reached
+_WORTH_MARKING = 1 / 8  # of all arcs. Following more costs as much as looking through every list
 _NONE = np.zeros(0, np.int64)
 
 
@@ -66,7 +67,7 @@ class Layer:
     def __init__(
         self,
         weights: Weights,
-        split: SplitUpdate | None,
+        patching: Patching | None,
         grid: Grid,
         graph: Partition,
         upstream: "Layer | None",
@@ -89,10 +90,10 @@ class Layer:
         )
         aggregation = weights.aggregation
         self.hubs = HubAggregates(aggregation, graph, self._scratch, counters)
-        self.preactivations = None
-        if split and graph.workers == 1:  # among peers, most numbers are mirrors'
-            self.preactivations = Preactivations(split, weights, graph, output_type)
-            caching = caching._replace(begins_full=aggregation.relations > 1)
+        self.patches = None
+        if patching and graph.workers == 1:  # among peers, most numbers are mirrors'
+            self.patches = Patches(patching, weights, graph, output_type)
+            caching = caching._replace(begins_full=not self.patches.serves_all)
         self.cache = self._empty_cache(caching)
         self.density = Density(aggregation, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)
@@ -124,8 +125,8 @@ class Layer:
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
         self.cache.members.extend()
-        if self.preactivations:
-            self.preactivations.extend_to(len(self._graph.ids))
+        if self.patches:
+            self.patches.extend_to(len(self._graph.ids))
         if self.outputs:
             self.outputs.extend_to(len(self._graph.ids))
         else:
@@ -134,8 +135,8 @@ class Layer:
     def release(self, numbers: Int64s) -> None:
         """They have been freed, and may go to other vertices."""
         self.rows.reset(numbers)
-        if self.preactivations:
-            self.preactivations.forget(numbers)
+        if self.patches:
+            self.patches.forget(numbers)
 
     def shrink_cache(self) -> None:
         """Between windows. It is to be published, and can then give its memory back."""
@@ -184,7 +185,7 @@ class Layer:
     def compute(self, vertices: Int64s) -> None:
         """Compute the outputs of those of these vertices that are owned and keep no aggregates."""
         assert self.outputs is not None
-        if (kept := self.preactivations) and kept.can_follow(self.inputs):
+        if (kept := self.patches) and kept.can_follow(self.inputs):
             self._count(*kept.fold(self.inputs, self._folding, vertices, self.outputs.versions))
             return
         pool, arguments = self._graph.pool, self._recomputing(vertices, self._scratch)
@@ -249,8 +250,8 @@ class Layer:
 
     def _patch(self, reached: Int64s) -> Int64s:
         """Returns those that are still to be computed."""
-        kept, arcs, self._arcs = self.preactivations, self._arcs, None
-        if not (kept and self.outputs and arcs is not None and kept.can_follow(self.inputs)):
+        kept, arcs, self._arcs = self.patches, self._arcs, None
+        if not (kept and self.outputs and arcs is not None):
             return reached
         count, left = kept.patch(self.inputs, self._folding, arcs, reached, self.outputs.versions)
         self._counters.outputs += count
@@ -369,8 +370,8 @@ class Layer:
         own = (self._weights, self.rows.versions.rows, graph.ids, vertices)
         arguments = (finishing.Due(*own, totals, slots, rows), self._scratch)
         share = partial(graph.pool.share, len(slots), _VERTICES_AT_ONCE)
-        if self.preactivations:
-            self.preactivations.forget(vertices[slots])
+        if self.patches:
+            self.patches.forget(vertices[slots])
         if self.outputs:
             share(finishing.write_hidden_rows, *arguments, self.outputs.versions)
         elif embeddings:
@@ -380,10 +381,17 @@ class Layer:
     def _reach_others(self, changes: Changes, is_incremental: bool) -> None:
         """A vertex whose list changed may be introduced, so its row cannot wait to be streamed."""
         graph, changed, has_peers = self._graph, self.rows.changed, self._graph.workers > 1
-        self._deferred, self._flooded, self._are_all_owned = None, _NONE, False
+        self._deferred, self._flooded, self._are_all_owned, self._arcs = None, _NONE, False, None
         if not is_incremental:
             return
-        self._arcs, most = changes.arcs, _MOSTLY * graph.vertex_count
+        most = _MOSTLY * graph.vertex_count
+        if self.patches and changes.arcs is not None and self.patches.can_follow(self.inputs):
+            self._arcs = changes.arcs
+            lengths = graph.lengths(changed)
+            if not graph.latest and lengths.sum() > _WORTH_MARKING * graph.cell_count:
+                self._deferred = np.arange(1, len(graph.ids))  # patches skip those not reached
+                self._flooded = changed[lengths > FLOODED_LENGTH]
+                return
         if len(changed) <= most or np.count_nonzero(changed) <= most:
             self._deferred = self._reach.find(changed, None if has_peers else changes.touched)
             self._are_all_owned = not has_peers
@@ -411,7 +419,7 @@ def build_layers(
     layers: list[Layer] = []
     outputs = [*map(graph.new_rows, blanks), None]
     owned, parts = (HubGroup(graph, counters, are_parts=each) for each in (False, True))
-    for weights, split, rows in zip(model.layers, model.splits, outputs, strict=True):
+    for weights, patching, rows in zip(model.layers, model.patchings, outputs, strict=True):
         upstream = layers[-1] if layers else None
         shared = (
             counters,
@@ -419,5 +427,5 @@ def build_layers(
             (owned, parts),
             caching.for_layer(len(outputs), not rows),
         )
-        layers.append(Layer(weights, split, grid, graph, upstream, rows, *shared))
+        layers.append(Layer(weights, patching, grid, graph, upstream, rows, *shared))
     return layers

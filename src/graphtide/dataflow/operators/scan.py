@@ -156,13 +156,19 @@ def collect(
 
 
 @inline
-def collect_lists(aggregation: Aggregation, lists: Adjacency, count: int, scratch: Scratch) -> None:
-    """Fill the buffer with the short lists of the first `count` of `scratch.vertices`."""
-    vertices = scratch.vertices[:count]
+def fetch_lists(lists: Adjacency, vertices: Int64s) -> None:
+    """Start fetching their short lists."""
     for vertex in vertices:
         prefetch(lists.heads, vertex)
     for vertex in vertices:
         prefetch_block(lists, _short_list(lists, vertex), 1 << lists.short_order)
+
+
+@inline
+def collect_lists(aggregation: Aggregation, lists: Adjacency, count: int, scratch: Scratch) -> None:
+    """Fill the buffer with the short lists of the first `count` of `scratch.vertices`."""
+    vertices = scratch.vertices[:count]
+    fetch_lists(lists, vertices)
     for member in range(count):
         block = _short_list(lists, vertices[member])
         collect(aggregation, lists, block, range(length_of(block)), scratch, member)

@@ -36,6 +36,7 @@ def traits_of(model: Model, *others: str) -> Traits:
     rows = {"functions" if each.functions else each.row_type.name for each in aggregations}
     has_latest = any(rule.latest for rule in model.schema.keep)
     keep = {"times": model.schema.has_times, "latest": has_latest, "no latest": not has_latest}
+    rows |= {"split" if each.split else "kept sums" for each in model.patchings if each}
     return frozenset((*rows, *filter(keep.get, keep), *others))
 
 

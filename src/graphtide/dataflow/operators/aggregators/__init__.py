@@ -145,6 +145,10 @@ def add(
     first = span.start
     while first < span.stop:
         run = range(first, min(first + RUN, span.stop))
+        first += RUN
+        if aggregation.limbs == 2 and not aggregation.extremes and aggregation.functions is None:
+            sums.add_both_limbs(aggregation, _sums_of(totals), row, relation, inbox, run)
+            continue
         if aggregation.limbs or aggregation.extremes:
             _add_tops_and_maxima(aggregation, totals, row, relation, inbox, run)
         elif aggregation.width:
@@ -152,7 +156,6 @@ def add(
         sums.add_below_top(aggregation, _sums_of(totals), row, relation, inbox, run)
         extrema.add_minima(aggregation, totals.maxima, row, relation, inbox, run)
         _add_digits(aggregation.functions, aggregation, totals, row, relation, own, inbox, run)
-        first += RUN
 
 
 @inline

@@ -74,7 +74,12 @@ def term(aggregation: Aggregation, message: ArcMessage, limb: int, column: int) 
     lanes = lanes_of(aggregation, message, column)
     if limb == aggregation.limbs - 1:
         return top_term(aggregation, lanes)
-    value, scale = convert(lanes, np.float64), aggregation.scales[np.uint64(limb)]
+    return _lower_term(lanes, aggregation.scales[np.uint64(limb)])
+
+
+@inline
+def _lower_term(lanes: Lanes, scale: float) -> Lanes:
+    value = convert(lanes, np.float64)
     carried = rounded(value * splat(scale / LIMB))
     return biased_fixed_point(multiply_add(carried, splat(-LIMB / scale), value), scale)
 
@@ -114,6 +119,22 @@ def add_to_top(
 ) -> None:
     """Take in the sum of a run's terms."""
     _add(state, row, _cell(aggregation, relation, aggregation.limbs - 1, column), total, splat(0))
+
+
+@inline
+def add_both_limbs(
+    aggregation: Aggregation, state: Sums, row: int, relation: int, inbox: Inbox, run: range
+) -> None:
+    """Of a sum that has two, in one walk, so that fetching goes on all the time."""
+    ahead, offset, scale = run.start + RUN, 0, aggregation.scales[0]
+    for column in range(0, aggregation.width, LANES):
+        top = low = splat(-BIAS * len(run))
+        for i in run:
+            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+            lanes = lanes_of(aggregation, message_at(inbox, i), column)
+            top, low = top + top_term(aggregation, lanes), low + _lower_term(lanes, scale)
+        _add(state, row, _cell(aggregation, relation, 0, column), low, splat(0))
+        _add(state, row, _cell(aggregation, relation, 1, column), top, splat(0))
 
 
 @inline

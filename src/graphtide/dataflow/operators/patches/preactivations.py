@@ -1,0 +1,205 @@
+"""Keeping each vertex's pre-activation (`graphtide.model.splitting`). Patches spare products too.
+
+An image is a row's change times the weights. Changed arcs and a changed own row take one product.
+With each vertex goes a bound on how far float64's rounding has taken it from the exact numbers.
+
+A fold computes the same numbers but for its own rounding, and then rounds them to a step. So if
+none of a patched row is nearer to the middle of a step than both errors together, the patch has
+the fold's very bits. Otherwise the vertex is folded, which also resets its error.
+"""
+
+import numpy as np
+
+from graphtide.dataflow.operators.patches.changes import (
+    ERROR,
+    SIZE,
+    Kept,
+    Space,
+    Window,
+    changed_arc,
+    has_own_changes,
+    lanes_at,
+    units_at,
+)
+from graphtide.dataflow.operators.scan import LayerInputs, Scratch
+from graphtide.graph.adjacency.entries import MAX_COPIES
+from graphtide.graph.rows import published_address
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import (
+    LANES,
+    Lanes,
+    absolute,
+    address_of,
+    largest_lane,
+    load,
+    load_at,
+    maximum,
+    multiply_add,
+    prefetch_row,
+    rounded,
+    splat,
+    store,
+    store_at,
+)
+from graphtide.model.aggregation import Aggregation
+from graphtide.model.splitting import SplitUpdate
+from graphtide.model.update import run_update
+
+_UPWARDS = 1 + 2.0**-20  # so that a bound is still one as a float32
+_RATIO, _ARCS_CHANGE, _OWN_CHANGE, _OWN_SIZE = range(4)  # columns of `Space.figures`
+
+
+@inline
+def _least_size(aggregation: Aggregation) -> float:
+    """A sum's lower limbs may be rounded as numbers of this size are."""
+    return max(1.0, 1 / aggregation.top_scale)
+
+
+@inline
+def write_change(aggregation: Aggregation, old: int, new: int, staged: int, width: int) -> float:
+    """For `SplitUpdate.images`, given the addresses. Returns its size."""
+    largest, unit = splat(0.0), splat(1 / aggregation.scales[0])
+    for column in range(0, width, LANES):
+        change = (units_at(aggregation, new, column) - units_at(aggregation, old, column)) * unit
+        store_at(staged, column, change)
+        largest = maximum(absolute(change), largest)
+    return largest_lane(largest)  # type: ignore[no-any-return]
+
+
+@inline
+def _stage(split: SplitUpdate, space: Space, into: int, column: int, value: Lanes) -> Lanes:
+    """Rounded as the whole update rounds it. Returns by how many steps."""
+    steps = value * splat(1 / split.step)
+    bias = load(split.biases, space.rest.types[into], column)
+    store(space.rest.staged, into, column, multiply_add(rounded(steps), splat(split.step), bias))
+    return absolute(steps - rounded(steps))
+
+
+@inline
+def keep_one(
+    split: SplitUpdate,
+    aggregation: Aggregation,
+    kept: Kept,
+    space: Space,
+    scratch: Scratch,
+    member: int,
+    into: int,
+) -> None:
+    """What a fold has left in the scratch, unless most patches would be in doubt. And stage it."""
+    vertex, largest = scratch.vertices[member], splat(_least_size(aggregation))
+    for column in range(0, split.linear.own_column + split.linear.input_width, LANES):
+        largest = maximum(absolute(load(scratch.group.staged, member, column)), largest)
+    for column in range(0, split.linear.output_width, LANES):
+        value = load(scratch.outputs, member, column)
+        store(kept.values, vertex, column, value)
+        _stage(split, space, into, column, value)
+    size = largest_lane(largest) * _UPWARDS
+    is_of_use = 8 * split.linear.output_width * split.map_error * size < split.step
+    kept.bounds[vertex, SIZE] = size if is_of_use else 0
+    kept.bounds[vertex, ERROR] = split.map_error * size
+
+
+@inline
+def _stage_change(
+    inputs: LayerInputs, window: Window, space: Space, scratch: Scratch, member: int, into: int
+) -> bool:
+    """What the member's arcs and own row add to the inputs of the linear map, if that is linear.
+
+    Where n messages have become n', the old mean counts n / n' times. So does the old own row in
+    the old pre-activation, which the new own row must make up for.
+    """
+    ((aggregation, linear, _), _, versions), staged = inputs, scratch.group.staged
+    counts, figures = scratch.copies[member * aggregation.relations :], space.figures[member]
+    added = space.totals.counts[0, : aggregation.relations]
+    added[:] = 0
+    for column in range(0, linear.own_column, LANES):
+        store(staged, into, column, splat(0.0))
+    for at in range(space.arcs[member, 0], space.arcs[member, 1]):
+        relation, copies, row = changed_arc(inputs, window, at)
+        if relation >= 0:
+            added[relation] += copies
+            factor, largest = copies / max(1, counts[relation]) / aggregation.scales[0], splat(0.0)
+            for column in range(0, aggregation.width, LANES):
+                term, to = units_at(aggregation, row, column), relation * aggregation.width + column
+                store(staged, into, to, multiply_add(term, splat(factor), load(staged, into, to)))
+                largest = maximum(absolute(term), largest)
+            figures[_ARCS_CHANGE] += abs(factor) * largest_lane(largest)
+    for count in added:
+        if count and aggregation.relations > 1:
+            return False
+    ratio, vertex = max(1, counts[0] - added[0]) / max(1, counts[0]), scratch.vertices[member]
+    old, new = published_address(versions, vertex), address_of(versions.rows, vertex)
+    largest = of_change = splat(0.0)
+    for column in range(0, linear.input_width, LANES):
+        own = lanes_at(aggregation, new, column)
+        change = multiply_add(lanes_at(aggregation, old, column), splat(-ratio), own)
+        store(staged, into, linear.own_column + column, change)
+        largest, of_change = maximum(absolute(own), largest), maximum(absolute(change), of_change)
+    figures[_RATIO], figures[_OWN_CHANGE] = ratio, largest_lane(of_change)
+    figures[_OWN_SIZE] = largest_lane(largest)
+    return True
+
+
+@kernel
+def multiply_changes(
+    inputs: LayerInputs, kept: Kept, window: Window, space: Space, scratch: Scratch, count: int
+) -> None:
+    """For the members whose arcs or own rows have changed, into the scratch's outputs."""
+    products = 0
+    for member, vertex in enumerate(scratch.vertices[:count]):
+        space.figures[member], space.products[member] = 0.0, -1
+        if has_own_changes(window, space, member, vertex):
+            prefetch_row(inputs.versions.rows, vertex)
+            space.products[member] = 0
+    for member, vertex in enumerate(scratch.vertices[:count]):
+        if space.products[member] >= 0 and kept.bounds[vertex, SIZE]:
+            space.products[member] = products
+            scratch.group.types[products] = scratch.group.types[member]
+            if _stage_change(inputs, window, space, scratch, member, products):
+                products += 1
+            else:
+                kept.bounds[vertex, SIZE] = 0
+    run_update(inputs.weights.update, scratch.group, products, scratch.outputs)
+
+
+@inline
+def patch_one(
+    split: SplitUpdate,
+    aggregation: Aggregation,
+    kept: Kept,
+    space: Space,
+    scratch: Scratch,
+    member: int,
+    into: int,
+) -> bool:
+    """And stage it. Says whether it is sure to have been rounded as a fold would round it."""
+    vertex, product, inbox = scratch.vertices[member], space.products[member], scratch.inbox
+    spans = range(member * aggregation.relations, (member + 1) * aggregation.relations)
+    terms, figures = (
+        range(scratch.ends[spans.start], scratch.ends[spans.stop]),
+        space.figures[member],
+    )
+    ratio, change = figures[_RATIO] if product >= 0 else 1.0, figures[_ARCS_CHANGE]
+    factors, farthest = inbox.attributes.view(np.float64), splat(0.0)  # which are unused
+    for span in spans:
+        share = 1 / max(1, scratch.copies[span])
+        change += share * space.sizes[span]
+        for i in range(scratch.ends[span], scratch.ends[span + 1]):
+            factors[np.uint64(i)] = share * (inbox.entries[np.uint64(i)] & MAX_COPIES)
+    for column in range(0, split.linear.output_width, LANES):
+        value = load(kept.values, vertex, column)
+        if product >= 0:
+            value = multiply_add(value, splat(ratio), load(scratch.outputs, product, column))
+        for i in terms:
+            image = load_at(inbox.rows[np.uint64(i)], column, 0.0)
+            value = multiply_add(image, splat(factors[np.uint64(i)]), value)
+        store(kept.values, vertex, column, value)
+        farthest = maximum(_stage(split, space, into, column, value), farthest)
+    # Whatever was added went through the map once. And each term rounds sums of all that went in.
+    size, added = ratio * kept.bounds[vertex, SIZE], change + figures[_OWN_CHANGE]
+    count = len(terms) + space.arcs[member, 1] - space.arcs[member, 0]
+    error = ratio * kept.bounds[vertex, ERROR] + split.map_error * added
+    error = (error + split.sum_error * (2 * count + 4) * (size + added)) * _UPWARDS
+    size = max(size + change, figures[_OWN_SIZE], _least_size(aggregation)) * _UPWARDS
+    kept.bounds[vertex, SIZE], kept.bounds[vertex, ERROR] = size, error
+    return largest_lane(farthest) + (error + split.map_error * size) / split.step < 0.5  # type: ignore[no-any-return]
