@@ -15,12 +15,14 @@ from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
     LANES,
     Lanes,
+    address_of,
     load,
     load_at,
     maximum,
     multiply_add,
     number_at,
     prefetch_at,
+    prefetch_near,
     size_of,
     splat,
 )
@@ -73,11 +75,27 @@ def bytes_read(aggregation: Aggregation) -> int:
 
 
 @inline
+def _prefetch_line(address: int, row_bytes: int) -> None:
+    """A wide row's are worth the first cache: a weaker hint may be dropped at a miss of the TLB."""
+    if row_bytes > CACHE_LINE_BYTES:
+        prefetch_near(address)
+    else:
+        prefetch_at(address)
+
+
+@inline
+def prefetch_wide(rows: Any, row: int) -> None:
+    """As `prefetch_row`, for one that is used soon."""
+    for line in range(0, rows.strides[0], CACHE_LINE_BYTES):
+        prefetch_near(address_of(rows, row) + line)
+
+
+@inline
 def prefetch_rows(inbox: Inbox, span: range, row_bytes: int) -> None:
     """Start fetching these messages' rows."""
     for i in span:
         for line in range(0, row_bytes, CACHE_LINE_BYTES):
-            prefetch_at(inbox.rows[np.uint64(i)] + line)
+            _prefetch_line(inbox.rows[np.uint64(i)] + line, row_bytes)
 
 
 @inline
@@ -91,7 +109,7 @@ def prefetch_next(
     step = LANES * size_of(aggregation.identity)
     if aggregation.functions is None or aggregation.row_width:
         for line in range(0, step, CACHE_LINE_BYTES):
-            prefetch_at(inbox.rows[np.uint64(ahead)] + offset + line)
+            _prefetch_line(inbox.rows[np.uint64(ahead)] + offset + line, bytes_read(aggregation))
     offset = offset + step if offset + step < bytes_read(aggregation) else 0
     return ahead + (offset == 0), offset
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from graphtide.dataflow.operators import scan
 from graphtide.dataflow.operators.aggregators import TotalsTable
-from graphtide.dataflow.operators.aggregators.messages import prefetch_rows
+from graphtide.dataflow.operators.aggregators.messages import prefetch_rows, prefetch_wide
 from graphtide.dataflow.operators.cache_candidates import nominate
 from graphtide.dataflow.operators.patches import preactivations, sums
 from graphtide.dataflow.operators.patches.changes import SIZE, Kept, Space, Window, list_changes
@@ -156,7 +156,7 @@ def _find_images(
     (aggregation, _, width), _, versions = inputs
     for slots in claims(work):
         for slot in slots:
-            prefetch_row(versions.rows, versions.changed[slot])
+            prefetch_wide(versions.rows, versions.changed[slot])
         for i, slot in enumerate(slots):
             sender = versions.changed[slot]
             rows = (
@@ -191,11 +191,11 @@ def _finish(
 
 @inline
 def _prefetch_vertex(inputs: LayerInputs, kept: Kept, outputs: Versions, vertex: int) -> None:
-    prefetch_row(kept.values, vertex)
-    prefetch_row(outputs.rows, vertex)
+    prefetch_wide(kept.values, vertex)
+    prefetch_wide(outputs.rows, vertex)
     prefetch(outputs.slots, vertex)
     if kept.rest.input_width:
-        prefetch_row(inputs.versions.rows, vertex)
+        prefetch_wide(inputs.versions.rows, vertex)
 
 
 @kernel

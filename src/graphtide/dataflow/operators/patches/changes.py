@@ -10,7 +10,7 @@ import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from graphtide.dataflow.operators.aggregators import Totals, relation_of
-from graphtide.dataflow.operators.aggregators.messages import tag_of
+from graphtide.dataflow.operators.aggregators.messages import prefetch_wide, tag_of
 from graphtide.dataflow.operators.scan import LayerInputs, Scratch, fetch_lists
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.cells import (
@@ -31,7 +31,6 @@ from graphtide.kernels.lanes import (
     convert,
     load_at,
     prefetch,
-    prefetch_row,
     rounded,
     splat,
 )
@@ -151,7 +150,7 @@ def list_changes(
         for i in range(first, at):
             sender = window.arcs.keys[window.order[i] & _PLACE_MASK] >> TAG_BITS
             prefetch(versions.slots, sender)
-            prefetch_row(versions.rows, sender)
+            prefetch_wide(versions.rows, sender)
         block = max(0, lists.heads[vertex])
         for span in range(member * relations, (member + 1) * relations):
             found, copies = scratch.ends[span], length_of(block)

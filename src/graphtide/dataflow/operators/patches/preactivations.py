@@ -10,6 +10,7 @@ the fold's very bits. Otherwise the vertex is folded, which also resets its erro
 
 import numpy as np
 
+from graphtide.dataflow.operators.aggregators.messages import prefetch_wide
 from graphtide.dataflow.operators.patches.changes import (
     ERROR,
     SIZE,
@@ -35,7 +36,6 @@ from graphtide.kernels.lanes import (
     load_at,
     maximum,
     multiply_add,
-    prefetch_row,
     rounded,
     splat,
     store,
@@ -149,7 +149,7 @@ def multiply_changes(
     for member, vertex in enumerate(scratch.vertices[:count]):
         space.figures[member], space.products[member] = 0.0, -1
         if has_own_changes(window, space, member, vertex):
-            prefetch_row(inputs.versions.rows, vertex)
+            prefetch_wide(inputs.versions.rows, vertex)
             space.products[member] = 0
     for member, vertex in enumerate(scratch.vertices[:count]):
         if space.products[member] >= 0 and kept.bounds[vertex, SIZE]:
