@@ -24,7 +24,7 @@ from graphtide.graph.number_sets import NumberSet, include
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, published_address, write_row
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import address_of, aligned_zeros, prefetch, prefetch_row
+from graphtide.kernels.lanes import address_of, aligned_zeros, prefetch
 from graphtide.kernels.threads import PerThread, Work, claims
 from graphtide.model.splitting import Patching, SplitUpdate
 from graphtide.model.update import GROUP, empty_group, run_update
