@@ -23,6 +23,7 @@ import numpy as np
 
 from graphtide.dataflow.operators.aggregators import DEGREE
 from graphtide.dataflow.operators.cache_candidates import NOBODY, Nominees
+from graphtide.dataflow.operators.differences import relative_price
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs, HubRows
 from graphtide.dataflow.operators.scan import LayerInputs
@@ -38,6 +39,7 @@ from graphtide.graph.views import HUB, OWNED
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Work, claims
+from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 _PATIENCE = 2
@@ -55,6 +57,9 @@ _SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and 
 _LAST_LAYERS_PART = 0.52  # of the memory, if there are other layers
 # In a hidden layer every use brings a delta, so it saves less than a read does.
 _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
+# With wide rows, memory is not what limits the last layer's cache. A vertex that is admitted after
+# one chance read costs three folds before it has left again, so it must have been read more often.
+_WIDE_LINES, _WIDE_PRICE = 4, 32
 _NEIGHBOURS_SAMPLED = 32
 _LISTS_SAMPLED = 1 << 16
 _NOMINEES_AT_ONCE = 64
@@ -71,13 +76,18 @@ class CacheTuning(NamedTuple):
     delta_cost: int = 4
     long_length: int = 256  # there is always room for as many as have longer lists
     begins_full: bool = True
+    write_cost: int = 0  # of each window that changes a vertex, besides its deltas
+    price: int = _HIDDEN_PRICE  # what folds cost before they nominate, in `least_length`
 
-    def for_layer(self, layers: int, is_last: bool) -> "CacheTuning":
-        """With the share of one of so many."""
-        if layers == 1:
-            return self
+    def for_layer(self, weights: Weights, layers: int, is_last: bool) -> "CacheTuning":
+        """With the share of one of so many, and its prices."""
         part = _LAST_LAYERS_PART if is_last else (1 - _LAST_LAYERS_PART) / (layers - 1)
-        return self._replace(share=self.share * part)
+        share = self.share * (part if layers > 1 else 1)
+        delta_cost = max(1, round(self.delta_cost * relative_price(weights.aggregation)))
+        tuning = self._replace(share=share, delta_cost=min(delta_cost, self.delta_cost))
+        if is_last and weights.aggregation.cache_lines >= _WIDE_LINES:
+            return tuning._replace(write_cost=self.least_length // 2, price=_WIDE_PRICE)
+        return tuning._replace(price=_LAST_PRICE) if is_last else tuning
 
 
 class CachedRows(NamedTuple):
@@ -110,9 +120,9 @@ class Cache:
     ) -> None:
         self.members, self.aggregates, self.outputs = members, aggregates, outputs
         self.tuning, self._graph, self._debts = tuning, graph, Column(np.int32)
-        least, price = (1, _LAST_PRICE) if outputs else (_HIDDEN_LEAST, _HIDDEN_PRICE)
+        least = 1 if outputs else _HIDDEN_LEAST
         listed, unit = np.zeros(1 + _NOMINEES * graph.pool.cores, np.int64), tuning.least_length
-        nominees = Nominees(listed, max(1, least * unit), price * unit)
+        nominees = Nominees(listed, max(1, least * unit), tuning.price * unit)
         self.nominees = nominees if tuning.share else NOBODY
         self._leaving = [_NONE]  # slots, which are evicted once the window is published
         self._hand = self._waited = 0
@@ -212,7 +222,12 @@ class Cache:
     def review(self, slots: Int64s) -> None:
         """Of those that a window has changed, note which are to leave."""
         are_leaving = np.empty(len(slots), np.bool_)
-        accounts = self.aggregates.totals.counts, self.debts, self.nominees.least_length
+        accounts = (
+            self.aggregates.totals.counts,
+            self.debts,
+            self.tuning.write_cost,
+            self.nominees.least_length,
+        )
         arguments = (*accounts, self._longest, self.outputs is None, slots, are_leaving)
         if any(self._graph.pool.share(len(slots), _SLOTS_AT_ONCE, _review, *arguments)):
             self._leaving.append(slots[are_leaving])
@@ -330,6 +345,7 @@ def _review(
     work: Work,
     counts: Int64s,
     debts: Int32s,
+    write_cost: int,
     least_length: int,
     longest: int,
     are_used: bool,
@@ -344,6 +360,7 @@ def _review(
             prefetch(counts, later * counts.shape[1])
             prefetch(debts, later)
             length = min(counts[slot, DEGREE], longest)
+            debts[slot] += write_cost
             are_leaving[i] = 2 * length < least_length or debts[slot] > _PATIENCE * length
             found |= are_leaving[i]
             if are_used:

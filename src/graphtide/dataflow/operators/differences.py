@@ -50,6 +50,7 @@ _SENDERS_AHEAD, _RECEIVERS_AHEAD, _DELTAS_AHEAD = 6, 4, 16
 _ADDED_AT_ONCE = 256  # differences, which then cannot overflow a word
 _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 _HALF_BITS = 32
+_LINES_TO_QUEUE = 3  # that could be fetched in the time it takes to find and sort a delta
 
 
 class DifferenceRows(NamedTuple):
@@ -78,6 +79,14 @@ def words_of(aggregation: Aggregation) -> int:
     """In a difference: each limb of all the columns that any relation reads."""
     last = int(aggregation.offset_of.max()) // aggregation.row_type.itemsize
     return aggregation.limbs * padded(last + aggregation.width)
+
+
+def relative_price(aggregation: Aggregation) -> float:
+    """Of a delta beside that of a gather, where it is 1 for rows of one line, and for pairs."""
+    if not only_sums(aggregation):
+        return 1.0
+    lines = aggregation.width // LANES * aggregation.limbs * min(2, aggregation.limbs)
+    return min(1.0, (lines + _LINES_TO_QUEUE) / (1 + _LINES_TO_QUEUE) / aggregation.cache_lines)
 
 
 class Differences:

@@ -425,7 +425,7 @@ def build_layers(
             counters,
             dense_fraction,
             (owned, parts),
-            caching.for_layer(len(outputs), not rows),
+            caching.for_layer(weights, len(outputs), not rows),
         )
         layers.append(Layer(weights, patching, grid, graph, upstream, rows, *shared))
     return layers
