@@ -54,11 +54,10 @@ GROUP = 64  # vertices that are updated together
 _LARGEST_FLOAT32, _LARGEST_FLOAT64 = float(np.finfo(np.float32).max), 2.0**500
 _SOFTPLUS_LINEAR_FROM = 20.0  # as in torch
 _GELU_SCALE, _GELU_CUBE, _GELU_LINEAR_FROM = 2 * math.sqrt(2 / math.pi), 0.044715, 100.0
-# Three vertices share each load of the weights, or six where the registers can hold their lanes.
+# Two vertices share each load of the weights, or six where the registers can hold their lanes.
 _HAS_ROOM_FOR_SIX = "+avx512f" in (config.CPU_FEATURES or binding.get_host_cpu_features().flatten())
 
-_Addresses = tuple[int, int, int]
-_Totals = tuple[Lanes, Lanes, Lanes]
+_Totals = tuple[Lanes, Lanes]
 
 
 class Code(IntEnum):
@@ -227,56 +226,51 @@ def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, membe
 @inline
 def _dense(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
     done, weights = 0, address_of(parameters, does.at + 1)
-    while _HAS_ROOM_FOR_SIX and len(members) - done > 3:
-        one, other = _three_of(rows, members, done), _three_of(rows, members, done + 3)
-        totals, others = _begin(does, parameters, one), _begin(does, parameters, other)
+    while _HAS_ROOM_FOR_SIX and len(members) - done > 2:
+        p, q = _two_of(rows, members, done), _two_of(rows, members, done + 2)
+        r = _two_of(rows, members, done + 4)
+        a, b = _begin(does, parameters, p), _begin(does, parameters, q)
+        c = _begin(does, parameters, r)
         for k in range(does.width):
-            lanes = load_at(weights, k * LANES, 0.0)
-            totals = _add_products(totals, one, does.source + k, lanes)
-            others = _add_products(others, other, does.source + k, lanes)
-        _end(does, one, totals)
-        _end(does, other, others)
+            lanes, column = load_at(weights, k * LANES, 0.0), does.source + k
+            a, b = _add_products(a, p, column, lanes), _add_products(b, q, column, lanes)
+            c = _add_products(c, r, column, lanes)
+        _end(does, p, a)
+        _end(does, q, b)
+        _end(does, r, c)
         done += 6
-    for first in range(done, len(members), 3):
-        one = _three_of(rows, members, first)
-        totals = _begin(does, parameters, one)
+    for first in range(done, len(members), 2):
+        p = _two_of(rows, members, first)
+        a = _begin(does, parameters, p)
         for k in range(does.width):
-            totals = _add_products(totals, one, does.source + k, load_at(weights, k * LANES, 0.0))
-        _end(does, one, totals)
+            a = _add_products(a, p, does.source + k, load_at(weights, k * LANES, 0.0))
+        _end(does, p, a)
 
 
 @inline
-def _three_of(rows: Float64s, members: Int64s, first: int) -> _Addresses:
+def _two_of(rows: Float64s, members: Int64s, first: int) -> tuple[int, int]:
     """Where members run out, the last is computed several times over, which changes nothing."""
-    last = len(members) - 1
-    p, q, r = members[first], members[min(first + 1, last)], members[min(first + 2, last)]
-    return address_of(rows, p), address_of(rows, q), address_of(rows, r)
+    one, other = members[min(first, len(members) - 1)], members[min(first + 1, len(members) - 1)]
+    return address_of(rows, one), address_of(rows, other)
 
 
 @inline
-def _begin(does: Instruction, parameters: Float64s, rows: _Addresses) -> _Totals:
+def _begin(does: Instruction, parameters: Float64s, rows: tuple[int, int]) -> _Totals:
     if does.flag:
-        p, q, r = rows
-        at = does.target
-        return load_at(p, at, 0.0), load_at(q, at, 0.0), load_at(r, at, 0.0)
-    bias = load(parameters, does.at, 0)
-    return bias, bias, bias
+        return load_at(rows[0], does.target, 0.0), load_at(rows[1], does.target, 0.0)
+    return load(parameters, does.at, 0), load(parameters, does.at, 0)
 
 
 @inline
-def _add_products(totals: _Totals, rows: _Addresses, column: int, weights: Lanes) -> _Totals:
-    return (
-        multiply_add(splat(number_at(rows[0], column, 0.0)), weights, totals[0]),
-        multiply_add(splat(number_at(rows[1], column, 0.0)), weights, totals[1]),
-        multiply_add(splat(number_at(rows[2], column, 0.0)), weights, totals[2]),
-    )
+def _add_products(totals: _Totals, rows: tuple[int, int], column: int, weights: Lanes) -> _Totals:
+    one = multiply_add(splat(number_at(rows[0], column, 0.0)), weights, totals[0])
+    return one, multiply_add(splat(number_at(rows[1], column, 0.0)), weights, totals[1])
 
 
 @inline
-def _end(does: Instruction, rows: _Addresses, totals: _Totals) -> None:
+def _end(does: Instruction, rows: tuple[int, int], totals: _Totals) -> None:
     store_at(rows[0], does.target, totals[0])
     store_at(rows[1], does.target, totals[1])
-    store_at(rows[2], does.target, totals[2])
 
 
 @inline
