@@ -71,6 +71,9 @@ def tiny_sizes(seed: int) -> Iterator[None]:
     replaced |= {name: value for name, value in _SOMETIMES.items() if chance.random() < 0.2}
     if seed % 2:  # the hubs' aggregates are published, however cheap the update is
         replaced["graphtide.model.cost._PRICE_OF_AN_AGGREGATE"] = 0
+    if seed % 3:  # dense passes are transposed wherever they can be
+        for name in ("LEAST_LINES", "LEAST_ARCS_OF_A_SENDER"):
+            replaced[f"graphtide.dataflow.operators.transposed_scan.{name}"] = 0
     with ExitStack() as stack:
         for name, value in replaced.items():
             stack.enter_context(patch(name, value))

@@ -48,10 +48,10 @@ RUN_SHIFT = 40  # one counter has the runs above this bit, and their items below
 PAIRS_TAKEN = 8  # where the counter of pairs is, in a cache line of its own
 ARCS_SIFTED_AT_ONCE = 512
 LOOKED_UP_AT_ONCE = 1 << 10
+OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
 
 _AHEAD = 32
 _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
-_OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
 
 
 class Outbox(NamedTuple):
@@ -153,7 +153,7 @@ def _old_row(versions: Versions, sender: int, place: int) -> tuple[Floats, int]:
 
 
 @inline
-def _list_arcs(lists: Adjacency, block: int, sender: int, arcs: Int64s, filled: int) -> int:
+def list_arcs(lists: Adjacency, block: int, sender: int, arcs: Int64s, filled: int) -> int:
     """Append its entries to `arcs[0]`, with the sender and attributes. Returns the new count."""
     length = length_of(block)
     for cell in range(0, length, LANES):
@@ -188,7 +188,7 @@ def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int, are_used
         place, at = np.uint64(places[i]), np.uint64((count + i) * width)
         entry, sender = entries[place], senders[place]
         box[at] = sender & ~FIELD_MASK | entry >> NUMBER_SHIFT << SLOT_SHIFT | PUSHED
-        box[at + np.uint64(1)] = sender << NUMBER_SHIFT | entry & _BELOW_NUMBER ^ _OTHER_SIDE
+        box[at + np.uint64(1)] = sender << NUMBER_SHIFT | entry & _BELOW_NUMBER ^ OTHER_SIDE
         are_used[np.uint64(sender >> UNDO_SHIFT & LISTS_AT_ONCE - 1)] = True
         if width > 2:
             box[at + np.uint64(2)] = attributes[place]
@@ -226,7 +226,7 @@ def queue_pushes(
             if len(pairs):
                 prefetch_row(*_old_row(versions, senders[place], place))
             sender = pair + i << UNDO_SHIFT | senders[place]
-            listed = _list_arcs(walk.lists, blocks[i], sender, arcs, listed)
+            listed = list_arcs(walk.lists, blocks[i], sender, arcs, listed)
             if listed >= ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
                 count, listed = _queue_listed(outbox, work.thread, listed, count, are_used), 0
         for i, place in enumerate(places, pair):

@@ -24,6 +24,7 @@ from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
 from graphtide.dataflow.operators.receivers import Receivers
 from graphtide.dataflow.operators.scan import LayerInputs
+from graphtide.dataflow.operators.transposed_scan import TransposedScan
 from graphtide.graph.adjacency.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
 from graphtide.graph.number_sets import Members, is_member
@@ -60,7 +61,8 @@ class HubGroup:
 
     def __init__(self, graph: Partition, counters: Counters, *, are_parts: bool) -> None:
         self.graph, self.are_parts = graph, are_parts
-        self.deltas = Deltas(graph, counters)
+        self.deltas, self.counters = Deltas(graph, counters), counters
+        self.transposed = None if are_parts else TransposedScan(graph)
         self.marks, self.cached_marks = HubMarks(graph.pool), HubMarks(graph.pool)
 
 
@@ -143,8 +145,10 @@ class HubUpdate:
         density.is_dense, density.last_cost = self._arcs is None, self._cost
         if density.is_dense:
             slots = self._graph.slots_of_hubs(are_parts=self._group.are_parts)
-            hubs.rescan(inputs, slots)
-            return slots
+            transposed = self._group.transposed
+            arcs = transposed.run(inputs, hubs.totals, slots) if transposed else 0
+            self._group.counters.arcs_scanned += arcs
+            return slots if arcs else hubs.rescan(inputs, slots)
         return self._complete(hubs, self._receivers, self._scanned, changed)
 
     def finish_cached(self, changed: Int64s) -> Int64s:

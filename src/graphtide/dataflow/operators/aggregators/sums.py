@@ -213,6 +213,13 @@ def add_copies(state: Sums, row: int, cell: int, difference: Lanes, copies: int)
 
 
 @inline
+def add_high_halves(state: Sums, row: int, cell: int, halves: Lanes) -> None:
+    """A sum of terms' bits from the 32nd on."""
+    low = (halves & splat((1 << _UPPER_BITS) - 1)) << splat(_HALF_BITS)
+    _add(state, row, cell, low, halves >> splat(_UPPER_BITS))
+
+
+@inline
 def _times(lanes: Lanes, copies: int) -> tuple[Lanes, Lanes]:
     """The product's two words. The low one is from 0 to 2^62 - 1."""
     lower = (lanes & splat(_HALF_MASK)) * splat(copies)
