@@ -111,11 +111,14 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float, mirrors: i
     deltas = graph.cell_count if graph.cached else int(hub_lengths.sum())
     row_bytes = max(layer.rows.array.strides[0] for layer in worker.layers)
     queues_for = partial(worker.layers[0].owned_hubs.deltas.size_bytes, deltas, row_bytes)
-    queues_bytes = max(queues_for(layer.inputs.weights.aggregation) for layer in worker.layers)
+    aggregations = [layer.inputs.weights.aggregation for layer in worker.layers]
+    queues_bytes = max(map(queues_for, aggregations))
     attribute_bytes = 4 * graph.widths.payload
     of_hubs = int(share * len(hub_lengths)) * _hub_bytes(worker)[0] + queues_bytes * min(
         2, graph.workers
     )
+    if transposed := worker.layers[0].owned_hubs.transposed:
+        of_hubs += max(transposed.size_bytes(each, int(hub_lengths.sum())) for each in aggregations)
     of_hubs += 2 * attribute_bytes * graph.most_arcs_kept  # in parts, and joined
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
     stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0

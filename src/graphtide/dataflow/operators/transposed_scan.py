@@ -47,7 +47,6 @@ from graphtide.kernels.lanes import (
     any_lane,
     load,
     prefetch_at,
-    prefetch_near,
     size_of,
     splat,
     store,
@@ -57,16 +56,16 @@ from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 LEAST_LINES = 4  # of a row. A narrower one is fetched in the time that it takes to list an arc
-LEAST_ARCS_OF_A_SENDER = 3  # into hubs, on average
+LEAST_ARCS_OF_A_SENDER = 4  # into hubs, on average
 
 _MOST_STRIP_BYTES = 4 << 20  # for all hubs
 _MOST_ITEMS = 1 << 28  # so many halves of terms add up within a word
 _TASKS_FOR_A_CORE = 3
 _PLACE_BITS = LISTS_AT_ONCE.bit_length() - 1
 _STRIP_BYTES = 8 * LANES
+_SENDER_BYTES = 13  # among all senders, and in its group
 _HALF_BITS = 32
 _HUBS_AT_ONCE = 64
-_ITEMS_AHEAD = 12
 _FIRST, _STOP, _COUNT, _SENDERS = range(4)  # the columns of a group
 _ITEMS, _GROUPS = 0, 8  # counters
 
@@ -104,18 +103,26 @@ class TransposedScan:
         if not self._suits(aggregation, cells):
             return 0
         strips = self._count_tasks(aggregation) * self._count_rows(aggregation)
-        return 4 * _room_for(cells) + 5 * len(self._graph.ids) + 2 * _STRIP_BYTES * strips
+        of_senders = _SENDER_BYTES * min(len(self._graph.ids), cells)
+        return 4 * _room_for(cells) + of_senders + 2 * _STRIP_BYTES * strips
 
-    def run(self, inputs: LayerInputs, totals: Totals, slots: Int64s) -> int:
+    def run(
+        self, inputs: LayerInputs, totals: Totals, slots: Int64s, is_forced: bool = False
+    ) -> int:
         """Set the totals of all owned hubs, given their slots. Returns how many arcs it has added.
 
-        That is 0 if it has done nothing, since an ordinary scan is cheaper.
+        That is 0 if it has done nothing, since an ordinary scan is cheaper. It is forced only so
+        that its kernels are compiled.
         """
         graph, aggregation, pool = self._graph, inputs.weights.aggregation, self._graph.pool
         if not self._suits(aggregation, 0):
             return 0
         cells = int(graph.lengths(graph.hub_slots.vertices[slots]).sum())
-        if not self._suits(aggregation, cells) or not (listing := self._list(aggregation, cells)):
+        senders = graph.hubs.sources.numbers(pool) if cells else slots[:0]
+        is_worth_it = is_forced or cells > LEAST_ARCS_OF_A_SENDER * len(senders)
+        if not (is_worth_it and self._suits(aggregation, cells)):
+            return 0
+        if not (listing := self._list(aggregation, senders, cells)):
             return 0
         shape = self._count_tasks(aggregation), self._count_rows(aggregation), LANES
         halves = (each.with_room(np.prod(shape)).reshape(shape) for each in (self._low, self._high))
@@ -137,12 +144,10 @@ class TransposedScan:
         strips, cores = aggregation.limbs * aggregation.width // LANES, self._graph.pool.cores
         return strips * (-(-_TASKS_FOR_A_CORE * cores // strips) if cores > 1 else 1)
 
-    def _list(self, aggregation: Aggregation, cells: int) -> _Listing | None:
-        """None if senders have too few arcs to hubs, or arcs too many copies."""
+    def _list(self, aggregation: Aggregation, senders: Int64s, cells: int) -> _Listing | None:
+        """None if the arcs have too many copies."""
         graph, pool, view = self._graph, self._graph.pool, self._graph.neighbours
-        senders, hubs = graph.hubs.sources.numbers(pool), graph.hub_set(are_parts=False)
-        if cells == 0 or cells < LEAST_ARCS_OF_A_SENDER * len(senders):
-            return None
+        hubs = graph.hub_set(are_parts=False)
         counts = np.zeros((pool.cores, len(hubs.vertices) * (aggregation.relations + 1)), np.int64)
         items, taken = self._items.with_room(_room_for(cells)), np.zeros(_GROUPS + 1, np.int64)
 
@@ -163,7 +168,7 @@ class TransposedScan:
 
 def _room_for(cells: int) -> int:
     """A cell with several copies is as many items."""
-    return cells + cells // 4
+    return cells + cells // 4 + LISTS_AT_ONCE
 
 
 @inline
@@ -222,11 +227,8 @@ def _list_items(
 
 @inline
 def _add_items(items: Int32s, terms: Int64s, strip: Int64s) -> None:
-    for i in range(len(items)):
-        later = items[np.uint64(min(i + _ITEMS_AHEAD, len(items) - 1))] >> _PLACE_BITS
-        for line in range(0, _STRIP_BYTES, CACHE_LINE_BYTES):
-            prefetch_near(address_of(strip, 0) + _STRIP_BYTES * later + line)
-        row, place = items[i] >> _PLACE_BITS, items[i] & LISTS_AT_ONCE - 1
+    for item in items:
+        row, place = item >> _PLACE_BITS, item & LISTS_AT_ONCE - 1
         total = load(strip, 0, row * LANES) + load(terms, 0, place * LANES)
         store(strip, 0, row * LANES, total)
 
