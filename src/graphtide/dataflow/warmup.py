@@ -76,6 +76,9 @@ def compile_kernels(model: Model | None = None) -> None:
         workers[0].read(ids)
         workers[0].begin_dump()
         workers[0].vertex_cuts.learn(ids[1:2])
+    for layer in workers[0].layers:
+        if transposed := layer.owned_hubs.transposed:
+            transposed.run(layer.inputs, layer.hubs.totals, ids[:0], is_forced=True)
     workers[0].graph.release(ids[:0])
     workers[0].graph.features.changed_among(ids[:0])
     restore(

@@ -74,6 +74,7 @@ def tiny_sizes(seed: int) -> Iterator[None]:
     if seed % 3:  # dense passes are transposed wherever they can be
         for name in ("LEAST_LINES", "LEAST_ARCS_OF_A_SENDER"):
             replaced[f"graphtide.dataflow.operators.transposed_scan.{name}"] = 0
+        replaced["graphtide.dataflow.operators.transposed_scan.LARGEST_SUM"] = 1 << 36
     with ExitStack() as stack:
         for name, value in replaced.items():
             stack.enter_context(patch(name, value))

@@ -57,6 +57,7 @@ from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 LEAST_LINES = 4  # of a row. A narrower one is fetched in the time that it takes to list an arc
 LEAST_ARCS_OF_A_SENDER = 4  # into hubs, on average
+LARGEST_SUM = 1 << 60  # in one word
 
 _MOST_STRIP_BYTES = 4 << 20  # for all hubs
 _MOST_ITEMS = 1 << 28  # so many halves of terms add up within a word
@@ -84,6 +85,7 @@ class _Strips(NamedTuple):
     high: Int64s
     have_high: Bools  # by task
     terms: Int64s  # [threads, `LISTS_AT_ONCE`, LANES]: working space
+    largest: int  # of the terms that are added whole
 
 
 class TransposedScan:
@@ -126,7 +128,8 @@ class TransposedScan:
             return 0
         shape = self._count_tasks(aggregation), self._count_rows(aggregation), LANES
         halves = (each.with_room(np.prod(shape)).reshape(shape) for each in (self._low, self._high))
-        strips = _Strips._make([*halves, np.zeros(shape[0], np.bool_), self._terms])
+        largest = LARGEST_SUM // max(1, len(listing.items))
+        strips = _Strips._make([*halves, np.zeros(shape[0], np.bool_), self._terms, largest])
         pool.share(shape[0], 1, _add_strips, aggregation, inputs.versions.rows, listing, strips)
         pool.share(len(slots), _HUBS_AT_ONCE, _join, aggregation, listing, strips, slots, totals)
         return len(listing.items)
@@ -257,7 +260,7 @@ def _add_strips(
 ) -> None:
     count, groups = aggregation.limbs * aggregation.width // LANES, listing.groups
     terms, parts = strips.terms[work.thread], len(strips.low) // count
-    largest = splat((1 << 60) // max(1, len(listing.items)))
+    largest = splat(strips.largest)
     for tasks in claims(work):
         task = tasks.start
         (part, strip), low, high = divmod(task, count), strips.low[task], strips.high[task]
