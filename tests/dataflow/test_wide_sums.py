@@ -96,7 +96,7 @@ def paths(monkeypatch):
 
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_differences_and_transposed_scans_give_the_bits_of_folds(monkeypatch, paths, name):
-    monkeypatch.setattr(transposed_scan, "LARGEST_SUM", 1 << 45)  # as with millions of arcs
+    monkeypatch.setattr(transposed_scan, "LARGEST_SUM", 1 << 40)  # as with millions of arcs
     shop = Shop(PROGRAMS[name], (1, FOLDS), (1, DELTAS), (1, SCANS), (2, DELTAS), (2, SCANS))
     shop.write(Op.ADD_EDGE, LISTINGS, LISTINGS // 2)  # between hubs, with a self loop
     shop.write(Op.ADD_EDGE, np.full(40, BUYERS[0]), np.full(40, 3), np.full(40, 9))

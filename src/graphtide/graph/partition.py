@@ -325,6 +325,10 @@ class Partition:
         """Those of a `hub_set`. It looks at every slot."""
         return self.hubs.parts if are_parts else self.hubs.owned
 
+    def list_sources(self) -> Int64s:
+        """`Neighbours.sources`, in order. It uses the pool."""
+        return self.hubs.sources.numbers(self.pool)
+
     def numbers_of(self, ids: Int64s) -> Int64s:
         """0 for an id that is not known here. It uses the pool."""
         return self.index.find(ids, self.pool)

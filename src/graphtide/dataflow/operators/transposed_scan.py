@@ -10,6 +10,7 @@ hub that it reaches. The hubs' sums would not fit a core's cache, so a task take
 It finds arcs as deltas do, and gives the bits of a scan. See journal/transposed-scan.md.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -120,14 +121,15 @@ class TransposedScan:
         if not self._suits(aggregation, 0):
             return 0
         cells = int(graph.lengths(graph.hub_slots.vertices[slots]).sum())
-        senders = graph.hubs.sources.numbers(pool) if cells else slots[:0]
+        senders = graph.list_sources() if cells else slots[:0]
         is_worth_it = is_forced or cells > LEAST_ARCS_OF_A_SENDER * len(senders)
         if not (is_worth_it and self._suits(aggregation, cells)):
             return 0
         if not (listing := self._list(aggregation, senders, cells)):
             return 0
         shape = self._count_tasks(aggregation), self._count_rows(aggregation), LANES
-        halves = (each.with_room(np.prod(shape)).reshape(shape) for each in (self._low, self._high))
+        size = math.prod(shape)
+        halves = (each.with_room(size).reshape(shape) for each in (self._low, self._high))
         largest = LARGEST_SUM // max(1, len(listing.items))
         strips = _Strips._make([*halves, np.zeros(shape[0], np.bool_), self._terms, largest])
         pool.share(shape[0], 1, _add_strips, aggregation, inputs.versions.rows, listing, strips)
