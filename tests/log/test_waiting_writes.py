@@ -63,6 +63,20 @@ def test_a_write_that_is_held_back_sleeps_until_it_is_refused(run):
     assert run(lambda _: Outcome(Verdict.WAIT), scenario()).callbacks < 5 * 1000
 
 
+def test_once_a_write_has_waited_in_vain_others_are_refused_quickly_until_the_flood_ends(
+    run, monkeypatch
+):
+    monkeypatch.setattr(writer_module._Gate, "_why_held", lambda *_: writer_module.BEHIND)
+
+    async def scenario():
+        writer = LogWriter(SlowingLog())
+        first_s, *later_s = [await refusal_after_s(writer) for _ in range(20)]
+        await asyncio.sleep(2)
+        assert max(later_s) < 0.45 and min(first_s, await refusal_after_s(writer)) >= 2
+
+    run(lambda _: Outcome(Verdict.WAIT), scenario())
+
+
 def test_a_slow_append_counts_towards_a_paced_writes_wait(run):
     async def scenario():
         (log := SlowingLog()).latency_s = 0.4

@@ -63,6 +63,7 @@ from graphtide.protocol.updates import count_additions, most_additions, times_in
 from graphtide.system.budget import ByteBudget
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
+BRIEFLY_HELD_S = 0.25  # instead, in a flood: see `HoldLimit`
 MAX_PENDING_BYTES = 256 << 20
 
 TOO_MANY_NAMES = (
@@ -96,6 +97,23 @@ class _Waiter:
     judged_s: float
 
 
+class HoldLimit:
+    """How long a write may wait in its client for workers that are behind.
+
+    A burst is worth waiting out. But once a write has waited in vain, more are coming than can be
+    applied. A long queue then saves none of them, and only delays each answer and the recovery.
+    """
+
+    def __init__(self) -> None:
+        self._refused_s = -math.inf
+
+    def note_refusal(self, now_s: float) -> None:
+        self._refused_s = now_s
+
+    def held_s(self, now_s: float) -> float:
+        return BRIEFLY_HELD_S if now_s - self._refused_s < MAX_HELD_S else MAX_HELD_S
+
+
 class _Gate:
     """The way to the sequencer. While it is silent or says to wait, one task asks for all.
 
@@ -122,6 +140,7 @@ class _Gate:
         self._enquirer: asyncio.Task[None] | None = None
         self._silences = 0
         self._patience = AdaptiveTimeout(PATIENCE_S)
+        self._hold_limit = HoldLimit()
 
     @property
     def room(self) -> int:
@@ -222,7 +241,15 @@ class _Gate:
         if write.has_place:
             return wait.left_s > 0 and asyncio.get_running_loop().time() < write.last_call_s
         self.give_back_share(write)
-        return await self._opens(write, wait) and await self._gets_share(write, wait)
+        may_pass = await self._opens(write, wait) and await self._gets_share(write, wait)
+        if not may_pass and write.reason == BEHIND:
+            self._hold_limit.note_refusal(asyncio.get_running_loop().time())
+        return may_pass
+
+    def _hold_back(self, write: "_Write", now_s: float, reason: str) -> None:
+        held_s = self._hold_limit.held_s(now_s) if reason == BEHIND else MAX_HELD_S
+        write.reason = reason
+        write.refuse_at_s = min(write.refuse_at_s, write.last_call_s, now_s + held_s)
 
     def give_back_share(self, write: "_Write") -> None:
         if write.has_share:
@@ -234,7 +261,7 @@ class _Gate:
         write.has_share = self._share.try_acquire(len(write.record))
         if not write.has_share:
             now = asyncio.get_running_loop().time
-            write.hold_back(since_s := now(), BEHIND)
+            self._hold_back(write, since_s := now(), BEHIND)
             too_late_s = since_s + wait.left_s - _TURN_S
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(min(write.refuse_at_s, too_late_s)):
@@ -322,7 +349,7 @@ class _Gate:
                 may_pass.set_result(True)
             elif self._holds_back(write):
                 wait.left_s -= now_s - waiter.judged_s
-                write.hold_back(now_s, self._why_held(write))
+                self._hold_back(write, now_s, self._why_held(write))
                 if now_s >= write.refuse_at_s or wait.left_s <= 0:
                     may_pass.set_result(False)
             waiter.judged_s = now_s
@@ -387,10 +414,6 @@ class _Write:
     @cached_property
     def additions(self) -> int:
         return count_additions(self.record)
-
-    def hold_back(self, now_s: float, reason: str) -> None:
-        self.reason = reason
-        self.refuse_at_s = min(self.refuse_at_s, self.last_call_s, now_s + MAX_HELD_S)
 
 
 class LogWriter:

@@ -1,6 +1,7 @@
 """The real sequencer, against a model of writers and of workers that apply the log in windows."""
 
 import itertools
+import math
 import random
 from collections import deque
 from collections.abc import Callable
@@ -12,13 +13,13 @@ import pytest
 from graphtide.log.messages import Claim, Commit, Identity, Location, Progress, Verdict
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
-from graphtide.log.sequencer.pacing import WritePacer
+from graphtide.log.sequencer.pacing import Applied, WritePacer
 from graphtide.log.sequencer.state import SequencerState, session_name
+from graphtide.log.writer import MAX_HELD_S, HoldLimit
 from graphtide.metadata.membership import Member
 
 TICK_S = 0.02
-TICKS_PER_REPORT = 4
-HELD_S = 2.0
+PARTITIONS = 2  # of each replica. They report at different moments
 SECONDS = 60
 WRITER = session_name(0)
 
@@ -50,12 +51,20 @@ class Run:
     """Each position has one batch."""
 
     saved: list[tuple[float, int, float]] = field(default_factory=list)  # when, bytes, and wait
-    refused_s: list[float] = field(default_factory=list)
+    refused_s: list[float] = field(default_factory=list)  # when each was sent
+    refusals_s: list[float] = field(default_factory=list)  # how long each took
     lags_s: list[float] = field(default_factory=list)  # by tick, of the freshest replica
 
     def rate(self, start_s: float, end_s: float = SECONDS) -> float:
         in_span = (size for at_s, size, _ in self.saved if start_s <= at_s < end_s)
         return sum(in_span) / (end_s - start_s)
+
+    def by_second(self, start_s: int) -> np.ndarray:
+        return np.array([self.rate(at_s, at_s + 1) for at_s in range(start_s, SECONDS)])
+
+    def note_refusal(self, since_s: float, now_s: float) -> None:
+        self.refused_s.append(since_s)
+        self.refusals_s.append(now_s - since_s)
 
     def fresh(self, start_s: float) -> float:
         return float(np.mean(np.array(self.lags_s[int(start_s / TICK_S) :]) < 1.9))
@@ -72,34 +81,42 @@ def run(
     cores: int = 2,
     is_bookmarked: bool = False,
     seed: int = 0,
+    ticks_per_report: int = 4,
+    batches: int = 1,  # in each tick
 ) -> Run:
     """Writers send `offered` bytes a second, whatever the answers."""
     found, rng, state = Run(), random.Random(seed), SequencerState([0])
     totals, saved_s, offsets = [0], [0.0], itertools.count()
-    held: deque[tuple[float, int]] = deque()
+    held: deque[tuple[float, float, int]] = deque()  # since when, until when, and bytes
+    limit = HoldLimit()
     stored: dict[int, tuple[Location, float, float]] = {}  # since when it waits, and when it asks
     for tick in range(int(SECONDS / TICK_S)):
         now_s = tick * TICK_S
         if tick in (0, round(failover_s / TICK_S)):
             admission = Admission(None)
-            admission.note_serving(dict.fromkeys(range(len(replicas)), 1))
-            admission.note_members(
-                {(0, 0): Member("w", "", ("", 0), ("", 0), cores=cores)}, {(0, 0): 1}
-            )
+            admission.note_serving(dict.fromkeys(range(len(replicas)), PARTITIONS))
+            member = Member("w", "", ("", 0), ("", 0), cores=cores // PARTITIONS)
+            members = {(0, partition): member for partition in range(PARTITIONS)}
+            admission.note_members(members, dict.fromkeys(members, 1))
             leader = Leader("s", state, admission, 1e9, now_s)
-            held.extendleft((since_s, each.size_bytes) for each, since_s, _ in stored.values())
+            held.extendleft(
+                (at_s, at_s + MAX_HELD_S, e.size_bytes) for e, at_s, _ in stored.values()
+            )
             stored.clear()
         for number, replica in enumerate(replicas):
             replica.advance(totals, now_s, rng)
-            if tick % TICKS_PER_REPORT == 1 and not is_away(now_s):
-                admission.note_progress(Progress(number, 0, replica.published), now_s)
-        if now_s > 0.5 and (size_bytes := int(offered(now_s) * TICK_S)):
-            held.append((now_s, size_bytes))
-        while held and held[0][0] < now_s - HELD_S:
-            found.refused_s.append(held.popleft()[0])
+            for partition in range(PARTITIONS):
+                if (tick + partition) % ticks_per_report == 0 and not is_away(now_s):
+                    admission.note_progress(Progress(number, partition, replica.published), now_s)
+        if now_s > 0.5 and (size_bytes := int(offered(now_s) * TICK_S / batches)):
+            held.extend([(now_s, now_s + limit.held_s(now_s), size_bytes)] * batches)
+        for late in [each for each in held if each[1] < now_s]:
+            held.remove(late)
+            found.note_refusal(late[0], now_s)
+            limit.note_refusal(now_s)
         share_bytes = admission.share_bytes(now_s) - sum(e[0].size_bytes for e in stored.values())
-        while held and not admission.is_queue_full and (not stored or held[0][1] <= share_bytes):
-            since_s, size_bytes = held.popleft()
+        while held and not admission.is_queue_full and (not stored or held[0][2] <= share_bytes):
+            since_s, _, size_bytes = held.popleft()
             location = Location(0, (offset := next(offsets)), 0, size_bytes)
             leader.note_stored(location, now_s, [0])
             stored[offset], share_bytes = (location, since_s, now_s), share_bytes - size_bytes
@@ -115,8 +132,8 @@ def run(
                 totals.append(totals[-1] + location.size_bytes)
                 saved_s.append(now_s)
                 found.saved.append((now_s, location.size_bytes, now_s - since_s))
-            elif now_s - since_s > 2 * HELD_S:
-                found.refused_s.append(since_s)
+            elif now_s - since_s > 2 * MAX_HELD_S:
+                found.note_refusal(since_s, now_s)
                 admission.note_withdrawn(Identity(WRITER, offset))
             else:
                 stored[offset] = location, since_s, now_s + outcome.pause_ms / 1000
@@ -149,7 +166,23 @@ def test_an_overload_is_applied_at_nearly_the_best_rate_and_rows_stay_fresh(name
     found = run(lambda at_s: best * (times if at_s < 45 else 0.6), Replica(COSTS[name]))
     assert found.rate(10, 15) > 0.85 * best and found.rate(15, 45) > 0.85 * best
     assert found.fresh(5.5) > 0.99
-    assert max(found.refused_s) < 47 and found.longest_wait_s(55) == 0
+    assert max(found.refused_s) < 47 and found.longest_wait_s(50) == 0
+    assert np.median(found.refusals_s) < 0.3
+
+
+@pytest.mark.parametrize("times", [1.3, 2, 5])
+@pytest.mark.parametrize("fixed_s", [0, 0.3])
+def test_an_overload_is_accepted_evenly_at_the_workers_rate(times, fixed_s):
+    rate, stuck = 18.75e6, Replica(lambda *_: 1e9)
+    replica = Replica(
+        linear(rate, fixed_s + TICK_S / 2), noise=0
+    )  # so that no time is rounded down
+    found = run(
+        lambda _: times * rate, replica, stuck, batches=math.ceil(2 * times), ticks_per_report=1
+    )
+    by_second = found.by_second(30) / rate
+    assert 0.65 < by_second.min() <= by_second.max() < 1.15
+    assert by_second.mean() > 0.97 - fixed_s
 
 
 @pytest.mark.parametrize(
@@ -167,8 +200,14 @@ def test_a_load_that_leaves_rows_fresh_is_not_held_back(rate, cost, cores):
 
 
 def test_nor_are_the_longest_windows_that_do():
-    found = run(lambda _: 5e6, Replica(lambda *_: 0.95, noise=0))
-    assert not found.refused_s and found.longest_wait_s(6) == 0  # once the first guess is mended
+    found = run(lambda _: 75e6, Replica(lambda *_: 0.95, noise=0), cores=160)
+    assert not found.refused_s and found.longest_wait_s() == 0
+
+
+@pytest.mark.parametrize("cost", [lambda *_: 0.95, linear(7e6, 0.25)])
+def test_nor_are_they_once_a_first_guess_that_was_far_too_low_is_mended(cost):
+    found = run(lambda _: 5e6, Replica(cost, noise=0))
+    assert not found.refused_s and found.longest_wait_s(5) == 0
 
 
 def test_nor_is_a_load_that_follows_a_far_lighter_one():
@@ -214,6 +253,28 @@ def test_an_outage_slows_no_burst_that_begins_with_it():
     assert not found.refused_s and found.longest_wait_s(32) == 0
 
 
+def test_nor_one_that_follows_a_pause_of_workers_that_easily_kept_up():
+    def cost(size_bytes: float, at_s: float) -> float:
+        return 5.0 if 24 < at_s < 24.3 else 0.25
+
+    found = run(lambda at_s: 5e7 if at_s > 32.1 else 400, Replica(cost), is_away=lambda t: t > 31)
+    assert max(found.refused_s) < 30 or min(at_s for at_s in found.refused_s if at_s > 30) > 36
+    assert found.rate(32.2, 35) == pytest.approx(5e7, rel=0.01)
+
+
+def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up_after_a_pause():
+    def cost(size_bytes: float, at_s: float) -> float:
+        return 3.0 if 10 < at_s < 10.15 else 0.1
+
+    found = run(lambda at_s: 5e6 if 18 < at_s < 18.2 else 3e4, Replica(cost))
+    assert found.fresh(0) < 1 and found.longest_wait_s(18) < 0.2
+
+
+def test_a_lull_does_not_end_the_pacing_of_busy_workers():
+    found = run(lambda at_s: 0 if 20 < at_s < 21 else 2e7, Replica(linear(5e6)))
+    assert found.fresh(6) > 0.99 and found.rate(21, 24) < 6e6
+
+
 @pytest.mark.parametrize("rate", [2e3, 2e5, 2e7])
 def test_stuck_workers_get_a_few_seconds_of_writes_and_then_nothing(rate):
     found = run(lambda _: rate, Replica(lambda *_: 1e9))
@@ -223,7 +284,7 @@ def test_stuck_workers_get_a_few_seconds_of_writes_and_then_nothing(rate):
 
 def test_behind_a_large_batch_the_next_may_wait_and_others_are_soon_refused():
     pacer, claim = WritePacer(), Claim(0, Identity(WRITER, 0))
-    pacer.note_workers({0: 0}, 8_000_000, 0.0, has_giant=False)
+    pacer.note_workers({0: Applied(0)}, 8_000_000, 0.0, has_giant=False)
     sizes = 1000, 100_000, 8_000_000, 7_000_000
     pauses_s = [pacer.pause_s(claim, Location(0, size, 0, size), writers=3) for size in sizes]
     assert pauses_s == [0, np.inf, pytest.approx(0.02), np.inf]

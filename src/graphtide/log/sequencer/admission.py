@@ -36,7 +36,7 @@ from graphtide.log.messages import (
 from graphtide.log.sequencer.early_rounds import ReplicaReport
 from graphtide.log.sequencer.giants import GiantTurns
 from graphtide.log.sequencer.outage_charges import OutageCharges
-from graphtide.log.sequencer.pacing import FULL_QUEUE_S, QUEUE_S, WritePacer
+from graphtide.log.sequencer.pacing import FULL_QUEUE_S, QUEUE_S, Applied, WritePacer
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.protocol.updates import count_additions, most_additions
 
@@ -203,19 +203,17 @@ class Admission:
         """Call it before each cut. Whether to accept writes, each unless it gets a `delay`."""
         self._note_recoveries(now_s)
         self.giants.note_workers(self.applied_position(now_s), self._end)
-        applied = {
-            replica: self._totals_before(self._first_after(position))
-            for replica, position in self._positions(now_s).items()
-        }
+        lacking = {key: self._first_after(at) for key, at in self._positions(now_s).items()}
+        applied = {replica: self._applied_before(cut) for replica, cut in lacking.items()}
         self._has_whole_replica = bool(applied)
         if applied:
-            self._applied_bytes, self._applied_additions = max(applied.values())
+            totals = self._totals_before(max(lacking.values()))
+            self._applied_bytes, self._applied_additions = totals
             self._outage = None
         self._health.backlog_bytes = self.backlog_bytes
         self._health.log_bytes = self._log_bytes(stored_bytes)
         self.pacer.cores = self._replica_cores or 1
-        applied_bytes = {replica: totals[0] for replica, totals in applied.items()}
-        self.pacer.note_workers(applied_bytes, self._size_bytes, now_s, self.giants.is_at_work)
+        self.pacer.note_workers(applied, self._size_bytes, now_s, self.giants.is_at_work)
         if refusal := self.why_full(stored_bytes):
             self.reason = refusal
             return False
@@ -366,6 +364,11 @@ class Admission:
 
     def _additions_by(self, position: int) -> int:
         return self._totals_before(self._first_after(position))[1]
+
+    def _applied_before(self, cut: int) -> Applied:
+        if cut == len(self._cuts):
+            return Applied(self._size_bytes)
+        return Applied(self._cuts[cut].size_bytes, self._cuts[cut].at_s)
 
     def _totals_before(self, cut: int) -> tuple[int, int]:
         """Of bytes, and of additions."""

@@ -14,12 +14,12 @@ Small record batches pass that queue, as long as little of the backlog has come 
 """
 
 import math
-from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from graphtide.log.messages import ANY_ROOM, Claim, Identity, Location
-from graphtide.log.sequencer.window_cost import WINDOW_S, WindowCost
+from graphtide.log.sequencer.window_cost import Window, WindowCost
 from graphtide.protocol.reads import PROMISE_S
 
 FIRST_BYTES_PER_S = 500_000  # for each core, until windows have been timed
@@ -37,26 +37,32 @@ _PLACE_LIFE_S = 1.0  # of silence from its writer
 _PAUSES_S = 0.02, 0.25  # the least and the most, before a writer asks again
 
 
-class _Replica:
-    """Bytes count from the log's first that this sequencer knows of."""
+class Applied(NamedTuple):
+    """How far a replica is. Bytes count from the log's first that this sequencer knows of."""
 
+    size_bytes: int
+    next_accepted_s: float = math.inf  # when the first batch that it lacks was, if there is one
+
+
+class _Replica:
     def __init__(self, cost: WindowCost) -> None:
         self.cost = cost
-        self.applied_bytes: int | None = None  # None if it has not been reporting
+        self.applied: Applied | None = None  # None if it has not been reporting
         self._began_s = 0.0  # when it last moved on, or had nothing to do
         self._is_timed = False  # whether its present window began then
         self._began_bytes = 0  # the log's size then, beyond which that window does not go
 
-    def note(self, applied_bytes: int, size_bytes: int, now_s: float) -> tuple[int, float] | None:
-        """The size and the time of a window that it has just ended, if those are known."""
-        before, self.applied_bytes, window = self.applied_bytes, applied_bytes, None
+    def note(self, applied: Applied, size_bytes: int, now_s: float) -> Window | None:
+        """The window that it has just ended, if that was timed."""
+        before, self.applied, window = self.applied, applied, None
         if before is None:
             self._began_s, self._is_timed = now_s, False
-        elif applied_bytes > before:
+        elif more_bytes := max(0, applied.size_bytes - before.size_bytes):
             if self._is_timed:
-                window = applied_bytes - before, max(now_s - self._began_s, _REPORTS_APART_S)
+                took_s = max(now_s - self._began_s, _REPORTS_APART_S)
+                window = Window(more_bytes, took_s, max(took_s, now_s - before.next_accepted_s))
             self._began_s, self._is_timed = now_s, True
-        if applied_bytes == size_bytes:
+        if applied.size_bytes == size_bytes:
             self._began_s, self._is_timed = now_s, True
         if self._began_s == now_s:
             self._began_bytes = size_bytes
@@ -67,8 +73,9 @@ class _Replica:
         ahead_s = self.cost.window_s + slack_s
         if now_s - self._began_s > 2 * (self.cost.window_s + max(slack_s, SLACK_S)):
             return -math.inf
-        rate = self.cost.bytes_per_s
-        done_bytes = (self.applied_bytes or 0) + rate * min(now_s - self._began_s, ahead_s)
+        assert self.applied is not None
+        rate = self.cost.bytes_per_s(min(slack_s, SLACK_S))
+        done_bytes = self.applied.size_bytes + rate * min(now_s - self._began_s, ahead_s)
         if not slack_s:  # or a window that is slow would be followed by one that is large
             done_bytes = min(done_bytes, self._began_bytes)
         return done_bytes + rate * ahead_s
@@ -98,19 +105,18 @@ class WritePacer:
         self._taken: set[Location] = set()  # by this cut
         self._taken_bytes = 0  # likewise
         self._ahead_bytes = 0.0  # of a newcomer
-        self._passed: deque[tuple[int, int]] = deque()  # where each lies, at least, and its size
-        self._passed_bytes = 0  # of those, which are not yet applied
+        self._passed_bytes = 0.0  # of those that passed the queue, and should not be applied yet
         self._overloaded_until_s = self._reported_s = self._noted_s = -math.inf
 
     @property
     def bytes_per_s(self) -> float:
         """That the workers can apply while their rows stay fresh."""
-        return self._cost.bytes_per_s if self._cost else FIRST_BYTES_PER_S * self.cores
+        return self._cost.bytes_per_s() if self._cost else FIRST_BYTES_PER_S * self.cores
 
     @property
     def measured_bytes_per_s(self) -> int:
         """The same, or 0 while that is a guess."""
-        return int(self._cost.bytes_per_s) if self._cost and not self._cost.is_guess else 0
+        return int(self.bytes_per_s) if self._cost and not self._cost.is_guess else 0
 
     @property
     def is_overloaded(self) -> bool:
@@ -134,7 +140,7 @@ class WritePacer:
             self._reported_s = self._noted_s = now_s
 
     def note_workers(
-        self, applied_bytes: Mapping[int, int], size_bytes: int, now_s: float, has_giant: bool
+        self, applied: Mapping[int, Applied], size_bytes: int, now_s: float, has_giant: bool
     ) -> None:
         """Each whole replica has applied so much of the log's `size_bytes`."""
         self._places = {
@@ -144,10 +150,10 @@ class WritePacer:
         }
         self._withdrawn.clear()
         for number, replica in self._replicas.items():
-            replica.applied_bytes = replica.applied_bytes if number in applied_bytes else None
+            replica.applied = replica.applied if number in applied else None
         elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
-        if applied_bytes:
-            self._follow(applied_bytes, now_s, has_giant)
+        if applied:
+            self._follow(applied, now_s, has_giant)
         elif self.outlasts_faults and now_s - self._reported_s < OUTAGE_S:
             left_bytes = max(self._free_bytes - self._taken_bytes, -self._window_bytes)
             self._free_bytes = min(left_bytes + self.bytes_per_s * elapsed_s, self._window_bytes)
@@ -155,6 +161,9 @@ class WritePacer:
         else:
             self._free_bytes = self._free_slack_bytes = math.inf
             self._overloaded_until_s = -math.inf
+        if self._free_slack_bytes > -math.inf:
+            done_bytes = PASSING_SHARE * self.bytes_per_s * elapsed_s
+            self._passed_bytes = max(0.0, self._passed_bytes - done_bytes)
         if self.is_overloaded and self._has_queue:
             self._overloaded_until_s = now_s + _CALM_S
         self._ahead_bytes, self._taken, self._taken_bytes = 0.0, set(), 0
@@ -193,7 +202,6 @@ class WritePacer:
         free_bytes = self._free_bytes if claim.is_bookmarked else self._free_slack_bytes
         lacking_bytes = ahead_bytes + self._turn_bytes(location) - free_bytes
         if lacking_bytes > 0 and size_bytes <= self.spare_bytes(writers):
-            self._passed.append((self._size_bytes, size_bytes))
             self._passed_bytes, lacking_bytes = self._passed_bytes + size_bytes, 0
         if place is None:
             # Large batches that follow each other must not be refused for the one before.
@@ -222,32 +230,33 @@ class WritePacer:
 
     @property
     def _window_bytes(self) -> float:
-        return self.bytes_per_s * (self._cost.window_s if self._cost else WINDOW_S)
+        return self.bytes_per_s * (self._cost.window_s if self._cost else PROMISE_S / 2)
 
-    def _follow(self, applied_bytes: Mapping[int, int], now_s: float, has_giant: bool) -> None:
+    def _follow(self, applied: Mapping[int, Applied], now_s: float, has_giant: bool) -> None:
         """The replica with most room for work decides, so one that lags holds nobody up."""
         is_full = bool(self._places) and (self.is_overloaded or not self._has_queue)  # no slack
-        ended: dict[int, float] = {}  # the times of windows, by replica
-        for number, applied in applied_bytes.items():
+        ended: dict[int, Window] = {}  # by replica
+        for number, so_far in applied.items():
             if number not in self._replicas:
                 cost = WindowCost(self.bytes_per_s, is_guess=not self.measured_bytes_per_s)
                 self._replicas[number] = _Replica(cost)
-            window = self._replicas[number].note(applied, self._size_bytes, now_s)
-            if window and not (has_giant and window[1] > WINDOW_S):  # whose cost is not in bytes
-                self._replicas[number].cost.note_window(*window, is_full)
-                ended[number] = window[1]
+            replica = self._replicas[number]
+            window = replica.note(so_far, self._size_bytes, now_s)
+            # A giant's cost is not in its bytes.
+            if window and not (has_giant and window.took_s > replica.cost.window_s):
+                replica.cost.note_window(window, is_full, self._has_queue)
+                ended[number] = window
         slack_s = GIANT_SLACK_S if has_giant else SLACK_S
-        number = max(applied_bytes, key=lambda key: self._replicas[key].most_bytes(slack_s, now_s))
+        number = max(applied, key=lambda key: self._replicas[key].most_bytes(slack_s, now_s))
         best = self._replicas[number]
-        self._cost, self._applied_bytes = best.cost, max(applied_bytes.values())
+        self._cost, self._applied_bytes = best.cost, max(applied.values()).size_bytes
         self._free_bytes, self._reported_s = best.most_bytes(0.0, now_s) - self._size_bytes, now_s
-        if number in ended:
+        if window := ended.get(number):
+            long_s = best.cost.window_s / (2 if self._had_queue else 1)  # if the queue has lasted
             self._had_queue = self._has_queue
-            is_flooded = self._had_queue and ended[number] > best.cost.window_s
-            if is_flooded or best.cost.lag_s > PROMISE_S:
+            is_flooded = self._had_queue and window.took_s > long_s
+            if is_flooded or window.lag_s > PROMISE_S:
                 self._overloaded_until_s = now_s + _CALM_S
         if self.is_overloaded and not has_giant:
             slack_s = 0.0
         self._free_slack_bytes = best.most_bytes(slack_s, now_s) - self._size_bytes
-        while self._passed and self._passed[0][0] < self._applied_bytes:
-            self._passed_bytes -= self._passed.popleft()[1]
