@@ -12,7 +12,7 @@ from graphtide import Unavailable
 from graphtide.client.read import probation
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.slices import Slices
-from graphtide.node.worker import pacing
+from graphtide.node.worker import driver
 from graphtide.protocol.reads import MAX_IDS
 from tests.client.fakes import fake_cluster, on_loop, until
 from tests.client.test_reader import on_both_routes
@@ -284,7 +284,7 @@ async def test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one(
         await cluster.read(IDS[homes(cluster) == 0], at_least=9)
         cluster[0, 0].kill() if fault == "kill" else cluster[0, 0].flowing.clear()
         reading = asyncio.create_task(cluster.read(IDS, timeout=5))
-        await asyncio.to_thread(pacing.rest, time.monotonic() + 6, is_hurried)
+        await asyncio.to_thread(driver.rest, time.monotonic() + 6, is_hurried)
         cluster[1, 0].publish(9)
         await reading
 

@@ -142,6 +142,25 @@ def test_removals_grow_the_pool_by_no_more_than_is_reserved(count, hops, least):
     assert least * reserved <= lone.pool_bytes - before <= reserved
 
 
+def test_the_blocks_that_a_window_s_copies_leave_free_are_not_reserved_for_again():
+    lone, (src, dst) = Lone(), ring(40_000, np.arange(1, 17))
+    lone.write(Op.ADD_EDGE, src, dst)
+    lone.restart()
+
+    def counted_bytes():
+        stored = footprint.Footprint(lone.worker.graph, footprint.HubPrices(0, 0))
+        return lone.pool_bytes + stored.copy_on_write_bytes()
+
+    pool_bytes, before = lone.pool_bytes, counted_bytes()
+    some = slice(0, 40_000, 4)  # so that half of the lists in each page are copied
+    ops = np.repeat([Op.REMOVE_EDGE, Op.ADD_EDGE], 10_000)
+    lone.write(ops, np.tile(src[some], 2), np.tile(dst[some], 2), kind=np.repeat([0, 1], 10_000))
+    assert counted_bytes() - before < (lone.pool_bytes - pool_bytes) / 2
+    before = counted_bytes()
+    lone.write(Op.REMOVE_EDGE, src[40_000:80_000], dst[40_000:80_000])
+    assert lone.pool_bytes <= before
+
+
 @pytest.mark.parametrize(("hops", "least"), [(64, 0.5), (128, 0.5), (192, 0)])
 def test_lists_are_known_to_move_and_widen_with_their_next_edge(hops, least):
     lone = Lone()

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from typer.testing import CliRunner
 
 import graphtide
+from graphtide import Op, Updates
 from graphtide.cli.main import app
 from graphtide.cluster.bootstrap import compiling_kernels
 from graphtide.cluster.local import commands as local
@@ -105,6 +107,37 @@ def test_removals_make_room_and_an_emptied_worker_is_not_near_its_limit(tmp_path
             add(rig, 5000)
         rig.check_all_is_there()
         assert peak_bytes(rig.worker("worker-0").pid) < LIMIT_BYTES
+
+
+def test_a_nearly_full_worker_takes_a_cheap_stream_and_survives_its_turning_dear(
+    tmp_path: Path,
+) -> None:
+    def churn(count: int) -> None:
+        edges = np.tile(known[:, RANDOM.integers(known.shape[1], size=count)], 2)
+        ops = np.repeat([Op.ADD_EDGE, Op.REMOVE_EDGE], count)
+        rig.position = rig.client.write(Updates(ops, *edges), timeout=PATIENCE_S)
+
+    def room() -> int:
+        return local.status(rig.folder).sequencer.room
+
+    with open_rig(tmp_path, workers=1, memory_limit_bytes=2 * LIMIT_BYTES) as rig:
+        known = add(rig, 5000)
+        while rig.worker("worker-0").fullness["memory"] < 0.9:
+            add(rig, max(1, min(room() // 2, 20_000)))
+            rig.read(at_least=rig.position)
+        time.sleep(4)
+        at_worst = room()
+        eventually(lambda: churn(min(at_worst // 4, room() // 2)) or room() > 3 * at_worst)
+        for _ in range(10):
+            churn(min(50_000, room() // 4))
+        add(rig, room() * 3 // 4)
+        rig.read(at_least=rig.position)
+        eventually(lambda: room() == 0)
+        rig.check_all_is_there()
+        assert peak_bytes(rig.worker("worker-0").pid) < 2 * LIMIT_BYTES
+        _kill_and_await_successor(rig)
+        rig.check_all_is_there()
+        assert peak_bytes(rig.worker("worker-0").pid) < 2 * LIMIT_BYTES
 
 
 def test_a_worker_whose_cache_lacks_kernels_is_no_larger_for_it(

@@ -18,7 +18,7 @@ import numpy as np
 
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.log.feed import log_readers
-from graphtide.node.worker.pacing import rest_s
+from graphtide.node.worker.budget import Allowance
 
 Array = np.ndarray
 
@@ -126,7 +126,7 @@ def simulate(
         updates = rate * (end_s - ends_s[-1])
         reach = giants[(ends_s[-1] < giants_s) & (giants_s <= end_s)].sum() / CELEBRITY
         began_s, done_s = run_window(prices, machine, speeds, ready_s, (updates, reach), random)
-        ready_s = done_s + list(map(rest_s, done_s - began_s))
+        ready_s = done_s + list(map(Allowance().rest_s, done_s - began_s))
         ends_s.append(end_s)
         shown_s.append(done_s.max())
     oldest_s, periods_s = np.subtract(shown_s[1:], ends_s[:-1]), np.diff(shown_s)

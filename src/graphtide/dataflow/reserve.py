@@ -42,6 +42,17 @@ _COPIES_OF_A_HUB = 2  # its totals, and as much again to audit them
 _SENDING_BYTES = 48  # for each owned vertex: listed as reached, sorted, and ordered to be sent
 
 
+class Overdraft(NamedTuple):
+    """A whole copy can give up its readers' view. Additions may then take all that was for that."""
+
+    reserved_bytes: int  # of `Reserve.state_bytes`
+    dearest_bytes: int  # all old values, resident or not
+    doublings: Doublings  # with no old blocks
+    additions: int  # that have ever been applied
+    list_bytes: int  # of the blocks in use, with their copies, and of the hubs' totals
+    vertices: int
+
+
 class Reserve(NamedTuple):
     """What may be needed, by where it comes from: only the heap reuses what other work freed."""
 
@@ -54,6 +65,7 @@ class Reserve(NamedTuple):
     cache_bytes: int = 0  # that the caches hold, or that `state_bytes` has for them
     full_cache_bytes: int = 0  # the same, if memory were ample
     whole_dump_bytes: int = 0  # the most that a dump could use. It is not reserved
+    overdraft: Overdraft | None = None
 
 
 def reserve_for(worker: Worker) -> Reserve:
@@ -75,16 +87,25 @@ def reserve_for(worker: Worker) -> Reserve:
     optional_bytes = of_old * (share < 1)
     if mirrors < graph.vertex_count - graph.owned_count:
         optional_bytes = of_mirrors + _CHANGED_BYTES * mirrors
+    lean, overdraft = stored.doublings(of_links, keeps_old=False), None
+    if graph.workers == 1:
+        rows = [layer.rows.array for layer in worker.layers]
+        of_rows = sum(each.nbytes + _CHANGED_BYTES * len(each) for each in rows)
+        dearest_bytes = of_rows + stored.copy_on_write_bytes() if share == 1 else of_old
+        of_lists = 2 * stored.used_bytes + len(stored.hub_lengths) * int(prices.of_hub)
+        totals = worker.additions, of_lists, graph.vertex_count
+        overdraft = Overdraft(of_old, dearest_bytes, lean, *totals)
     return Reserve(
         of_old + of_mirrors + of_caches + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
         saving_bytes(graph),
         _working_bytes(worker, stored.hub_lengths, share, mirrors) + stored.longest_list_bytes(),
-        stored.doublings(of_links, keeps_old=share == 1),
+        stored.doublings(of_links, keeps_old=True) if share == 1 else lean,
         stored.hub_bytes_per_end(),
         optional_bytes,
         of_caches + sum(each.held_size * each.slot_bytes for each in caches),
         sum(each.full_size * each.slot_bytes for each in caches),
         whole_dump_bytes(worker.layers[-1].rows),
+        overdraft,
     )
 
 

@@ -59,6 +59,7 @@ from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.times import NO_TIME
+from graphtide.protocol.updates import are_additions
 
 _AUDITS_KEPT = 16
 _WHOLE_COPY_ORDER = 3
@@ -78,6 +79,7 @@ class Budget(NamedTuple):
     least_additions: int = 0
     old_bytes: int = ANY_AMOUNT  # for readers' old rows and, on a lone worker, lists
     cache_fraction: float = 1.0  # of their full size, that the layers' caches may take
+    vertex_bytes: int = 0  # that each new one takes of `old_bytes`
 
     def intake(self, graph: Partition) -> Intake:
         """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
@@ -176,6 +178,7 @@ class Worker:
         self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
+        self.additions = 0  # of the updates that it took from the log
         self.tally = WriteTally(self.graph)
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
         self._due_audit: Audit | None = None
@@ -191,6 +194,7 @@ class Worker:
         self.is_compared = True  # whether another replica has digests; any thread may set it
         self.budget = tuning.budget  # likewise
         self._most_bytes = ANY_AMOUNT  # that lists and old rows may come to in this window
+        self._vertex_bytes = 0  # as in that window's budget
         self.is_cut_short = False  # whether the last window left some of the log for lack of memory
         self._log_readers, self._shares = workers, Shares.of([[0] * workers] * 2, workers, index)
         self.reader = Reader(model, hub_order, Pool(), tuning.memo_bytes * pool.cores)
@@ -340,7 +344,9 @@ class Worker:
         """Take in as much of the log as every worker has ready. It may raise `Outdated`."""
         plan = yield from self._agree(feed)
         self._fit_caches()
-        self._most_bytes = self._list_bytes + self.budget.old_bytes
+        budget = self.budget  # which another thread may replace
+        self._vertex_bytes = budget.vertex_bytes
+        self._most_bytes = self._graph_bytes + budget.old_bytes
         if (
             self._trust is not RecoveryLevel.MIRRORS
         ):  # all have what they were sent, or will get every row
@@ -454,8 +460,8 @@ class Worker:
         if end >= self.position:
             self.is_ahead = plan.is_ahead
         self.graph.between_slices = self._keeps_view
-        new = (batches.between(self.position, end) for batches in feed.take(end))
-        self.counters.updates += sum(len(batches.updates.op) for batches in new)
+        ops = [batches.between(self.position, end).updates.op for batches in feed.take(end)]
+        self.counters.updates += sum(map(len, ops))
         for routed in self._router.release_in_parts(self.position, end):
             if not len(routed.records):
                 continue
@@ -468,6 +474,7 @@ class Worker:
             self.tally.note_records(routed.records)
         self.graph.advance_clock(plan.clock, self._changes)
         self.graph.between_slices = bool  # or only the collector could free a worker
+        self.additions += sum(int(are_additions(each).sum()) for each in ops)
         self.counters.missed_removals = self.graph.missed_removals
         self.counters.too_old_edges = self.graph.too_old_edges
         self.counters.expired_edges = self.graph.expired_edges
@@ -525,12 +532,13 @@ class Worker:
             return self._view is not None
 
     @property
-    def _list_bytes(self) -> int:
+    def _graph_bytes(self) -> int:
         """As far as they count against the budget. Among peers all old lists are reserved for."""
-        return self.graph.list_bytes * (self.graph.workers == 1)
+        of_vertices = len(self.graph.ids) * self._vertex_bytes
+        return (self.graph.list_bytes + of_vertices) * (self.graph.workers == 1)
 
     def _has_room(self, rows: VertexRows | None, changing: int) -> bool:
-        needed_bytes = self._list_bytes
+        needed_bytes = self._graph_bytes
         for each in (layer.rows for layer in self.layers):
             count = len(each.changed) + changing * (each is rows)
             needed_bytes += count * (each.array.strides[0] + _BYTES_FOR_A_CHANGE)

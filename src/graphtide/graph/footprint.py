@@ -40,6 +40,12 @@ class Footprint:
         self._new_hub_bytes = prices.of_hub + _SEGMENTS_FOR_A_SHORT_LIST * self._segment_bytes
         self.hub_lengths: Int64s = graph.lists.lengths(self._hubs)
 
+    @property
+    def used_bytes(self) -> int:
+        """Of the lists' blocks."""
+        blocks, block_bytes, _ = self._usage
+        return int(blocks @ block_bytes)
+
     def copy_on_write_bytes(self) -> int:
         """A new block for every short list. Hubs' leaves count too, since removals merge them."""
         usages = [self._usage, *(lists.usage() for lists in self._graph.families[1:])]

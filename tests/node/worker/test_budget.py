@@ -5,13 +5,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from graphtide.node.worker.budget import LEAST_READ_SHARE, CpuBudget, CpuTotals, chores_s
+from graphtide.node.worker.budget import Allowance, CpuBudget, CpuTotals
 from graphtide.node.worker.freshness import FRESH_FOR_S
-from graphtide.node.worker.pacing import rest_s
 
 START = CpuTotals(0, 0, 0, 0, 0, 0, 0, 0)
 STEP_S, STEPS_IN_A_LOOK = 0.005, 20
-NICED_SHARE = 0.1  # of a core that a read thread wants too
+FAIR_SHARE = 0.5  # of a core that a read thread wants too
 
 
 @dataclass
@@ -43,12 +42,13 @@ class ModelWorker:
             self.left_s, self.began_s = 0.002 + self.writes * (now_s - self.began_s), now_s
         working_s = STEP_S * (self.left_s > 0)
         reads_s = min(self.reads, self.budget.read_share) * STEP_S
-        reads_s = min(reads_s, STEP_S - NICED_SHARE * working_s)
+        reads_s = min(reads_s, STEP_S - FAIR_SHARE * working_s)
         ran_s = min(working_s, STEP_S - reads_s)
         self.left_s -= ran_s
         self.marked_s += reads_s * (now_s - self.published_s > FRESH_FOR_S)
         if has_ended := bool(working_s) and self.left_s <= 0:
-            self.published_s, self.next_s = self.began_s, now_s + rest_s(now_s - self.began_s)
+            resting_s = self.budget.allowance.rest_s(now_s - self.began_s)
+            self.published_s, self.next_s = self.began_s, now_s + resting_s
         is_queued = self.reads > self.budget.read_share
         spent = STEP_S, reads_s + ran_s, reads_s, ran_s, 0, working_s - ran_s, has_ended, is_queued
         self.totals = CpuTotals._make(map(sum, zip(self.totals, spent, strict=True)))
@@ -117,7 +117,7 @@ def test_reads_do_not_give_way_to_a_window_that_waits_for_a_dead_peer(lag_s):
 def test_a_dataflow_that_gets_no_cpu_at_all_does_not_pass_for_idle():
     budget = CpuBudget(2, START, has_peers=False)
     budget.update(spending(1, denied_s=2), lag_s=5)
-    assert budget.read_share == LEAST_READ_SHARE
+    assert budget.read_share == pytest.approx(1 / 3)
 
 
 def test_chores_are_reported_apart_and_take_nothing_from_reads():
@@ -132,7 +132,25 @@ def test_chores_are_reported_apart_and_take_nothing_from_reads():
 
 @given(st.floats(0, 10))
 def test_chores_always_get_time_and_never_make_a_period_much_longer(cost_s: float) -> None:
-    assert max(0.03, cost_s / 11) <= chores_s(cost_s) <= max(0.71 - cost_s, cost_s / 9)
+    assert max(0.03, cost_s / 11) <= Allowance().chores_s(cost_s) <= max(0.71 - cost_s, cost_s / 9)
+
+
+@given(st.floats(0, 0.02))
+def test_with_cheap_windows_a_change_is_visible_within_100_ms(cost_s: float) -> None:
+    assert 0 < Allowance().rest_s(cost_s) < 0.1 - 2 * cost_s
+
+
+@pytest.mark.parametrize(("reads_queue", "most_s"), [(False, 0.4), (True, 0.7)])
+@given(st.floats(0, 10))
+def test_resting_never_makes_a_period_long(reads_queue: bool, most_s: float, cost_s: float) -> None:
+    assert cost_s <= cost_s + Allowance(reads_queue).rest_s(cost_s) <= max(cost_s, most_s + 1e-9)
+
+
+@pytest.mark.parametrize(("dataflow_s", "chores_s"), [(1, 0.04), (0.01, 0.2)])
+def test_chores_get_only_a_tenth_while_rows_are_stale_for_lack_of_cores(dataflow_s, chores_s):
+    budget = CpuBudget(1, START, has_peers=False)
+    budget.update(spending(1, dataflow_s=dataflow_s, windows=2), lag_s=3)
+    assert budget.allowance.chores_s(0.4) == pytest.approx(chores_s)
 
 
 def test_a_dump_after_a_long_quiet_takes_nothing_from_reads():

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import tracemalloc
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,8 +11,8 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.reserve import Reserve
-from graphtide.dataflow.worker import Tuning
+from graphtide.dataflow.reserve import Overdraft, Reserve
+from graphtide.dataflow.worker import Budget, Tuning
 from graphtide.graph import partition
 from graphtide.graph.adjacency import cells
 from graphtide.graph.footprint import Doublings
@@ -94,7 +95,7 @@ def measure(capacity, monkeypatch, *readings, is_compared=True, computed=7, rese
     worker = SimpleNamespace(graph=Partition(16), is_compared=is_compared, recovering=False)
     worker.computed = computed
     driver = SimpleNamespace(worker=worker, feed=EmptyFeed(), fullness={}, chores=SimpleNamespace())
-    left = list(readings)
+    driver.holding_next_window, left = nullcontext, list(readings)
 
     def read(*_):
         resident_mib, scratch_mib, _ = left.pop(0)  # the `IndexError` ends it
@@ -237,3 +238,45 @@ def test_caches_shrink_before_the_worker_is_full_and_grow_again_with_room_to_spa
         noted(capacity, others_mib + cached_mib - ROUTING_MIB, reserve=reserve)
         fractions.append(fraction := capacity.budget(0).cache_fraction)
     assert fractions == [each / 32 for each in (32, 28, 28, 19, 7, 0, 0, 24, 32)]
+
+
+class NearlyFullCopy:
+    """At 92%, with 300 MiB reserved for old values."""
+
+    def __init__(self):
+        self.capacity = Capacity("w", load_model(stand_in()), workers=1, cores=1)
+        self._additions = self._vertices = 0
+
+    def room_after(self, additions, new_vertices=0, resident_mib=420):
+        self._additions += additions
+        self._vertices += new_vertices
+        reserve, totals = reserve_of(state_mib=300), (self._additions, 0, self._vertices)
+        overdraft = Overdraft(300 * MIB, 300 * MIB, reserve.doublings, *totals)
+        reserve = reserve._replace(overdraft=overdraft)
+        return noted(self.capacity, resident_mib, reserve=reserve).additions
+
+
+def test_a_cheap_stream_gets_the_room_that_its_worst_would_take_from_the_readers_view():
+    copy = NearlyFullCopy()
+    rooms = [copy.room_after(0)]
+    assert copy.capacity.budget(0).old_bytes == Budget().old_bytes
+    for _ in range(5):
+        rooms.append(copy.room_after(rooms[-1]))
+    budget = copy.capacity.budget(0)
+    assert rooms[1] == 4 * rooms[0] and rooms[-1] > 10 * rooms[0]
+    assert budget.old_bytes == pytest.approx(370 * MIB, rel=0.01)
+    assert 2 * rooms[-1] * budget.vertex_bytes == pytest.approx(budget.old_bytes, rel=0.01)
+    assert budget.least_additions >= 2 * rooms[-1]
+
+
+@pytest.mark.parametrize("change", ["turns dear", "stops", "fills the worker"])
+def test_it_loses_that_room_when_it(change):
+    copy = NearlyFullCopy()
+    worst = copy.room_after(0)
+    assert copy.room_after(1_000_000) > 10 * worst
+    if change == "turns dear":
+        assert copy.room_after(1000, new_vertices=2000) == worst
+    elif change == "stops":
+        assert [copy.room_after(0) for _ in range(12)][-1] == worst
+    else:
+        assert copy.room_after(1000, resident_mib=451) == 0

@@ -105,7 +105,7 @@ class BlockUsage(NamedTuple):
 
     blocks: Int64s
     block_bytes: Int64s  # of one
-    spare_bytes: int  # in pages that every allocator has over, and so can use for any class
+    spare_bytes: int  # that every allocator has for copies: whole pages, and blocks of their class
 
 
 class Bookkeeping(NamedTuple):
@@ -224,8 +224,12 @@ class Lists:
         # Those that may never have been filled, and so have yet to take their memory.
         unfilled = pages.SPARE_PAGES + (0 if self._reserved.is_dense else len(words))
         spares = max(0, int(allocators[:, pages.SPARES].min()) - unfilled)
-        blocks = allocators[:, pages.USED :][:, : len(words)].sum(axis=0)
-        return BlockUsage(blocks, _WORD_BYTES * words, len(allocators) * spares * self.page_bytes)
+        used, held = (allocators[:, at : at + len(words)] for at in (pages.USED, pages.HELD))
+        free = (held - 1) * ((1 << self._page_order) // np.maximum(1, words)) - used
+        blocks, block_bytes = used.sum(axis=0), _WORD_BYTES * words
+        copies = np.minimum(len(allocators) * free.min(axis=0).clip(0), blocks)
+        spare_bytes = len(allocators) * spares * self.page_bytes + int(copies @ block_bytes)
+        return BlockUsage(blocks, block_bytes, spare_bytes)
 
     def count_segments(self, lists: Int64s) -> Int64s:
         """How many each of these lists has."""

@@ -39,7 +39,8 @@ MOST_DENSE_PAGE_BYTES = 1 << 18
 # An allocator's cells. Lists of pages and of directories are linked, and end at 0.
 PARTIAL = 0  # by class: the first page that has room
 USED = PARTIAL + CLASSES  # by class: how many blocks
-_DIRECTORIES = USED + CLASSES  # by order: the first that is free
+HELD = USED + CLASSES  # by class: how many pages
+_DIRECTORIES = HELD + CLASSES  # by order: the first that is free
 _SPARE = _DIRECTORIES + 32
 SPARES = _SPARE + 1  # how many
 WANTED = _SPARE + 2  # cells of a directory for which there was no room
@@ -158,6 +159,7 @@ def allocate(heap: Heap, size_class: int) -> int:
     if not allocator[PARTIAL + size_class]:
         spare = allocator[_SPARE]
         allocator[_SPARE], allocator[SPARES] = pages[spare, _NEXT], allocator[SPARES] - 1
+        allocator[HELD + size_class] += 1
         _link(heap, spare, size_class)
     page: int = allocator[PARTIAL + size_class]
     start: int = page << heap.page_order
@@ -209,6 +211,7 @@ def release(heap: Heap, block: int) -> None:
     heap.pages[page, _BLOCKS] -= 1
     heap.allocator[USED + size_class] -= 1
     if heap.pages[page, _BLOCKS] == 0:
+        heap.allocator[HELD + size_class] -= 1
         _unlink(heap, page, size_class)
         _add_spare(heap, page)
 

@@ -1,9 +1,10 @@
 """One budget for a worker's cores: what windows, reads and chores each get, by measured CPU time.
 
-Reads run at a higher priority than the dataflow, which keeps them prompt. So it is reads that are
-limited: to whatever windows do not need in order to keep the rows fresh, down to a third of each
-core. Clients refuse the reads that do not fit, and the sequencer refuses the writes. Chores are
-given time between windows, and no claim on the cores. See journal/one-cpu-budget.md.
+All threads run at one priority, so the kernel gives reads and a window half of a core each while
+both want it. The budget moves that line either way. Windows that need more in order to keep the
+rows fresh get it from reads, down to a third of each core. Windows that need less rest, which
+leaves the cores to reads and chores, and makes the next coalesce more. Clients refuse the reads
+that do not fit, and the sequencer refuses the writes. See journal/one-cpu-budget.md.
 
 One window can cost many times the last, as when a hub gets new features. Reads that have been
 taking most of their third, or more, then stand back until the rows are fresh: their answers would
@@ -17,20 +18,37 @@ from typing import NamedTuple
 
 from graphtide.metadata.worker_totals import CpuUse
 
-LAG_GOAL_S = 1.0  # windows that reads hold up then last about 0.4 s, below the sequencer's aim
+LAG_GOAL_S = 1.3  # within which a window should end, however many reads there are
 NEARLY_STALE_S = 1.7
+FAIR_SHARE = 0.45  # of a core, that a window gets without asking
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
 LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
 ASSURED_PART, STANDING_BACK_PART = 0.75, 0.3  # of that least share: on average, and at any moment
-CHORES_PERIOD_S = 0.7  # that a window and its chores may fill, also below the sequencer's aim
+# From the start of a window to the next, if it has time to spare. The second is for when chores or
+# a queue of reads want that time, and is below the sequencer's aim, or that would slow the writes.
+EASY_PERIOD_S, SHARED_PERIOD_S = 0.4, 0.7
+LEAST_REST_S, REST_PER_COST = 0.015, 2.0
 MOST_CHORES_S, LEAST_CHORES_SHARE = 0.2, 0.1  # after one window; the second is of its time
 RECENT_S = 1.0  # a window that has wanted no core for so long is waiting for a peer or the log
 REPORTED_S = 3.0
 
 
-def chores_s(window_s: float) -> float:
-    """For chores after such a window: the time to spare, and some even in an overload."""
-    return max(min(MOST_CHORES_S, CHORES_PERIOD_S - window_s), LEAST_CHORES_SHARE * window_s)
+class Allowance(NamedTuple):
+    """What the time after a window goes to."""
+
+    reads_queue: bool = False  # beside windows so cheap that they may rest for that
+    is_late: bool = False  # the windows, for lack of cores
+
+    def rest_s(self, window_s: float) -> float:
+        """From the end of such a window to the next. A batch may wait for both, and for this."""
+        if self.reads_queue:
+            return max(0.0, SHARED_PERIOD_S - window_s)
+        return max(0.0, min(max(LEAST_REST_S, REST_PER_COST * window_s), EASY_PERIOD_S - window_s))
+
+    def chores_s(self, window_s: float) -> float:
+        """The time to spare, and some even in an overload."""
+        spare_s = 0.0 if self.is_late else min(MOST_CHORES_S, SHARED_PERIOD_S - window_s)
+        return max(spare_s, LEAST_CHORES_SHARE * window_s)
 
 
 class CpuTotals(NamedTuple):
@@ -61,6 +79,7 @@ class CpuBudget:
 
     def __init__(self, cores: int, totals: CpuTotals, *, has_peers: bool) -> None:
         self.read_share = 1.0  # of each core
+        self.allowance = Allowance()
         self._cores = cores
         self._least = LEAST_READ_SHARE_AMONG_PEERS if has_peers else LEAST_READ_SHARE
         self._looks = deque([_Look(totals, 0.0, False)])
@@ -83,11 +102,16 @@ class CpuBudget:
         self._looks.append(_Look(totals, wanted, needed > 1 - self._least and wanted > self._least))
         while totals.clock_s - self._looks[1].totals.clock_s >= REPORTED_S:
             self._looks.popleft()
-        recent = (each for each in self._looks if totals.clock_s - each.totals.clock_s < RECENT_S)
+        recent = [each for each in self._looks if totals.clock_s - each.totals.clock_s < RECENT_S]
         usable = max(each.wanted_share for each in recent)
         stands_back = lag_s > NEARLY_STALE_S and self._has_had_assured_reads()
         least = self._least * (STANDING_BACK_PART if stands_back else 1)
-        self.read_share = max(least, 1 - min(needed, usable))
+        kept = min(needed, usable)
+        self.read_share = max(least, 1 - kept) if kept > FAIR_SHARE or stands_back else 1.0
+        was_queued = totals.queued_ids > recent[0].totals.queued_ids
+        is_cheap = self._window_s < FAIR_SHARE * SHARED_PERIOD_S / 2
+        is_late = self._looks[-1].is_pressed and lag_s > LAG_GOAL_S
+        self.allowance = Allowance(was_queued and is_cheap, is_late)
 
     @property
     def use(self) -> CpuUse:

@@ -6,7 +6,8 @@ snapshot, a dump and a restart.
 
 An *addition* is an update that may make the graph larger: it adds an edge, or sets features. Each
 is priced at its worst. The price only limits how many may be acknowledged and not yet applied.
-Once they are applied, what they really took is measured.
+Once they are applied, what they really took is measured. A whole copy takes more of a stream that
+has been cheap: as many as are likely to fit, if at their worst they would only cost it its view.
 
 No answer depends on the caches of aggregates, so they shrink, to nothing, before a worker is full.
 Their first part saves the most, so the smaller they are, the nearer to full they may take it.
@@ -17,13 +18,14 @@ import logging
 import math
 import time
 from collections.abc import Mapping
+from contextlib import nullcontext
 from typing import NamedTuple, NoReturn
 
 import numpy as np
 
 from graphtide.dataflow.exchange.grid import MOST_DIRECT
 from graphtide.dataflow.exchange.intake import ANY_AMOUNT
-from graphtide.dataflow.reserve import Reserve, reserve_for
+from graphtide.dataflow.reserve import Overdraft, Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.widths import Widths
@@ -33,14 +35,16 @@ from graphtide.metadata.worker_status import MEMORY, describe_fullness, is_near,
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.node import tuning
+from graphtide.node.worker.addition_cost import AdditionCost
 from graphtide.node.worker.assignments.ownership import StartOver
-from graphtide.node.worker.driver import Driver
+from graphtide.node.worker.driver import LONGEST_HOLD_S, Driver
 from graphtide.node.worker.view import ServedView
 from graphtide.system.memory import Memory, MemoryGauge, resident_heap_bytes
 
 SHORTEST_INTERVAL_S, LONGEST_INTERVAL_S = 0.25, 1.0  # between measurements
 MEASURING_SHARE = 0.01  # of a core
 
+_LONGEST_WAIT_S = 1.5  # for a window to end
 _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
 _BOOKKEEPING_BYTES = 300  # for a new vertex: index, lists, the window's records, and their reserve
 _KNOWN_END_SHARE = 0.25  # of a new vertex's price: for an arc, its links, copies and cached totals
@@ -145,6 +149,7 @@ class Capacity:
         self.question_bytes = 0  # likewise
         self.window = WindowSize(0, 0, 0)
         self._spare_ends = 0  # as in `room`, but known at all times
+        self._cost, self._overdrawn_ends, self._has_overdrawn = AdditionCost(), 0.0, False
         # Pages that are given back are slow to get again. So that is done only near the limit,
         # and only when the heap keeps more than any work should need.
         self.should_trim = False
@@ -192,11 +197,23 @@ class Capacity:
         # Additions that all cost their worst may take the room of old values that it can give up.
         is_lent = reserve.optional_bytes > 0 and at < refusing_at(MEMORY)
         lent_bytes = is_lent * min(_LENT_FACTOR * spare_bytes, free_bytes - spare_bytes)
-        ends[MEMORY] = prices.ends_for(spare_bytes + lent_bytes)
+        size_bytes = spare_bytes + lent_bytes  # that the additions fit in, at their worst
+        ends[MEMORY] = prices.ends_for(size_bytes)
         wanted_bytes = reserve.whole_dump_bytes + _GROWTH_BYTES
         self.dump_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
         self.question_bytes = int(spare_bytes - self.dump_bytes) // 2
         self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
+        if overdraft := reserve.overdraft:
+            most_bytes = int(_FOR_OLD_ROWS * limit_bytes) - peak_bytes + overdraft.reserved_bytes
+            likely = self._likely_ends(overdraft, spare_bytes) * (at < refusing_at(MEMORY))
+            lean = Prices(overdraft.doublings, self._bytes_per_end + reserve.of_hubs_per_end)
+            self._overdrawn_ends = min(likely, lean.ends_for(most_bytes))
+            if self._overdrawn_ends > ends[MEMORY]:
+                ends[MEMORY], size_bytes = self._overdrawn_ends, most_bytes
+                reserve, self._has_overdrawn = reserve._replace(doublings=overdraft.doublings), True
+            if self._has_overdrawn:
+                resident_bytes = overdraft.dearest_bytes - overdraft.reserved_bytes
+                self._old_bytes = max(0, most_bytes + resident_bytes)
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
         reason = describe_fullness(self._node, limit, self.fullness[limit])
@@ -209,8 +226,13 @@ class Capacity:
                 f" to the {refusing_at(limit):.0%} at which the graph stops growing"
             )
         hard_ends = min((ends[name] for name in hard), default=math.inf)
-        price = self._edge_price(reserve, spare_bytes + lent_bytes, ends[limit], hard_ends)
+        price = self._edge_price(reserve, size_bytes, ends[limit], hard_ends)
         self.room = None if position is None else Room(position, additions, reason, price)
+
+    def _likely_ends(self, overdraft: Overdraft, spare_bytes: float) -> float:
+        of_vertices = overdraft.vertices * self._bytes_per_end
+        self._cost.note(overdraft.additions, overdraft.list_bytes + of_vertices)
+        return self._cost.likely_to_fit(spare_bytes) * self._ends_per_addition
 
     def _edge_price(
         self, reserve: Reserve, size_bytes: float, ends: float, hard_ends: float
@@ -254,7 +276,8 @@ class Capacity:
     def budget(self, numbers: int) -> Budget:
         """For the next windows, given how many numbers the graph had before it was measured."""
         least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
-        of_state = self._old_bytes, self.cache_fraction
+        of_state = self._old_bytes, self.cache_fraction, self._bytes_per_end * self._has_overdrawn
+        least = max(least, int(self._overdrawn_ends))
         return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, *of_state)
 
     def recent_bytes(self, kept_bytes: int) -> int:
@@ -275,12 +298,20 @@ async def keep_measuring(
     capacity: Capacity, gauge: MemoryGauge, driver: Driver, view: ServedView
 ) -> NoReturn:
     """Go on until cancelled, or raise `StartOver`."""
-    logged = capacity.cache_fraction
+    logged, is_between = capacity.cache_fraction, False
     while True:
-        position = None if driver.worker.recovering else view.computed
-        numbers = len(driver.worker.graph.ids)
-        memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(_measure, gauge, driver)
+        with driver.holding_next_window() if is_between else nullcontext() as has_ended:
+            if has_ended:
+                await asyncio.wait([asyncio.wrap_future(has_ended)], timeout=_LONGEST_WAIT_S)
+            position = None if driver.worker.recovering else view.computed
+            numbers = len(driver.worker.graph.ids)
+            memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(
+                _measure, gauge, driver
+            )
         capacity.note(position, memory, reserve, scratch_bytes, driver.fullness)
+        # What a running window holds counts twice, since the reserve has it too.
+        is_near_limit = position is not None and is_near(MEMORY, capacity.fullness[MEMORY])
+        is_between = is_near_limit and cost_s < LONGEST_HOLD_S / 2
         if _is_news(capacity.cache_fraction, logged):
             _log_caches(logged := capacity.cache_fraction, capacity.fullness[MEMORY])
         has_view = driver.worker.computed is not None  # a whole copy may have given it up

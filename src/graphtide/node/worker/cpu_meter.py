@@ -30,6 +30,7 @@ class CpuMeter:
             await asyncio.sleep(LOOK_EVERY_S)
             self.budget.update(self._totals(), self._view.lag_s())
             self._reads.set_core_share(self.budget.read_share)
+            self._driver.allowance = self.budget.allowance
 
     def _totals(self) -> CpuTotals:
         phases = self._driver.timer.record().totals

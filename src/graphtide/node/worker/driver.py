@@ -7,8 +7,11 @@ chores. Other threads only read from the worker: its published view, and numbers
 import asyncio
 import logging
 import math
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
 from functools import partial
 from itertools import islice
 from typing import NoReturn
@@ -23,16 +26,20 @@ from graphtide.metadata.worker_status import Timings
 from graphtide.metadata.worker_totals import JOIN, REST, Traffic
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh
-from graphtide.node.worker import budget, pacing
+from graphtide.node.worker import budget
 from graphtide.node.worker.chores import Chores
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.phases import PhaseTimer
-from graphtide.node.worker.priority import DataflowThread
+from graphtide.node.worker.setbacks import SETBACK_S, Setbacks
+from graphtide.node.worker.threads import DataflowThread
 from graphtide.node.worker.write_costs import WriteCosts
 
 RECENT_WINDOWS = 32
+LONGEST_HOLD_S = 0.05
 HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
+# With nothing new in its feed a worker still opens a window this often, for a peer may want one.
+IDLE_WINDOW_INTERVAL_S = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -61,13 +68,15 @@ class Driver:
         self.edge_ends = 0
         self.has_mesh = False
         self.is_hurried: Callable[[], bool] = lambda: False
+        self.allowance = budget.Allowance()  # any thread may set it
         self.fullness: dict[str, float] = {}
         self._hubs_due_s, self._edges = 0.0, EdgeCounter(worker.graph)
         self._write_costs = WriteCosts()
         self._least_listed = 0  # degree
         self._thread = thread
         self._has_memory = False
-        self._setbacks, self._taken_bytes = pacing.Setbacks(), 0
+        self._hold: tuple[Future[None], threading.Event] | None = None
+        self._setbacks, self._taken_bytes = Setbacks(), 0
         self._on_published = on_published
 
     @property
@@ -76,6 +85,15 @@ class Driver:
         of_image = outflow.queued_bytes if (outflow := self.chores.outflow) else 0
         of_log = self.feed.arrived_bytes if isinstance(self.feed, LogFeed) else 0
         return of_image + of_log
+
+    @contextmanager
+    def holding_next_window(self) -> Iterator[Future[None]]:
+        """From when the future is done, no window runs until the block ends, or for a moment."""
+        has_ended, is_released = self._hold = Future[None](), threading.Event()
+        try:
+            yield has_ended
+        finally:
+            is_released.set()
 
     async def run(self, mesh: Mesh) -> None:
         """Work until the epoch ends in `LinkBroken` or `Trimmed`, which is raised."""
@@ -87,13 +105,11 @@ class Driver:
 
     def _run(self, mesh: Mesh) -> NoReturn:
         try:
-            if not self._has_memory:
-                self._thread.try_cores()
-            self._thread.step(partial(self._join, mesh))
+            self._join(mesh)
             while True:
                 if self.worker.recovering:
                     self._recover(mesh)
-                self._thread.step(partial(self._advance, mesh))
+                self._advance(mesh)
         finally:
             self.timer.end_window(self.worker.position, next_phase=JOIN)
 
@@ -107,17 +123,21 @@ class Driver:
     def _advance(self, mesh: Mesh) -> None:
         """One window, the chores after it, and the rest before the next."""
         if isinstance(self.feed, LogFeed) and not self.worker.is_auditing:
-            self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
+            self.feed.wait(self.worker.position, IDLE_WINDOW_INTERVAL_S)
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
-        chores_s = 0.0 if self._catches_up(cost_s) else budget.chores_s(cost_s)
+        chores_s = 0.0 if self._catches_up(cost_s) else self.allowance.chores_s(cost_s)
         self.chores.work_until(time.monotonic() + chores_s)
         self._gather_statistics()
         self.timer.end_window(self.worker.position)
+        if hold := self._hold:
+            self._hold = None
+            hold[0].set_result(None)
+            hold[1].wait(LONGEST_HOLD_S)
         # Log readers set the pace. The others wait for them in the next window's first round.
         is_pressed = self.worker.is_cut_short
         if isinstance(self.feed, LogFeed) and not (self.feed.offer().behind or is_pressed):
-            pacing.rest(ended_s + pacing.rest_s(cost_s), self.is_hurried)
+            rest(ended_s + self.allowance.rest_s(cost_s), self.is_hurried)
 
     def _catches_up(self, cost_s: float) -> bool:
         """After a setback, limit the next window, and say whether batches still queue for that.
@@ -130,22 +150,22 @@ class Driver:
         most_bytes = self._setbacks.most_bytes_after(cost_s, feed.taken_bytes - self._taken_bytes)
         self._taken_bytes = feed.taken_bytes
         feed.wanted_bytes = math.inf if worker.layers[-1].density.is_dense else most_bytes
-        return feed.wanted_bytes < math.inf and (cost_s > pacing.SETBACK_S or feed.offer().behind)
+        return feed.wanted_bytes < math.inf and (cost_s > SETBACK_S or feed.offer().behind)
 
     def _recover(self, mesh: Mesh) -> None:
         """Replay the log, up to the window that rebuilds the derived state and publishes it."""
         began_s = time.monotonic()
-        while (cost_s := self._thread.step(partial(self._run_window, mesh))) is None:
+        while (cost_s := self._run_window(mesh)) is None:
             self.timer.begin(REST)
             if not self.worker.is_cut_short:
-                time.sleep(pacing.MIN_REST_S)  # the feed fills meanwhile, so this loses nothing
+                time.sleep(budget.LEAST_REST_S)  # the feed fills meanwhile, so this loses nothing
         logger.info(
             "published position %d after %.2f s of replay and %.2f s of rebuilding",
             self.worker.position,
             time.monotonic() - began_s - cost_s,
             cost_s,
         )
-        self._thread.step(self.chores.audit)
+        self.chores.audit()
         self.timer.end_window(self.worker.position)
 
     def _run_window(self, mesh: Mesh) -> float | None:
@@ -183,6 +203,14 @@ class Driver:
         if graph.schema.text_types:
             self.hub_texts = graph.hub_texts(2 * HUBS_LISTED)  # with any of equal degree
         self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
+
+
+def rest(until_s: float, is_hurried: Callable[[], bool]) -> None:
+    """It ends early for reads that have lost a replica which was ahead, and wait for this one."""
+    while (left_s := until_s - time.monotonic()) > 0:
+        time.sleep(min(left_s, budget.LEAST_REST_S))
+        if is_hurried():
+            return
 
 
 def _run_rounds(rounds: Iterator[Round], mesh: Mesh) -> float:

@@ -1,8 +1,8 @@
 """The worker process: `python -m graphtide.node.worker CONFIG.json`.
 
 The main thread runs an event loop with the log, membership and probes. Other threads answer
-reads and, at a lower priority, run the dataflow. This module takes a process from being a spare
-to having its graph, and `running` puts together the parts that it has from then on.
+reads and run the dataflow. This module takes a process from being a spare to having its graph,
+and `running` puts together the parts that it has from then on.
 
 A worker keeps only a cache on disk and has nothing to flush, so exiting is always safe. That is
 also how it gives up an assignment or an outdated graph: its supervisor starts it again.
@@ -20,7 +20,6 @@ import uvloop
 
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.log.connection import Log, connect
-from graphtide.log.feed import LogFeed
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering
@@ -47,14 +46,13 @@ from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import empty_cache_of_spare, own_disk
-from graphtide.node.worker.handover import await_other_copies, await_stop_request, obey_stop_request
-from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import ReadIndexNode
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.running import HeldAssignment, RunningWorker
 from graphtide.node.worker.stragglers.diagnosis import FaultTracker
 from graphtide.node.worker.stragglers.loading import watch_loading
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
+from graphtide.node.worker.threads import DataflowThread
 from graphtide.node.worker.view import ServedView
 from graphtide.node.worker.warm_pages import WarmPages
 from graphtide.node.worker.warmup import KernelLoader
@@ -120,18 +118,7 @@ class WorkerProcess:
         held = await self._hold(assignment, seen, tasks)
         model, worker = await self._load_under_watch(held, tasks)
         self._running = RunningWorker(held, model, worker, self._thread, self._view)
-        if held.replica.workers == 1 and isinstance(feed := self._running.driver.feed, LogFeed):
-            tasks.create_task(self._hand_over_when_stopped(held, feed))
         await self._running.run(tasks)
-
-    async def _hand_over_when_stopped(self, held: HeldAssignment, feed: LogFeed) -> None:
-        await await_stop_request()
-        serving = {each.number for each in self._topology.serving} if self._topology else set()
-        if (own := held.replica.number) in serving and self._view.published is not None:
-            members, token = held.ownership.members.items(), self._config.token
-            others = {at: each.read_address for (at, _), each in members if at in serving - {own}}
-            await await_other_copies(feed.halt(), others, token, held.description.partitioner)
-        obey_stop_request()
 
     async def _hold(
         self, assignment: Assignment, seen: Membership, tasks: asyncio.TaskGroup
@@ -175,7 +162,7 @@ class WorkerProcess:
             server=server,
             tree_node=tree_node,
             rendezvous=self._rendezvous,
-            has_retired=self._has_retired,
+            topology=lambda: self._topology,
         )
 
     def _as_member(
@@ -215,9 +202,6 @@ class WorkerProcess:
             if self._view.worker:
                 self._view.worker.is_compared = self._is_compared
 
-    def _has_retired(self, replica: int) -> bool:
-        return self._topology is not None and self._topology.has_retired(replica)
-
     async def _hold_log(self, assignment: Assignment, workers: int) -> None:
         """A replica goes on from its lowest position, so its workers hold the log together."""
         shared = partial(
@@ -244,7 +228,7 @@ class WorkerProcess:
     async def _load(self, model: Model, file: bytes, held: HeldAssignment) -> Worker:
         replica, partition = held.replica, held.assignment.partition
         # This goes on while the snapshot comes.
-        compiling = self._thread.insist_on(partial(self._kernels.load_all, model, file))
+        compiling = self._thread.submit(partial(self._kernels.load_all, model, file))
         partitioner = held.description.partitioner
         start = await fetch_start(
             self._registry,
@@ -269,7 +253,7 @@ class WorkerProcess:
         return worker
 
     async def _load_common_kernels(self) -> None:
-        await asyncio.wrap_future(self._thread.insist_on(self._kernels.load_all))
+        await asyncio.wrap_future(self._thread.submit(self._kernels.load_all))
 
     def _encoded_status(self) -> bytes:
         status = WorkerStatus(

@@ -21,7 +21,7 @@ from graphtide.metadata.description import Description
 from graphtide.metadata.membership import Assignment
 from graphtide.metadata.skipped import record_skipped
 from graphtide.metadata.storage import Bucket
-from graphtide.metadata.topology import Replica
+from graphtide.metadata.topology import Replica, Topology
 from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.metadata.worker_totals import TRACES_SUBJECT
 from graphtide.model.weights import Model
@@ -40,13 +40,14 @@ from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.epochs import Epochs
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.growth import keep_reporting_growth
+from graphtide.node.worker.handover import await_other_copies, await_stop_request, obey_stop_request
 from graphtide.node.worker.outline import keep_reporting_outline
-from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import Duties, ReadIndexNode, parent_of
 from graphtide.node.worker.rebuild_turns import RebuildTurns
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
+from graphtide.node.worker.threads import DataflowThread
 from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.view import ServedView
 from graphtide.snapshots.own_disk import OwnDisk
@@ -69,7 +70,10 @@ class HeldAssignment(NamedTuple):
     server: ReadServer
     tree_node: ReadIndexNode
     rendezvous: Rendezvous
-    has_retired: Callable[[int], bool]  # by a replica's number
+    topology: Callable[[], Topology | None]  # the latest, once one has been seen
+
+    def has_retired(self, replica: int) -> bool:
+        return (topology := self.topology()) is not None and topology.has_retired(replica)
 
 
 class RunningWorker:
@@ -106,6 +110,8 @@ class RunningWorker:
         held, driver, view = self._held, self.driver, self._view
         if isinstance(driver.feed, LogFeed):
             tasks.create_task(driver.feed.run())
+            if held.replica.workers == 1:
+                tasks.create_task(self._hand_over_when_stopped(driver.feed))
         gauge, cuts = MemoryGauge(held.config.memory_limit_bytes), driver.worker.vertex_cuts
         for duty in (
             view.keep_sampling_lag(),
@@ -165,6 +171,16 @@ class RunningWorker:
         status.audits = list(worker.audits)
         status.audit_findings = self._audits.findings
         status.disagreements = self._audits.disagreements
+
+    async def _hand_over_when_stopped(self, feed: LogFeed) -> None:
+        await await_stop_request()
+        held, topology = self._held, self._held.topology()
+        serving = {each.number for each in topology.serving} if topology else set()
+        if (own := held.replica.number) in serving and self._view.published is not None:
+            members, token = held.ownership.members.items(), held.config.token
+            others = {at: each.read_address for (at, _), each in members if at in serving - {own}}
+            await await_other_copies(feed.halt(), others, token, held.description.partitioner)
+        obey_stop_request()
 
     def _answer_reads(self, model: Model, worker: Worker) -> None:
         server = self._held.server
