@@ -45,6 +45,10 @@ _MANY_IN_FLIGHT = 8
 _EVIDENCE = 4
 _EVIDENCE_LIFE_S = 0.5
 
+CROWD = 32  # writers. Fewer can each have records of their own
+_INLINE_BATCHES_PER_S = 6_000  # of all writers. Each takes the sequencer about 60 us
+_RATE_SAMPLES = 8
+
 
 class LingerPolicy:
     """The sequencer's side: how long to ask streams to hold their batches."""
@@ -123,6 +127,7 @@ class Cadence:
         self._in_flight = 0
         self._last_event_s = 0.0
         self._evidence_s: deque[float] = deque(maxlen=_EVIDENCE)
+        self._began_s = deque([-math.inf], maxlen=_RATE_SAMPLES)
 
     def begin(self, now_s: float, log_is_busy: bool) -> bool:
         """Note a new write, and say whether it is part of a stream."""
@@ -130,8 +135,14 @@ class Cadence:
         if log_is_busy and (is_unprompted or self._in_flight >= _MANY_IN_FLIGHT):
             self._evidence_s.append(now_s)
         self._in_flight += 1
+        self._began_s.append(now_s)
         self._last_event_s = now_s
         return len(self._evidence_s) == _EVIDENCE and now_s - self._evidence_s[0] < _EVIDENCE_LIFE_S
+
+    def is_sparse(self, writers: int) -> bool:
+        """Whether it is one of a crowd, and writes too seldom to fill record batches of its own."""
+        interval_s = (self._began_s[-1] - self._began_s[0]) / max(1, len(self._began_s) - 1)
+        return writers > CROWD and interval_s >= max(LEAST_HOLD_S, writers / _INLINE_BATCHES_PER_S)
 
     def end(self, now_s: float) -> None:
         """Note that a write has returned, or raised."""

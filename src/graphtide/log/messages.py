@@ -24,6 +24,7 @@ NODES_SUBJECT = f"sequencer.{LOG_FORMAT}.nodes"  # apart, so that a writer can b
 HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
 RECENT_STEP_S = 0.1  # between the moments in the answer to a `RecentPositionsQuery`
 MAX_BATCHES_PER_RECORD = 256
+MAX_INLINE_BYTES = 4 << 10
 MAX_WRITER_LENGTH = 200
 MAX_SOURCE_LENGTH = MAX_WRITER_LENGTH - 10  # leaves room for a prefix, or a partition's number
 MAX_BOOKMARK_BYTES = 278
@@ -118,6 +119,14 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag=0):
     is_streamed: bool = False  # its writer is in no hurry, and has more to send
 
 
+class InlineCommit(msgspec.Struct, frozen=True, array_like=True, tag=25):
+    """Store this small batch together with other writers', and give it a position."""
+
+    batch: Annotated[bytes, msgspec.Meta(max_length=MAX_INLINE_BYTES)]
+    claim: Claim
+    seen_ms: Count
+
+
 class Withdraw(msgspec.Struct, frozen=True, array_like=True, tag=1):
     """For each write that has not been applied, see to it that no call begun so far will."""
 
@@ -208,7 +217,7 @@ class AcceptClock(msgspec.Struct, frozen=True, array_like=True, tag=24):
 
 Request = (
     Commit | Withdraw | AdmissionQuery | Probe | RecentPositionsQuery | Mark | Forget | MoveBookmark
-    | AddSources | Inherit | Advance | FenceTables | AcceptClock
+    | AddSources | Inherit | Advance | FenceTables | AcceptClock | InlineCommit
 )  # fmt: skip
 
 
@@ -366,6 +375,7 @@ class ReplyTo(NamedTuple):
 
     subject: str
     nonce: bytes
+    parts: tuple["ReplyTo", ...] = ()  # instead, one for each claim of a commit that was packed
 
 
 _CHECKSUM_BYTES = _NONCE_BYTES = 8

@@ -26,6 +26,7 @@ from graphtide.log.flow_control import LEAST_HOLD_S, Cadence, CongestionWindow, 
 from graphtide.log.messages import (
     ANY_ROOM,
     MAX_BATCHES_PER_RECORD,
+    MAX_INLINE_BYTES,
     MAX_SEQUENCE,
     MAX_WRITER_LENGTH,
     AdmissionQuery,
@@ -33,6 +34,7 @@ from graphtide.log.messages import (
     Claim,
     Commit,
     Identity,
+    InlineCommit,
     Location,
     Mark,
     Outcome,
@@ -123,6 +125,7 @@ class _Gate:
     def __init__(self, log: Log, window: CongestionWindow) -> None:
         self.clock = LogClock()
         self.hold_s = 0.0
+        self.writers = 0  # that share the log, or 0 while writes are paced
         self.batch_bytes = ANY_ROOM
         self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
@@ -181,6 +184,7 @@ class _Gate:
         self.clock.note(answer.clock_ms, asked_s, loop.time())
         if answer.share_bytes != self._share.limit_bytes:
             self._share.resize(answer.share_bytes)
+        self.writers = answer.writers if answer.share_bytes == ANY_ROOM else 0
         self._room, self._reason = answer.room, answer.reason or self._reason
         self._spare_bytes, self.batch_bytes = answer.spare_bytes, answer.batch_bytes
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
@@ -204,6 +208,11 @@ class _Gate:
             asyncio.get_running_loop().call_soon(self._commits.pop, location, None)
         answer, place = await group.join(claim)
         return answer.outcomes[place] if answer else None
+
+    async def commit_inline(self, batch: bytes, claim: Claim) -> Outcome | None:
+        """As `commit`, of a batch that the sequencer is to store."""
+        answer = await self.ask(InlineCommit(batch, claim, self.clock.heard_ms))
+        return answer.outcomes[0] if answer else None
 
     async def withdraw(self, identity: Identity, is_announced: bool = False) -> Outcome:
         """Until it is answered. An announced batch cannot be, so this waits for its position."""
@@ -296,9 +305,8 @@ class _Gate:
         is_overdrawn = self._share.used_bytes > max(self._share.limit_bytes, len(write.record))
         return is_overdrawn or self._holds_back(write)
 
-    def note_held(self, write: "_Write", location: Location) -> None:
+    def note_held(self, write: "_Write") -> None:
         """It was told to wait. If that was not for its size, being small is of no use to it."""
-        write.stored_bytes = location.size_bytes
         write.may_be_spared &= not self._spares(write)
 
     def _spares(self, write: "_Write") -> bool:
@@ -530,24 +538,27 @@ class LogWriter:
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
         now = asyncio.get_running_loop().time
-        wait = Wait(is_held=lambda: self._gate.calls_back(write))
+        wait, may_go_inline = Wait(is_held=lambda: self._gate.calls_back(write)), True
         while await self._gate.lets_through(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
+            is_inline, may_go_inline = may_go_inline and self._goes_inline(write), False
             try:
-                stored = stored or await self._uploader.store(
-                    write.record, hold_s, wait, write.is_giant
-                )
+                if not (stored or is_inline):
+                    stored = await self._uploader.store(write.record, hold_s, wait, write.is_giant)
             except Overloaded as refusal:
                 write.reason = str(refusal)
                 break
             if stored is None and wait.left_s <= 0:
                 break
-            if stored is None or not self._gate.knows_the_time:  # held back, or storing took long
-                continue
-            location, slot = stored
-            claim = self._claim(write, slot)
+            if not ((stored or is_inline) and self._gate.knows_the_time):
+                continue  # held back, or storing took long
+            claim = self._claim(write, stored[1] if stored else 0)
             asked_s, heard_ms = now(), self._gate.clock.heard_ms
-            outcome = await self._gate.commit(location, claim, write.is_streamed)
+            if stored:
+                write.stored_bytes = stored[0].size_bytes
+                outcome = await self._gate.commit(stored[0], claim, write.is_streamed)
+            else:
+                outcome = await self._gate.commit_inline(write.record, claim)
             wait.left_s -= now() - asked_s if outcome and outcome.verdict in _HELD else 0
             if outcome and outcome.verdict in (*_HELD, Verdict.GIANT):
                 write.unrefused_ms = heard_ms  # or the answer would have been `WITHDRAWN`
@@ -559,7 +570,7 @@ class LogWriter:
             if outcome is None:
                 write.may_be_applied = True
             elif outcome.verdict is Verdict.WAIT:
-                self._gate.note_held(write, location)
+                self._gate.note_held(write)
             elif outcome.verdict is Verdict.PACED:
                 write.reason = BEHIND
             elif outcome.verdict is Verdict.GIANT:
@@ -586,6 +597,11 @@ class LogWriter:
                     return await self._refuse(write, Overloaded(_ALREADY_REFUSED))
                 write.has_met_a_refusal = True  # this answer's clock dates the next claim better
         return await self._refuse(write)
+
+    def _goes_inline(self, write: _Write) -> bool:
+        """A source's batches are paced more strictly, and a pack is paced as a whole."""
+        is_small = len(write.record) <= MAX_INLINE_BYTES and not self._keeps_bookmarks
+        return is_small and self._cadence.is_sparse(self._gate.writers)
 
     async def _pause_as_giant(self, write: _Write, wait: Wait, pause_s: float) -> None:
         """Only its caller's timeout limits how long it waits for its turn."""

@@ -38,6 +38,7 @@ from graphtide.log.messages import (
     Forget,
     Identity,
     Inherit,
+    InlineCommit,
     Location,
     Mark,
     MoveBookmark,
@@ -74,7 +75,6 @@ _ROOM_FOR_A_LIST = 2 * MAX_SOURCES  # of sources or of inherited writers, in out
 _LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which must not run fast
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
-_STREAM_PAUSE_S = 0.04
 _MOST_ASSUMED_WRITERS = 64  # after a failover. Many of the active ones may be long gone
 _NO_ADDITIONS = (0,) * MAX_BATCHES_PER_RECORD
 
@@ -177,7 +177,7 @@ class Leader:
 
     def receive(self, reply: ReplyTo, request: Request, now_s: float) -> None:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""
-        if self._queued() >= MAX_QUEUED:
+        if self._queued() >= MAX_QUEUED or isinstance(request, InlineCommit):  # see `packing`
             return
         if isinstance(request, Advance) and self._timekeeper.mode != "manual":
             return
@@ -199,7 +199,8 @@ class Leader:
             self._requests.append(_Queued(reply, request, now_s))
         if isinstance(request, Commit):
             self._has_commits = True
-            self._census.note(request.claims[0].identity.writer, now_s)
+            for claim in request.claims[: len(reply.parts) or 1]:
+                self._census.note(claim.identity.writer, now_s)
         if isinstance(request, Probe):
             if request.progress:
                 self._admission.note_progress(request.progress, now_s)
@@ -212,9 +213,8 @@ class Leader:
         """When to propose: at once for a lone write, and less often when there are many."""
         if self._urgent:
             return self._proposed_s + max(self._pause_s, _LEAST_PAUSE_S)
-        if self._has_recaps:  # a read may be waiting, but readers must not make cuts more frequent
-            return self._proposed_s + _LONGEST_PAUSE_S
-        return self._proposed_s + (_STREAM_PAUSE_S if self._has_commits else HEARTBEAT_S)
+        is_awaited = self._has_commits or self._has_recaps  # by streams, or by a read
+        return self._proposed_s + (_LONGEST_PAUSE_S if is_awaited else HEARTBEAT_S)
 
     def propose(self, now_s: float) -> Proposal:
         """Decide the queued requests."""

@@ -42,9 +42,11 @@ from graphtide.log.messages import (
     NODES_SUBJECT,
     READERS_SUBJECT,
     WRITERS_SUBJECT,
+    InlineCommit,
     Location,
     OrderRecord,
     ReplyTo,
+    Request,
     decode_request,
     encode_answer,
     encode_cut,
@@ -59,6 +61,7 @@ from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
+from graphtide.log.sequencer.packing import Packer, unpacked
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.stored import STORED_LIFE_S
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
@@ -198,16 +201,18 @@ class Sequencer:
             self._timekeeper,
             self._tables,
         )
+        packer = Packer(self._log, self._state, functools.partial(self._submit, leader))
         # What is asked while the first cut waits for an election is then answered at once.
-        with self._listening(leader, admission):
+        with self._listening(leader, admission, packer):
             if await self._cut(leader):
-                await self._serve(leader, admission)
+                await self._serve(leader, admission, packer)
 
-    async def _serve(self, leader: Leader, admission: Admission) -> None:
+    async def _serve(self, leader: Leader, admission: Admission, packer: Packer) -> None:
         """Until it is fenced, or its node becomes unfit to lead."""
         logger.info("active from cut %d, position %d", self._state.index, self._state.position)
         async with asyncio.TaskGroup() as tasks:
             chores = [
+                tasks.create_task(packer.run()),
                 tasks.create_task(self._keep_trimmed(admission)),
                 tasks.create_task(self._give_up_unannounced(leader)),
                 tasks.create_task(self._keep_room()),
@@ -223,12 +228,12 @@ class Sequencer:
         logger.info("standing by after cut %d", self._state.index)
 
     @contextlib.contextmanager
-    def _listening(self, leader: Leader, admission: Admission) -> Iterator[None]:
+    def _listening(self, leader: Leader, admission: Admission, packer: Packer) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
             on_stored = functools.partial(self._on_stored, leader, admission)
             stack.enter_context(watching_stored(self._log, on_stored))
             stack.enter_context(watching_cuts(self._log, self._on_announced))
-            on_request = functools.partial(self._on_request, leader)
+            on_request = functools.partial(self._on_request, leader, packer)
             for subject in (READERS_SUBJECT, WRITERS_SUBJECT, NODES_SUBJECT):
                 stack.enter_context(self._log.subscription(subject, on_request))
             yield
@@ -271,13 +276,20 @@ class Sequencer:
         charges = admission.charges(location, batches)
         leader.note_stored(location, self._now(), charges, giants, latest)
 
-    def _on_request(self, leader: Leader, message: Message) -> None:
+    def _on_request(self, leader: Leader, packer: Packer, message: Message) -> None:
         request = decode_request(message.subject, message.body)
         if request is None or not is_inbox(message.reply):
             logger.debug("ignoring %d bytes that are not a request", len(message.body))
             return
+        reply = ReplyTo(message.reply, nonce_of(message.body))
+        if isinstance(request, InlineCommit):
+            packer.take(reply, request)
+        else:
+            self._submit(leader, reply, request)
+
+    def _submit(self, leader: Leader, reply: ReplyTo, request: Request) -> None:
         due_s = leader.due_s()
-        leader.receive(ReplyTo(message.reply, nonce_of(message.body)), request, self._now())
+        leader.receive(reply, request, self._now())
         if leader.due_s() < due_s:
             self._request_arrived.set()
 
@@ -292,7 +304,7 @@ class Sequencer:
             step, position = ("ends", early.end) if early.end else ("starts", early.start)
             about = early.batches, sorted(early.replicas), step, position
             logger.info("a round of %d giant batches, with replicas %s first, %s at %d", *about)
-        for reply, answer in answers:
+        for reply, answer in itertools.chain.from_iterable(itertools.starmap(unpacked, answers)):
             self._log.publish(reply.subject, encode_answer(answer, reply.nonce))
         return True
 

@@ -14,7 +14,13 @@ from dataclasses import dataclass, field
 import msgspec
 
 from graphtide.log.connection import ADVICE_SUBJECT
-from graphtide.log.messages import READERS_SUBJECT, WRITERS_SUBJECT, decode_request
+from graphtide.log.messages import (
+    READERS_SUBJECT,
+    WRITERS_SUBJECT,
+    InlineCommit,
+    Request,
+    decode_request,
+)
 from graphtide.log.nats.client.link import Link, Message
 from graphtide.log.nats.client.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.log.nats.proxy import registry_reads, wire
@@ -153,8 +159,14 @@ class Guest:
             raise wire.Violation("Maximum Payload Violation")
         elif subject == REGISTRY.direct:
             self._read_registry(body, reply)
-        elif decode_request(subject, body):
+        elif (request := decode_request(subject, body)) and await self._may_pass(request):
             self._queue(self._for_sequencer, _Question(subject, body, reply))
+
+    async def _may_pass(self, request: Request) -> bool:
+        """Unanswered, a writer stores its batch by itself, and then hears why it is refused."""
+        if not isinstance(request, InlineCommit):
+            return True
+        return not await self._appends.refusal(msgspec.msgpack.encode([request.batch]))
 
     def _forbid(self, what: str) -> None:
         self._connection.send(wire.error(f"Permissions Violation for {what}"))
