@@ -60,6 +60,22 @@ def test_a_bad_batch_is_refused_but_one_that_was_damaged_on_its_way_is_sent_agai
         asyncio.run(write())
 
 
+def test_a_bad_batch_is_refused_even_if_it_comes_with_its_commit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def write() -> None:
+        async with writing(cluster) as (_, guest):
+            writer, sound = LogWriter(guest), removals(1)
+            monkeypatch.setattr(writer, "_goes_inline", lambda _: True)
+            with pytest.raises(InvalidInput, match="length"):
+                await writer.write(sound[:-1], None, None, 60)
+            monkeypatch.setattr(writer, "_uploader", None)
+            assert await writer.write(sound, None, None, 60)
+
+    with LogCluster(tmp_path) as cluster:
+        asyncio.run(write())
+
+
 def test_a_writer_that_ignores_refusals_cannot_fill_the_disks(tmp_path: Path) -> None:
     limit_bytes = 2 << 20
     record = msgspec.msgpack.encode([removals(MOST_REMOVALS)] * 14)  # a megabyte
