@@ -199,8 +199,8 @@ class Leader:
             self._requests.append(_Queued(reply, request, now_s))
         if isinstance(request, Commit):
             self._has_commits = True
-            for claim in request.claims[: len(reply.parts) or 1]:
-                self._census.note(claim.identity.writer, now_s)
+            for writer in {claim.identity.writer for claim in request.claims}:
+                self._census.note(writer, now_s)
         if isinstance(request, Probe):
             if request.progress:
                 self._admission.note_progress(request.progress, now_s)
