@@ -148,8 +148,7 @@ def test_a_writer_rests_if_a_slow_sequencer_tells_of_a_crowd(monkeypatch, writer
         return rests_s[-1]
 
     async def scenario():
-        batch = record(0, updates=300)  # too large to go with its commit
-        await writer_module.LogWriter(SlowingLog()).write(batch, None, None, 60)
+        await writer_module.LogWriter(SlowingLog()).write(record(0), None, None, 60)
 
     monkeypatch.setattr(writer_module, "ask", ask)
     monkeypatch.setattr(CongestionWindow, "rest_s", note_rest)

@@ -61,7 +61,7 @@ def test_a_crowds_batches_share_records_and_each_is_applied_once(
         if not loses_answers:
             assert await count_records(log) - before < len(written) / 2
 
-    monkeypatch.setattr(flow_control, "_RATE_SAMPLES", 100)  # so none counts as a stream
+    monkeypatch.setattr(flow_control, "LEAST_HOLD_S", 0)  # so none counts as a stream
     if loses_answers:
         monkeypatch.setattr(writer._Gate, "commit_inline", unanswered)
     run(cluster, test)

@@ -127,7 +127,7 @@ class Cadence:
         self._in_flight = 0
         self._last_event_s = 0.0
         self._evidence_s: deque[float] = deque(maxlen=_EVIDENCE)
-        self._began_s = deque([-math.inf], maxlen=_RATE_SAMPLES)
+        self._began_s: deque[float] = deque(maxlen=_RATE_SAMPLES)
 
     def begin(self, now_s: float, log_is_busy: bool) -> bool:
         """Note a new write, and say whether it is part of a stream."""
