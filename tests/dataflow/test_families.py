@@ -11,6 +11,7 @@ from graphtide.dataflow.exchange.checksums import ChecksumMismatch
 from graphtide.dataflow.exchange.routing import Routed, Router
 from graphtide.dataflow.ports import Audit
 from graphtide.graph import features
+from graphtide.graph.idle import idle_vertices
 from graphtide.graph.records import PLAIN_COLUMNS
 from graphtide.model.files import load_model, save_program
 from graphtide.protocol.schema import TYPE_SHIFT
@@ -136,17 +137,16 @@ def test_an_audit_finds_an_encoded_row_that_is_wrong_and_all_are_encoded_again()
     assert lone.is_right(ids)
 
 
-def test_a_read_does_not_take_a_new_vertex_for_the_one_that_had_its_number():
+def test_a_read_does_not_take_a_new_vertex_for_the_one_that_had_its_number(monkeypatch):
     lone, ids = Lone(), np.arange(500)
     lone.write(Op.ADD_EDGE, ids, ids, "knows")
     lone.replica.run_until_quiet()
-    idle_vertices = lone.worker.graph.idle_vertices
 
-    def read_and_then_sweep():
+    def read_and_then_sweep(graph):
         lone.worker.read(ids)  # which the memo keeps by number
-        return idle_vertices()
+        return idle_vertices(graph)
 
-    lone.worker.graph.idle_vertices = read_and_then_sweep
+    monkeypatch.setattr("graphtide.dataflow.worker.idle_vertices", read_and_then_sweep)
     lone.write(Op.REMOVE_VERTEX, ids, type="buyer")
     lone.replica.run_until_quiet()
     listings = 1 << TYPE_SHIFT | ids

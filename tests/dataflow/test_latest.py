@@ -11,6 +11,7 @@ from graphtide import Keep, Op, Updates
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.worker import hub_order_for
 from graphtide.graph.retention.latest import Latest
+from graphtide.graph.statistics import largest_hubs
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.schema import KeepRule
 from graphtide.protocol.updates import check
@@ -93,7 +94,7 @@ def test_new_features_reach_only_the_vertices_where_they_count():
     outputs, _ = star.write(Op.SET_FEATURES, [0], features=np.ones((1, 4)))
     assert outputs == 10 + 2
     assert star.write(Op.SET_FEATURES, [500], features=np.ones((1, 4))) == (1, 0)
-    assert star.worker.graph.largest_hubs(1) == {0: 1000}
+    assert largest_hubs(star.worker.graph, 1) == {0: 1000}
 
 
 def test_wide_rows_make_no_more_hubs_if_few_arcs_count():

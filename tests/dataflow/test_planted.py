@@ -123,9 +123,9 @@ def introduce_nothing_to_one_worker(introductions, changes):
     return vertices[workers > 0], workers[workers > 0]
 
 
-def forget_what_came_before_a_top_up(apply, graph, records, features, changes, **options):
+def forget_what_came_before_a_top_up(apply, graph, records, features, changes, *options):
     changes.introduced = Changes().introduced
-    apply(graph, records, features, changes, **options)
+    return apply(graph, records, features, changes, *options)
 
 
 def remove_from_a_published_list_in_place(change, lists, arcs):
@@ -209,7 +209,7 @@ def cut_the_edges_that_stay_with_their_owner(cut, graph, split, changes, is_symm
 
 def let_gathered_edges_go_stale(apply, graph, *given, **named):
     gathered, graph.gathered = graph.gathered, None
-    apply(graph, *given, **named)
+    yield from apply(graph, *given, **named)
     graph.gathered = gathered
 
 
@@ -300,7 +300,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (HubOutputs, "publish", keep_the_embedding_of_a_demoted_hub, DELTAS),
         (HubMarks, "begin", use_the_marks_of_the_last_update, DELTAS),
         (Changes, "introductions", introduce_nothing_to_one_worker, DELTAS),
-        (Partition, "apply", forget_what_came_before_a_top_up, SCANS),
+        (Partition, "apply_in_slices", forget_what_came_before_a_top_up, SCANS),
         (Lists, "change", remove_from_a_published_list_in_place, DELTAS),
         (VertexRows, "publish", overwrite_without_an_undo_log, SCANS),
         (Layer, "compute", overwrite_one_row_without_an_undo_log, SCANS),
@@ -313,7 +313,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (Reader, "publish", keep_the_memo_when_editions_wrap_around, DELTAS),
         (Partition, "_cut", leave_a_split_vertex_its_edges, SPLIT),
         (Partition, "_cut", cut_the_edges_that_stay_with_their_owner, SPLIT),
-        (Partition, "apply", let_gathered_edges_go_stale, UNSPLIT),
+        (Partition, "apply_in_slices", let_gathered_edges_go_stale, UNSPLIT),
         (unsplit, "_hand_over", keep_the_edges_of_listed_neighbours, UNSPLIT),
         (Layer, "_compute_slice", send_a_slice_without_its_last_row, STREAMED),
         (Round, "__init__", send_partials_before_the_rows_are_computed, STREAMED_AND_SPLIT),

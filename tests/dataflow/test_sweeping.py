@@ -7,7 +7,6 @@ from graphtide import Op, Updates
 from graphtide.dataflow.ports import Offer
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.worker import Budget, Tuning
-from graphtide.graph import partition
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.runners.simulator import replica as simulated
@@ -94,7 +93,7 @@ def test_nor_does_a_resize_from_snapshots_that_are_far_apart():
 
 @pytest.mark.slow
 def test_trials_are_exact_when_every_idle_vertex_is_swept_at_once(monkeypatch):
-    monkeypatch.setattr(partition, "_SWEEP_SLACK", -1000)
+    monkeypatch.setattr("graphtide.graph.idle._SWEEP_SLACK", -1000)
     for seed in range(15):
         run_trial(seed)
     for seed in range(5):

@@ -8,6 +8,7 @@ from graphtide.dataflow import vertex_cuts
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph import edge_count
 from graphtide.graph.edge_count import EdgeCounter
+from graphtide.graph.statistics import fullness, largest_hubs
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.log.graph_outline import GraphOutline, PartitionOutline
 from graphtide.model.files import load_model, save_chain
@@ -57,7 +58,7 @@ def test_the_sequencers_see_all_arcs_of_a_split_vertex():
     split(replica, [0])
     write(replica, Op.ADD_EDGE, IDS[1:], 0)
     for worker in replica.workers:
-        outline.note(PartitionOutline.of(worker.index, 3, 0, worker.graph.largest_hubs(1, 1500)))
+        outline.note(PartitionOutline.of(worker.index, 3, 0, largest_hubs(worker.graph, 1, 1500)))
     updates = Updates(Op.SET_FEATURES, [0], features=np.ones((1, 16)))
     assert outline.reach(encode(check(updates, MODEL.schema))) == len(IDS) - 1
 
@@ -70,7 +71,7 @@ def test_split_vertices_are_dumped_once_and_listed_as_hubs():
     order = np.argsort(np.concatenate(ids))
     assert np.concatenate(ids)[order].tolist() == IDS.tolist()
     assert np.concatenate(rows)[order].tobytes() == read(replica, IDS).tobytes()
-    assert [hubs for w in replica.workers if (hubs := w.graph.largest_hubs(3))] == [{0: 1999}]
+    assert [hubs for w in replica.workers if (hubs := largest_hubs(w.graph, 3))] == [{0: 1999}]
 
 
 def test_a_giant_is_asked_for_and_then_costs_its_owner_no_more_than_others():
@@ -94,7 +95,7 @@ def test_a_giant_that_the_full_list_has_no_room_for_stays_with_its_owner(monkeyp
     split(replica, [5000])
     write(replica, Op.ADD_EDGE, IDS[1:], 0)
     assert not len(owner_of(replica, 0).vertex_cuts.wanted)
-    assert owner_of(replica, 0).graph.fullness()["neighbours"] > 0
+    assert fullness(owner_of(replica, 0).graph)["neighbours"] > 0
 
 
 def test_a_small_hub_is_asked_for_when_it_is_busy():

@@ -90,13 +90,13 @@ def test_an_interrupt_at_any_moment_leaves_a_write_applied_once_or_not_at_all():
 
 
 def test_after_a_failure_in_the_middle_of_changing_the_graph_every_call_is_refused(monkeypatch):
-    def fail_late(*arguments, apply=Partition.apply, **keywords):
-        apply(*arguments, **keywords)
+    def fail_late(*arguments, apply=Partition.apply_in_slices, **keywords):
+        yield from apply(*arguments, **keywords)
         raise MemoryError
 
     with serve() as client:
         with monkeypatch.context() as patch, pytest.raises(MemoryError):
-            patch.setattr(Partition, "apply", fail_late)
+            patch.setattr(Partition, "apply_in_slices", fail_late)
             client.add_edges([1], [2])
         with pytest.raises(graphtide.Unavailable, match="failed half-way"):
             client.read(IDS)

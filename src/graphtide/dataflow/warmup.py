@@ -27,6 +27,7 @@ from graphtide.graph.snapshot.packing import PackingSpace
 from graphtide.graph.snapshot.pieces import PieceKind, edges_piece, words_of
 from graphtide.graph.snapshot.restoring import restore
 from graphtide.graph.snapshot.writing import Save
+from graphtide.graph.statistics import fullness
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in
@@ -115,7 +116,7 @@ def _remove_a_busy_vertex(model: Model) -> None:
     for batch in (edges, clearing, removal, edges):
         graph.apply(*route(batch, 1, widths=graph.widths)[0])
     graph.advance_clock(FOR_EVER, Changes())
-    graph.fullness()
+    fullness(graph)
     compile_sifting(graph.adjacency)
 
 

@@ -46,6 +46,7 @@ from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
 from graphtide.dataflow.write_tally import WriteTally
 from graphtide.graph.changes import Changes
+from graphtide.graph.idle import idle_vertices, unseen_among
 from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.rows import VertexRows
 from graphtide.graph.snapshot.restoring import restore
@@ -359,7 +360,7 @@ class Worker:
         if plan.gathers:
             yield from self.vertex_cuts.gather()
         if is_idle:
-            if self.graph.is_sweep_due:  # a snapshot or a dump has held it up
+            if self.graph.sweep.is_due:  # a snapshot or a dump has held it up
                 self._sweep()
             return
         self._advance_graph(feed, plan)
@@ -459,7 +460,6 @@ class Worker:
         end = plan.end
         if end >= self.position:
             self.is_ahead = plan.is_ahead
-        self.graph.between_slices = self._keeps_view
         ops = [batches.between(self.position, end).updates.op for batches in feed.take(end)]
         self.counters.updates += sum(map(len, ops))
         for routed in self._router.release_in_parts(self.position, end):
@@ -469,11 +469,12 @@ class Worker:
             if self._patchwork:
                 self._patchwork.apply(self.graph, routed, self._changes)
             else:
-                self.graph.apply(*routed, self._changes)
+                for _ in self.graph.apply_in_slices(*routed, self._changes):
+                    self._keeps_view()
             self.counters.records += len(routed.records)
             self.tally.note_records(routed.records)
-        self.graph.advance_clock(plan.clock, self._changes)
-        self.graph.between_slices = bool  # or only the collector could free a worker
+        for _ in self.graph.expire_in_slices(plan.clock, self._changes):
+            self._keeps_view()
         self.additions += sum(int(are_additions(each).sum()) for each in ops)
         self.counters.missed_removals = self.graph.missed_removals
         self.counters.too_old_edges = self.graph.too_old_edges
@@ -487,8 +488,8 @@ class Worker:
         self._changes.forget_arcs()
         for layer in self.layers:
             layer.extend()  # now, so that what is measured of the memory includes their rows
-        idle = self.graph.idle_vertices()
-        self._release(self.graph.unseen_among(idle, is_symmetric=not self._patchwork))
+        idle = idle_vertices(self.graph)
+        self._release(unseen_among(self.graph, idle, is_symmetric=not self._patchwork))
 
     def _run_layers(self, new_workers: list[int]) -> Iterator[Round]:
         if self._trust is RecoveryLevel.MIRRORS:
@@ -577,7 +578,7 @@ class Worker:
             layer.cache.settle()
 
     def _sweep(self) -> None:
-        self._release(self.graph.idle_vertices())
+        self._release(idle_vertices(self.graph))
         self._count_holdings()
 
     def _release(self, idle: Int64s) -> None:

@@ -3,6 +3,7 @@
 import numpy as np
 
 from graphtide.graph.partition import Partition
+from graphtide.graph.statistics import count_ends_at_hubs
 from graphtide.graph.views import HUB, OWNED
 
 _NUMBERS_IN_A_BLOCK = 1 << 20
@@ -30,7 +31,7 @@ class EdgeCounter:
         for first, ends in zip(due, found, strict=True):
             counts.pop(first, None)
             counts[first] = ends
-        return sum(counts.values()) + graph.count_ends_at_hubs()
+        return sum(counts.values()) + count_ends_at_hubs(graph)
 
     def _in_short_lists(self, first: int) -> int:
         flags = self._graph.flags[first : first + _NUMBERS_IN_A_BLOCK]

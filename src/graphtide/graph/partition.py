@@ -18,22 +18,20 @@ With `latest`, only some of a list's arcs count: see `graphtide.graph.retention.
 import secrets
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
 from itertools import pairwise
 from typing import Protocol
 
 import numpy as np
 
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs, Filter, removals_of
-from graphtide.graph.adjacency.cells import Adjacency, length_of
+from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.adjacency.lists import ARCS_IN_A_SLICE, Lists
 from graphtide.graph.changes import Changes
-from graphtide.graph.columns import Column, distinct, places_in
+from graphtide.graph.columns import Column, distinct
 from graphtide.graph.features import EncodedFeatures, FeatureEncoder, features_for
 from graphtide.graph.hubs import Hubs
-from graphtide.graph.index import FREE, MAX_VERTICES, Index
+from graphtide.graph.index import Index
 from graphtide.graph.kept_features import whole_features
-from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.names import NameTable
 from graphtide.graph.number_sets import Members, NumberSet
 from graphtide.graph.placing import (
@@ -57,6 +55,7 @@ from graphtide.graph.retention.expiry import Expiry
 from graphtide.graph.retention.latest import Latest
 from graphtide.graph.retention.times import FOR_EVER, lifetimes_of
 from graphtide.graph.rows import VertexRows
+from graphtide.graph.sweep import SweepCursor
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
 from graphtide.graph.views import (
     OWNED,
@@ -69,15 +68,14 @@ from graphtide.graph.views import (
     Vertices,
 )
 from graphtide.graph.widths import Widths
-from graphtide.kernels.compiling import kernel
-from graphtide.kernels.threads import Pool, Work, claims
+from graphtide.kernels.threads import Pool
 from graphtide.model.latest import LatestLimits
 from graphtide.model.program import CategoryTable
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.text_ids import ONE_WORKER, NamedIds, own_ids
+from graphtide.protocol.text_ids import ONE_WORKER, NamedIds
 from graphtide.protocol.updates import Batch, Op, are_additions, are_edges
 from graphtide.protocol.x_alone import has_kept
 
@@ -85,12 +83,8 @@ HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one 
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
 _RECORDS_SCANNED = 1 << 13  # at once, where each takes only a nanosecond
-_HUBS_AT_ONCE = 1 << 16
 _FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
-_SWEEP_SLACK = 64
-_SWEPT_AT_ONCE = 1 << 15  # numbers, and at least so many after each window
-_SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
 
 
 class Recorder(Protocol):
@@ -141,7 +135,7 @@ class Partition:
         self.lists = Lists(hub_order, self.pool, hash_key, widths.payload)
         self.raw_features = features_for(widths, encoder, self.index, self.pool)
         self.features = self.raw_features.rows
-        self._all_rows = [self.features]
+        self.all_rows = [self.features]
         self._columns = (Column(np.uint8), Column(np.uint16), Column(np.uint16))
         self.latest: Latest | None = None
         self.hubs = Hubs(self.lists, flags := self._columns[0], self.pool, hash_key)
@@ -153,7 +147,7 @@ class Partition:
         self.leaving = self.serials = self.split_owned  # of the split list
         self.edits = 0  # likewise
         self.gathered: Partition | None = None  # with all edges of the owned vertices in `leaving`
-        self.owned_count = self._swept_to = self._unswept = 0
+        self.owned_count, self.sweep = 0, SweepCursor(self.index)
         self.clock = 0  # the log's, at the graph's position, in Unix milliseconds
         self.missed_removals = 0  # of edges that were not there. Each counts at one worker
         self.expired_edges = 0  # likewise
@@ -170,7 +164,6 @@ class Partition:
         self.keeps_arcs = False  # whether some layer wants `Changes.arcs` of every vertex
         self.on_new_owned: Callable[[Int64s], object] = len  # is told their numbers
         self._sought = np.empty((self.pool.cores, 2 * RECORDS_AT_ONCE), np.int64)
-        self.between_slices: Callable[[], object] = bool  # of many removals. It may `withdraw`
         self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
 
     @property
@@ -270,7 +263,7 @@ class Partition:
     @property
     def owned_bytes(self) -> int:
         """About what its arcs and the rows of all layers take, less the mirrors' share."""
-        row_bytes = sum(rows.array.shape[1] * rows.array.itemsize for rows in self._all_rows)
+        row_bytes = sum(rows.array.shape[1] * rows.array.itemsize for rows in self.all_rows)
         arc_bytes = self.cell_count * self.lists.cell_bytes / max(1, self.vertex_count)
         return int(self.owned_count * (arc_bytes + row_bytes))
 
@@ -291,11 +284,6 @@ class Partition:
         return isinstance(self.raw_features, EncodedFeatures)
 
     @property
-    def is_sweep_due(self) -> bool:
-        """Whether changes may have left vertices idle that `idle_vertices` has yet to look for."""
-        return self._unswept > 0
-
-    @property
     def most_arcs_kept(self) -> int:
         """Of those that come to hubs or go in one window. Beyond that, every hub is scanned."""
         return _LEAST_ARCS_KEPT // self.lists.arc_size + self.cell_count // 32
@@ -303,8 +291,8 @@ class Partition:
     def new_rows(self, blanks: Floats) -> VertexRows:
         """For a later layer, while the graph is empty. Each vertex starts as its type's blank."""
         assert len(self.index) == 0
-        self._all_rows.append(VertexRows(blanks, self.pool))
-        return self._all_rows[-1]
+        self.all_rows.append(VertexRows(blanks, self.pool))
+        return self.all_rows[-1]
 
     def owned(self, wanted: Callable[[Int64s], Bools] | None = None) -> Int64s:
         """The numbers of the vertices that are owned here, in order: all, or those `wanted`."""
@@ -345,55 +333,9 @@ class Partition:
         """Which of these owned vertices have an edge, or features other than zeros."""
         live: Bools = self.lists.heads.take(numbers) != 0
         split = np.flatnonzero(self.flags.take(numbers) & SPLIT)
-        live[split] = self._stored_degrees(self.hubs.slots.array[numbers[split]]) > 0
+        live[split] = self.stored_degrees(self.hubs.slots.array[numbers[split]]) > 0
         live[~live] = self.raw_features.are_set(numbers[~live])
         return live
-
-    def largest_hubs(self, count: int, least_degree: int = 0) -> dict[int, int]:
-        """The degrees of owned hubs, by id or key, the highest first."""
-        ids, degrees = self._largest_hubs(count, least_degree)
-        found: dict[int, int] = {}
-        for key, degree in zip(self.names.keys_of(ids).tolist(), degrees.tolist(), strict=True):
-            found.setdefault(key, degree)
-        return found
-
-    def hub_texts(self, count: int) -> dict[int, str]:
-        """Of those among the largest hubs whose ids are text, by key."""
-        named = self.names.named(self._largest_hubs(count, 0)[0][::-1].copy())
-        pairs = zip(named.ids.tolist(), own_ids(named, self.schema), strict=True)
-        return {key: text for key, text in pairs if isinstance(text, str)}
-
-    def _largest_hubs(self, count: int, least_degree: int) -> tuple[Int64s, Int64s]:
-        degrees, vertices = self._stored_degrees(slice(None)), self.hubs.vertices.array
-        slots = np.flatnonzero(degrees >= least_degree)
-        slots = slots[(vertices[slots] != 0) & (self.flags[vertices[slots]] & OWNED != 0)]
-        if len(slots) > count:
-            slots = slots[np.argpartition(-degrees[slots], count)[:count]]
-        slots = slots[np.argsort(-degrees[slots])]
-        return self.ids[vertices[slots]], degrees[slots]
-
-    def count_long_lists(self, length: int) -> int:
-        """About how many short lists have more cells than this. Any thread may ask."""
-        blocks, block_bytes, _ = self.lists.usage()
-        return int(blocks[block_bytes > length * self.lists.cell_bytes].sum())
-
-    def count_ends_at_hubs(self) -> int:
-        """The degrees of the owned hubs, added up."""
-        return int(self._stored_degrees(self.hubs.owned).sum())
-
-    def fullness(self) -> dict[str, float]:
-        """The fraction that is used of each limit that no amount of memory would lift."""
-        hubs = self.hub_slots
-        of_hubs = hubs.vertices, self._stored_degrees(slice(None)), self.lists.heads, self.flags
-        found = self.pool.share(len(hubs.vertices), _HUBS_AT_ONCE, _find_largest, *of_hubs)
-        of_parts = int(self.lengths(hubs.vertices[self.hubs.parts]).max(initial=0)), 0
-        longest, degree = map(max, zip(of_parts, *found, strict=True))
-        return {
-            "vertices": len(self.index) / MAX_VERTICES,
-            "arcs": max(self.lists.fullness, self.hubs.links.fullness),
-            "neighbours": longest / MAX_NEIGHBOURS,
-            "degree": degree / MAX_DEGREE,
-        }
 
     def reserve(self, vertices: int) -> None:
         """Before adding very many: make room in the index for so many in all."""
@@ -443,18 +385,33 @@ class Partition:
         *,
         is_symmetric: bool = True,
     ) -> None:
+        """As `apply_in_slices`, without a pause."""
+        for _ in self.apply_in_slices(records, features, changes or Changes(), is_symmetric):
+            pass
+
+    def apply_in_slices(
+        self, records: Int64s, features: Float32s, changes: Changes, is_symmetric: bool = True
+    ) -> Iterator[None]:
         """Apply records in order, and add to `changes` what that did.
 
         `features` are those of each record that sets them. Lists are not symmetric while they come
-        from snapshots at different positions.
+        from snapshots at different positions. One record may remove any number of arcs. After each
+        slice of those it yields, so that the caller may `withdraw`.
         """
         if self.gathered:
             ops, is_leaving = ops_of(records), are_among(records[:, VERTEX], self.leaving)
             is_due = (ops == Op.REMOVE_VERTEX) | (is_leaving & are_edges(ops))
             self.gathered.apply(records[is_due], self.gathered.widths.zeros(), is_symmetric=False)
-        self._apply(records, features, changes or Changes(), is_symmetric)
+        for removals in self._apply(records, features, changes, is_symmetric):
+            self.change_arcs(removals, changes)
+            yield
 
     def advance_clock(self, clock: int, changes: Changes) -> None:
+        """As `expire_in_slices`, without a pause."""
+        for _ in self.expire_in_slices(clock, changes):
+            pass
+
+    def expire_in_slices(self, clock: int, changes: Changes) -> Iterator[None]:
         """After the records up to a position: remove the arcs that have expired by its clock."""
         self.clock = max(self.clock, clock)
         if self.gathered:
@@ -462,7 +419,8 @@ class Partition:
         for arcs in self.expiry.due(self.clock) if self.expiry else ():
             counting = count_edges, self.vertices, self.workers > 1, arcs
             self.expired_edges += sum(self.pool.share(len(arcs.keys), _RECORDS_SCANNED, *counting))
-            self._remove_slice(changes, arcs.negated())
+            self.change_arcs(arcs.negated(), changes)
+            yield
 
     def split(self, ids: Int64s, changes: Changes, *, is_symmetric: bool = True) -> None:
         """Append these vertices to the split list, and keep only what it assigns here."""
@@ -487,7 +445,7 @@ class Partition:
             self.expiry.arcs_changed(arcs)
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
-        self.sweep_for(self.lists.emptied - emptied)
+        self.sweep.note(self.lists.emptied - emptied)
         self._note_counted(self.latest.follow(arcs) if self.latest else arcs, changes)
 
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
@@ -550,33 +508,8 @@ class Partition:
         changes.forget_arcs()
         for lists in self.families:
             lists.withdraw()
-        for rows in self._all_rows:
+        for rows in self.all_rows:
             rows.withdraw()
-
-    def idle_vertices(self) -> Int64s:
-        """After a window: some vertices that have nothing left here, or none if they are few.
-
-        Each call looks at the next slice of the numbers, and at more if many came or may have gone.
-        """
-        if self.watchers:
-            return np.zeros(0, np.int64)
-        found = [self._idle_in_next_slice()]
-        while self.is_sweep_due:
-            found.append(self._idle_in_next_slice())
-        idle = distinct(np.concatenate(found))
-        for recorder in self.recorders:
-            idle = recorder.releasable(idle)
-        return idle
-
-    def unseen_among(self, idle: Int64s, *, is_symmetric: bool) -> Int64s:
-        """Between publications: those that no reader, undo log or list refers to."""
-        is_seen = (self.lists.published_heads[idle] != 0) | (self.hubs.slots.array[idle] != 0)
-        for rows in self._all_rows:
-            is_seen |= rows.have_changed(idle)
-        if len(idle) and not is_symmetric:
-            listing = self.search_for_arcs_from(idle, np.flatnonzero(self.lists.heads))
-            is_seen |= places_in(distinct(listing.neighbours), idle)[1]
-        return idle.compress(~is_seen)
 
     def release(self, numbers: Int64s) -> None:
         """Forget these idle vertices. No read may be running."""
@@ -588,14 +521,10 @@ class Partition:
                 self.names.release(numbers)
         self.index.release(numbers)
 
-    def sweep_for(self, changes: int) -> None:
-        """So many changes may have left vertices idle."""
-        self._unswept = min(len(self.ids), self._unswept + _SWEPT_FOR_A_CHANGE * changes)
-
     def _add_named(self, ids: Int64s) -> Int64s:
         self.before_naming()
         numbers = self.add_vertices(ids, are_distinct=True)
-        self.sweep_for(len(ids))
+        self.sweep.note(len(ids))
         return numbers
 
     @contextmanager
@@ -610,24 +539,12 @@ class Partition:
             self._keep_arcs(arcs, changes)
         changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
 
-    def _stored_degrees(self, slots: Int64s | slice) -> Int64s:
+    def stored_degrees(self, slots: Int64s | slice) -> Int64s:
         """Operators count only the arcs that count. With `latest`, merged copies count as one."""
         if self.latest:
             return self.latest.whole_lengths(self.hubs.vertices.array[slots])
         degrees: Int64s = self.hubs.degrees.array[slots]
         return degrees
-
-    def _idle_in_next_slice(self) -> Int64s:
-        first, count = self._swept_to, len(self.ids)
-        some = slice(first, min(count, first + _SWEPT_AT_ONCE))
-        self._swept_to, self._unswept = some.stop % count, max(0, self._unswept + first - some.stop)
-        idle = first + np.flatnonzero(self.lists.heads[some] == 0)
-        idle = idle[(self.ids[idle] != FREE) & (self.flags[idle] & SPLIT == 0)]
-        least = (some.stop - first) // 16 + _SWEEP_SLACK
-        if len(idle) > least:
-            owned = np.flatnonzero(self.flags[idle])
-            idle = np.delete(idle, owned[self.are_live(idle[owned])])
-        return idle if len(idle) > least else idle[:0]
 
     def _count_owned(self, numbers: Int64s, sign: int) -> None:
         self.owned_count += sign * len(numbers)
@@ -637,20 +554,23 @@ class Partition:
         """A reader may find a new id at once, under a number that another type had before."""
         ids = ids if are_distinct else ids[np.sort(np.unique(ids, return_index=True)[1])]
         numbers = self.index.next_numbers(len(ids))
-        for rows in self._all_rows:
+        for rows in self.all_rows:
             rows.extend_to(max(len(self.ids), int(numbers[-1]) + 1))
             rows.reset(numbers, self.widths.types_of(ids))
 
     def _apply(
         self, records: Int64s, features: Float32s, changes: Changes, is_symmetric: bool
-    ) -> None:
-        """Work on a record takes many times its memory, so it is done a slice at a time."""
+    ) -> Iterator[Arcs]:
+        """Work on a record takes many times its memory, so it is done a slice at a time.
+
+        It yields slices of removals, each of which must be made before it goes on.
+        """
         size = max(1, RECORDS_IN_A_SLICE * self.pool.cores // self.lists.arc_size)
         removals = None
         if any(self.pool.share(len(records), _RECORDS_SCANNED, remove_any_vertex, records)):
             # Removing vertices first comes to the same, if what they would have undone is skipped.
             places = np.flatnonzero(ops_of(records) == Op.REMOVE_VERTEX)
-            self._remove_vertices(records[places, VERTEX], changes, is_symmetric)
+            yield from self._remove_vertices(records[places, VERTEX], is_symmetric)
             removals = LastRemovals(records, places)
         for first, stop in pairwise(slice_bounds(records, size)):
             some, rows = records[first:stop], features
@@ -660,11 +580,11 @@ class Partition:
                 lasting = removals.are_outlasted_by(some, first)
                 are_set = lasting[ops_of(some) == Op.SET_FEATURES]
                 some, rows = some[lasting], self.widths.select(featured_ids(some), rows, are_set)
-            self._apply_slice(some, rows, changes, is_symmetric)
+            yield from self._apply_slice(some, rows, changes, is_symmetric)
 
     def _apply_slice(
         self, records: Int64s, features: Float32s, changes: Changes, is_symmetric: bool
-    ) -> None:
+    ) -> Iterator[Arcs]:
         """None of the records removes a vertex."""
         count = len(records)
         ends, sought = np.empty(2 * count, np.int64), self._sought
@@ -677,11 +597,11 @@ class Partition:
             new_ids = ids[are_additions(ops_of(records.take(missing >> 1, axis=0)))]
             known = len(self.index)
             self.add_vertices(new_ids)
-            self.sweep_for(len(self.index) - known)
+            self.sweep.note(len(self.index) - known)
             ends[missing] = self.index.find(ids)
         featured = ends.take(2 * np.flatnonzero(sets_features))
         self.set_features(featured, features)
-        self._change_edges(records, ends, changes, is_symmetric)
+        yield from self._change_edges(records, ends, changes, is_symmetric)
 
     def _keep_arcs(self, arcs: Arcs, changes: Changes) -> None:
         """An ordinary window's arcs are few enough to keep without sifting them."""
@@ -698,15 +618,15 @@ class Partition:
 
     def _change_edges(
         self, records: Int64s, ends: Int64s, changes: Changes, is_symmetric: bool
-    ) -> None:
+    ) -> Iterator[Arcs]:
         has_mirrors = self.workers > 1 or len(self.split_ranks) > 0
         placed, introductions = self._placer.place(records, ends, self.vertices, has_mirrors)
         if has_mirrors:
             changes.introduced.append(introductions)
         removals, missed = NO_ARCS, 0
         if placed.matches.any():
-            stored = self.lists, self.widths, self.pool, partial(self._remove_slice, changes)
-            removals, missed = resolve(placed, *stored, is_symmetric=is_symmetric)
+            stored = self.lists, self.widths, self.pool
+            removals, missed = yield from resolve(placed, *stored, is_symmetric=is_symmetric)
         self.change_arcs(placed.arcs, changes)
         if len(removals.copies):
             self.change_arcs(removals, changes)
@@ -714,22 +634,17 @@ class Partition:
         missed += sum(self.pool.share(len(records), _RECORDS_SCANNED, *counting))
         self.missed_removals += missed
 
-    def _remove_slice(self, changes: Changes, removals: Arcs) -> None:
-        """One update or tick may remove any number of arcs. They all go by bounded slices."""
-        self.change_arcs(removals, changes)
-        self.between_slices()
-
-    def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
+    def _remove_vertices(self, ids: Int64s, is_symmetric: bool) -> Iterator[Arcs]:
         numbers = distinct(self.index.find(ids))
         if not is_symmetric:
             every = np.flatnonzero(self.lists.heads)
             for outbound in self.lists.arcs_in_slices(every, self._only_from(numbers)):
-                self._remove_slice(changes, outbound.negated())
+                yield outbound.negated()
         for inbound in self.lists.arcs_in_slices(numbers):
-            self._remove_slice(changes, removals_of(inbound, self.pool))
+            yield removals_of(inbound, self.pool)
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self.set_features(owned, None)
-        self.sweep_for(len(owned))
+        self.sweep.note(len(owned))
 
     def _cut(self, split: Int64s, changes: Changes, is_symmetric: bool) -> None:
         """Leave these owned vertices' edges to the owners of the ends that they now outrank."""
@@ -755,17 +670,3 @@ class Partition:
         is_sought = np.zeros(len(self.ids), np.uint8)
         is_sought[numbers] = 1
         return Filter(is_sought, 1, 1)
-
-
-@kernel
-def _find_largest(
-    work: Work, hubs: Int64s, degrees: Int64s, heads: Int64s, flags: Bytes
-) -> tuple[int, int]:
-    """The longest list and the highest degree of the owned. No list is longer than its degree."""
-    longest = degree = 0
-    for slots in claims(work):
-        for slot in slots:
-            if degrees[slot] > longest and flags[hubs[slot]] & OWNED:
-                longest = max(longest, length_of(heads[hubs[slot]]))
-                degree = max(degree, degrees[slot])
-    return longest, degree

@@ -20,7 +20,7 @@ A *group* is the arcs from one vertex into another, of one kind and either side.
 index of one of its records. A *row* is a stored cell of a group, or one of its records.
 """
 
-from collections.abc import Callable
+from collections.abc import Generator
 from typing import NamedTuple
 
 import numpy as np
@@ -118,13 +118,12 @@ def resolve(
     lists: Lists,
     widths: Widths,
     pool: Pool,
-    remove: Callable[[Arcs], None],
     *,
     is_symmetric: bool,
-) -> tuple[Arcs, int]:
+) -> Generator[Arcs, None, tuple[Arcs, int]]:
     """The removals that are to follow what it leaves in `placed`, and how many found nothing.
 
-    If they would be very many, it first gives most of them to `remove`, a slice at a time.
+    If they would be very many, it first yields most of them, in slices that are made at once.
     """
     count = len(placed.matches)
     table = np.full(2 << int(np.count_nonzero(placed.matches)).bit_length(), -1)
@@ -136,7 +135,7 @@ def resolve(
         return NO_ARCS, 0
     stored = _stored_copies(groups, pool, CELLS_IN_A_SLICE * pool.cores // lists.arc_size)
     if stored is None:
-        stored = _copies_that_matter(groups, lists, widths, pool, remove)
+        stored = yield from _copies_that_matter(groups, lists, widths, pool)
     gone, missed = [], 0
     for outcome in _outcomes(groups, stored, widths, pool):
         gone.append(_removals(groups, outcome.rows, outcome.losses.sum(axis=0)))
@@ -196,9 +195,9 @@ def _stored_copies(groups: _Groups, pool: Pool, most: int) -> Arcs | None:
 
 
 def _copies_that_matter(
-    groups: _Groups, lists: Lists, widths: Widths, pool: Pool, remove: Callable[[Arcs], None]
-) -> Arcs:
-    """As `_stored_copies`, with only those that removals of one copy take. Removes the cleared."""
+    groups: _Groups, lists: Lists, widths: Widths, pool: Pool
+) -> Generator[Arcs, None, Arcs]:
+    """As `_stored_copies`, with only those that removals of one copy take. Yields the cleared."""
     kept = Arcs.empty(0, widths.payload)
     sought = distinct(groups.sought.compress(groups.sought != 0) >> _HINT_BITS)
     for arcs in lists.arcs_in_slices(sought, for_a_core=CELLS_IN_A_SLICE):
@@ -212,7 +211,7 @@ def _copies_that_matter(
             taken.append(rows._replace(copies=singly).select(singly != 0))
             cleared.append(_removals(groups, rows, each.losses[_CLEARED, :stored]))
         kept = Arcs.join(*taken)
-        remove(Arcs.join(*cleared))
+        yield Arcs.join(*cleared)
     return kept
 
 

@@ -9,6 +9,7 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import resolve_removals
 from graphtide.graph.changes import Changes
+from graphtide.graph.idle import idle_vertices
 from graphtide.graph.partition import Partition
 from graphtide.graph.retention import expiry
 from graphtide.graph.retention.times import times_in
@@ -166,4 +167,4 @@ def test_a_million_edges_expire_at_once_in_slices_and_their_memory_is_reused():
         assert graph.arc_count == 0
     assert peak_bytes < 200 * expiry.ARCS_IN_A_SLICE
     assert sizes[1] < 1.05 * sizes[0]
-    assert len(graph.idle_vertices()) == np.count_nonzero(graph.flags & OWNED)
+    assert len(idle_vertices(graph)) == np.count_nonzero(graph.flags & OWNED)

@@ -5,17 +5,20 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from graphtide.graph.adjacency.arcs import Arcs
+from graphtide.graph.adjacency.arcs import Arcs, arc_of
 from graphtide.graph.adjacency.entries import TAG_BITS
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.retention import recency
+from graphtide.graph.retention.bars import EVERY_COPY, MUST_SEEK, copies_that_count
 from graphtide.graph.retention.shortlists import Shortlists
 from graphtide.graph.retention.times import put_times, times_in
+from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import Pool
 from graphtide.model.latest import UNLIMITED, UNUSED, LatestLimits
 from graphtide.protocol.schema import KeepRule, Schema
+from tests.graph import layout
 
 
 class Graph:
@@ -38,11 +41,11 @@ class Graph:
         arcs = Arcs(vertices.copy(), senders << TAG_BITS | tags, 0 * tags + copies, payloads)
         self.graph.change_arcs(arcs, Changes())
 
-    def publish(self):
+    def publish(self, from_scratch=False):
         changes = Changes()
         changes.forget_arcs()
-        self.graph.classify(changes, from_scratch=False)
-        self.graph.publish()
+        self.graph.classify(changes, from_scratch=from_scratch)
+        self.shown = self.graph.publish().lists
         self.graph.settle(changes)
         return changes.touched
 
@@ -63,6 +66,24 @@ class Graph:
             if group == UNLIMITED or (group >= 0 and seen[row[0], group] <= self.most[group]):
                 expected.append(row)
         assert sorted(self.rows(self.graph.latest.counted)) == sorted(expected)
+        stored, counted = Counter(self.rows(self.graph.lists)), Counter(expected)
+        for row, verdict in zip(self.rows(self.graph.lists), self.verdicts(), strict=True):
+            assert verdict == MUST_SEEK or counted[row] == stored[row] * (verdict == EVERY_COPY)
+
+    def verdicts(self):
+        """What the bars say of each stored copy."""
+        arcs = self.graph.lists.arcs(np.arange(len(self.graph.ids)))
+        _judge(self.graph.latest.view, arcs, verdicts := np.empty_like(arcs.copies))
+        return verdicts.repeat(arcs.copies)
+
+    def as_readers_see(self):
+        return [layout.cells_of(self.shown, max(0, head)).tolist() for head in self.shown.heads]
+
+
+@kernel
+def _judge(counted, arcs, verdicts):
+    for i in range(len(verdicts)):
+        verdicts[i] = copies_that_count(counted, arcs.vertices[i], arc_of(arcs, i))
 
 
 @pytest.mark.slow
@@ -72,6 +93,7 @@ class Graph:
         ([0, 0, 0, 0, 0], [1], 1),
         ([0, 0, 0, 0, 0], [5], 2),
         ([0, 0, 0, 0, 0], [150], 1),
+        ([0, 1, 1, UNUSED, 0], [2, 3], 2),
         ([0, UNLIMITED, 1, UNUSED, 2], [2, 12, 2**31 - 1], 2),
     ],
 )
@@ -90,6 +112,35 @@ def test_the_latest_count_amid_ties_late_arcs_and_purges(groups, most, cores, mo
             graph.change(victims[: int(share * len(stored))], -1)
         graph.publish()
         graph.check()
+
+
+@pytest.mark.parametrize(
+    ("groups", "most"), [([0, 0], [3]), ([0, 1], [1, 2]), ([0, UNLIMITED], [3])]
+)
+def test_readers_keep_their_tails_through_windows_that_are_interrupted(groups, most):
+    graph, random = Graph(groups, most, 30), np.random.default_rng(1)
+    graph.publish()
+    for _ in range(30):
+        seen, interruptions = graph.as_readers_see(), random.integers(3)
+        for attempt in range(1 + interruptions):
+            graph.change(random.integers([1, 1, 0, 0, 0], [31, 31, 4, 9, 1], (60, 5)), 1)
+            stored = random.permutation(graph.rows(graph.graph.lists))
+            graph.change(stored[: len(stored) // 4], -1)
+            if attempt < interruptions:
+                graph.graph.classify(Changes(), from_scratch=True)
+            assert graph.as_readers_see() == seen
+        graph.publish(from_scratch=interruptions > 0)
+        graph.check()
+
+
+def test_the_latest_of_short_lists_take_no_memory_and_are_known_by_their_times():
+    graph, random = Graph([0], [3], 50), np.random.default_rng(2)
+    for times in random.permutation(7 * 50).reshape(7, 50):
+        graph.change([(1 + i, 1, 0, time, 0) for i, time in enumerate(times)], 1)
+        graph.publish()
+    graph.check()
+    assert graph.graph.latest.counted.usage().blocks.sum() == 0
+    assert np.mean(graph.verdicts() == MUST_SEEK) < 0.01
 
 
 def test_an_arc_that_does_not_count_touches_nothing():

@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
+from graphtide.graph.idle import idle_vertices, unseen_among
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.contents import contents_of, pieces_of
@@ -63,7 +64,7 @@ def apply(graph, op, kind, count, sources, targets):
     parts = route(batch, graph.workers, 1, widths=graph.widths, clocks=graph.clock + 1)
     graph.apply(*parts[graph.worker])
     graph.advance_clock(graph.clock + 1, Changes())
-    graph.release(graph.unseen_among(graph.idle_vertices(), is_symmetric=True))
+    graph.release(unseen_among(graph, idle_vertices(graph), is_symmetric=True))
 
 
 def state_of(graph):

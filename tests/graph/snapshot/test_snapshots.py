@@ -9,6 +9,7 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN
+from graphtide.graph.idle import idle_vertices, unseen_among
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshot.contents import contents_of, pieces_of
@@ -68,7 +69,7 @@ def test_a_snapshot_is_of_its_end_while_vertices_come_and_go_and_numbers_are_reu
 
     def change(step):
         graph.apply(*routed(graph, Op.REMOVE_VERTEX, random.integers(9, vertices, size=900)))
-        graph.release(idle := graph.unseen_among(graph.idle_vertices(), is_symmetric=True))
+        graph.release(idle := unseen_among(graph, idle_vertices(graph), is_symmetric=True))
         released.extend(idle)
         graph.apply(*changes(graph, random, vertices + 300 * step, 3000))
 

@@ -18,6 +18,7 @@ from graphtide.graph.adjacency import cells
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.writing import Streamed, queue_bytes, saving_bytes, take_image
+from graphtide.graph.statistics import fullness
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.node.worker import capacity as capacity_module
@@ -209,7 +210,7 @@ def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
         check(Updates(followers * 0, followers, followers * 0), model.schema)
     )
     replica.run_until_quiet()
-    used = replica.workers[0].graph.fullness()
+    used = fullness(replica.workers[0].graph)
     assert (used["vertices"], used["degree"], used["neighbours"]) == (1001 / 2000, 1.0, 1.0)
     assert 3 * 8 < used["arcs"] * cells.MAX_DIRECTORY_CELLS < 3 * 200
 

@@ -22,8 +22,8 @@ _TINY = {
     "graphtide.graph.resolve_removals.CELLS_IN_A_SLICE": 9,
     "graphtide.graph.partition.ARCS_IN_A_SLICE": 7,
     "graphtide.graph.partition.RECORDS_IN_A_SLICE": 50,
-    "graphtide.graph.partition._SWEEP_SLACK": 0,
-    "graphtide.graph.partition._SWEPT_AT_ONCE": 15,
+    "graphtide.graph.idle._SWEEP_SLACK": 0,
+    "graphtide.graph.idle._SWEPT_AT_ONCE": 15,
 }
 # Past each of these, the engine gives up a shortcut. So only some trials have them.
 _SOMETIMES = {

@@ -35,6 +35,7 @@ from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.index import FREE
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
 from graphtide.graph.partition import Partition
+from graphtide.graph.statistics import count_long_lists
 from graphtide.graph.views import HUB, OWNED
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
@@ -145,7 +146,7 @@ class Cache:
         """In vertices, for the graph's present size. Any thread may ask."""
         graph, tuning = self._graph, self.tuning
         slots = max(_LEAST_SLOTS, int(tuning.share * graph.owned_bytes) // self.slot_bytes)
-        slots = max(slots, graph.count_long_lists(tuning.long_length))
+        slots = max(slots, count_long_lists(graph, tuning.long_length))
         eligible = min(graph.owned_count, graph.arc_count // self.nominees.least_length)
         return min(slots, eligible)
 

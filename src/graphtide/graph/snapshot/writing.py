@@ -124,7 +124,7 @@ class Save:
 
     def close(self) -> None:
         self._graph.recorders.remove(self)
-        self._graph.sweep_for(self._held)
+        self._graph.sweep.note(self._held)
 
     @_reading_back()
     def arcs_changed(self, arcs: Arcs) -> None:

@@ -20,6 +20,7 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.edge_count import EdgeCounter
+from graphtide.graph.statistics import fullness, hub_texts, largest_hubs
 from graphtide.log.feed import LogFeed
 from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
 from graphtide.metadata.worker_status import Timings
@@ -188,7 +189,7 @@ class Driver:
             self.timer.begin("statistics")
             self.edge_ends = self._edges.count()
             self._list_hubs()
-            self.fullness = graph.fullness()
+            self.fullness = fullness(graph)
             work, phases = self.worker.tally.take(), self.timer.record().totals
             self.timings.write_costs_s = self._write_costs.end_span(work, phases)
             self._hubs_due_s = time.monotonic() + HUBS_INTERVAL_S
@@ -197,11 +198,11 @@ class Driver:
         """Those far smaller than the last list's smallest are not looked at."""
         graph = self.worker.graph
         count = max(MOST_LISTED // graph.workers, HUBS_LISTED)
-        hubs = graph.largest_hubs(count, self._least_listed)
+        hubs = largest_hubs(graph, count, self._least_listed)
         self._least_listed = min(hubs.values()) // 2 if len(hubs) == count else 0
         self.largest_hubs = dict(islice(hubs.items(), HUBS_LISTED))
         if graph.schema.text_types:
-            self.hub_texts = graph.hub_texts(2 * HUBS_LISTED)  # with any of equal degree
+            self.hub_texts = hub_texts(graph, 2 * HUBS_LISTED)  # with any of equal degree
         self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
 
 
