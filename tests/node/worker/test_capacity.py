@@ -13,7 +13,6 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.reserve import Overdraft, Reserve
 from graphtide.dataflow.worker import Budget, Tuning
-from graphtide.graph import partition
 from graphtide.graph.adjacency import cells
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition
@@ -203,7 +202,7 @@ def test_a_hard_limit_ends_the_room_however_much_memory_there_is(capacity):
 
 def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
     for name in ("MAX_VERTICES", "MAX_NEIGHBOURS", "MAX_DEGREE"):
-        monkeypatch.setattr(partition, name, 2000)
+        monkeypatch.setattr(f"graphtide.graph.statistics.{name}", 2000)
     model, followers = load_model(stand_in()), np.tile(np.arange(1, 1001), 2)
     replica = Replica(model, 1, 0, Tuning(hub_order=8))
     replica.log.batches.append(

@@ -59,6 +59,7 @@ class Latest:
         self._pool, self._changed = pool, NumberSet()  # of the chosen lists
         self._empty = stored.empty_like()
         self._allotted: tuple[Int64s, Int64s] | None = None
+        self._is_settled = True  # or else tails that were borrowed since may have been freed
         self._has_begun = False  # by choosing. Until then the counted lists are empty
 
     @property
@@ -72,6 +73,7 @@ class Latest:
 
     def settle(self) -> None:
         """The lists have been published."""
+        self._is_settled = True
         self._changed.clear()
 
     def extend_to(self, count: int) -> None:
@@ -118,7 +120,10 @@ class Latest:
             for arcs in stored.arcs_in_slices(np.flatnonzero(stored.heads)):
                 yield self._count_unlimited(arcs)
         from_scratch, self._has_begun = from_scratch or not self._has_begun, True
+        assert from_scratch or self._is_settled
+        self._is_settled = False
         rehashed = stored.rehashed.numbers(self._pool, clear=True)
+        self.shortlists.close(rehashed.compress(~stored.are_hashed(rehashed)))
         stored.touched.add(rehashed)
         self.counted.rehashed.add(rehashed)
         for vertices in self._every() if from_scratch else [stored.touched.numbers(self._pool)]:
@@ -187,8 +192,7 @@ class Latest:
     ) -> Iterator[Selection]:
         """Those that leave the vertices' latest arcs in these lists."""
         is_long = self._stored.are_hashed(vertices)
-        self.shortlists.close(short := vertices.compress(~is_long))
-        sources = [(~is_long, (self._stored, short))]
+        sources = [(~is_long, (self._stored, vertices.compress(~is_long)))]
         if is_long.any():
             places = self.shortlists.prepare(vertices.compress(is_long))
             sources.append((is_long, (self.shortlists.lists, places)))

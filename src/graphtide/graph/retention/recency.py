@@ -19,6 +19,7 @@ from graphtide.graph.adjacency.cells import (
     Adjacency,
     arc_at,
     count_blocks,
+    count_segments,
     directory_of,
     entry_at,
     entry_in,
@@ -48,6 +49,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 CHANGES_IN_A_SLICE = 1 << 19  # at most, for each core, unless one list has more
 
 _LISTS_AT_ONCE = 256
+_MEASURED_AT_ONCE = 1 << 12
 _CELLS_FOR_A_THREAD = 1 << 14
 _WRITTEN_AT_ONCE = 256  # changes, so that threads seldom meet at the counter
 _AHEAD = 6
@@ -141,16 +143,16 @@ def changes_to_latest(pool: Pool, selection: Selection, *, is_applied: bool) -> 
     (sources, of_sources), (targets, of_targets), most = selection[:3]
     if (count := len(of_sources)) == 0:
         return
-    cores, payload, lengths = pool.cores, sources.attribute_width, sources.lengths(of_sources)
-    old, new = targets.lengths(of_targets), np.minimum(lengths, most.sum(axis=1))
-    room = (old + 2 * new).cumsum()
-    longest, leaves = int(max(old.max(), new.max())), int(max(lengths.max(), old.max()))
+    cores, payload, room = pool.cores, sources.attribute_width, np.empty(count, np.int64)
+    lists = _SomeLists(sources.adjacency, of_sources), _SomeLists(targets.adjacency, of_targets)
+    sizes = pool.share(count, _MEASURED_AT_ONCE, _measure, *lists, most.sum(axis=1), room)
+    (longest, leaves, cells), room = np.max(sizes, axis=0).tolist(), room.cumsum(out=room)
     rows, heap = (np.empty((2 * cores, n + _SPARE, _COLUMNS), np.int64) for n in (longest, leaves))
     pending = np.empty((cores, 3 * longest + _WRITTEN_AT_ONCE + _SPARE, _COLUMNS), np.int64)
     space = _Space(rows, heap, np.zeros((2 * cores, most.shape[1] + _SPARE), np.int64), pending)
     space.room[1::2] = 1
     selection.cutoffs.copies[:] = 0
-    cells = int(room[-1] + (lengths.sum() >> sources.leaf_order))
+    cells = int(room[-1]) + cells * len(sizes)
     grain = min(max(1, _CELLS_FOR_A_THREAD * count // (cells + 1)), _LISTS_AT_ONCE)
     size, first = CHANGES_IN_A_SLICE * cores // sources.arc_size, 0
     while first < count:
@@ -158,7 +160,6 @@ def changes_to_latest(pool: Pool, selection: Selection, *, is_applied: bool) -> 
         stop = max(first + 1, int(room.searchsorted(before + size)))
         changes = Arcs.empty(int(room[stop - 1]) - before, payload)
         unapplied, filled = np.empty_like(changes.vertices), np.zeros(1, np.int64)
-        lists = _SomeLists(sources.adjacency, of_sources), _SomeLists(targets.adjacency, of_targets)
         ways = targets.bookkeeping, is_applied, is_applied and targets.lender is sources
         outputs = selection.cutoffs, selection.bars, selection.changed, changes, unapplied, filled
         task = _Task._make((sources.ranking(), *lists, most, *ways, *outputs))
@@ -167,6 +168,25 @@ def changes_to_latest(pool: Pool, selection: Selection, *, is_applied: bool) -> 
         if is_applied and unapplied.any():
             targets.change(changes._replace(vertices=unapplied))
         yield changes if changes.vertices.all() else changes.select(changes.vertices != 0)
+
+
+@kernel
+def _measure(
+    work: Work, sources: _SomeLists, targets: _SomeLists, most: Int64s, room: Int64s
+) -> tuple[int, int, int]:
+    """Bound each list's changes. Returns the most rows and leaves of any, and the leaves of all."""
+    longest = most_leaves = all_leaves = 0
+    for some in claims(work):
+        for i in some:
+            source, target = (
+                sources.family.heads[sources.numbers[i]],
+                targets.family.heads[targets.numbers[i]],
+            )
+            old, new = length_of(target), min(length_of(source), most[min(i, len(most) - 1)])
+            leaves = 2 * max(count_segments(source), count_segments(target))
+            room[i], longest = old + 2 * new, max(longest, old, new)
+            most_leaves, all_leaves = max(most_leaves, leaves), all_leaves + leaves
+    return longest, most_leaves, all_leaves
 
 
 @inline
@@ -248,7 +268,7 @@ def _rest_of(ranking: Ranking, lists: Adjacency, block: int, room: Int64s) -> _R
 def _heap_of_leaves(
     ranking: Ranking, lists: Adjacency, head: int, room: Int64s, heap: Int64s
 ) -> int:
-    """Returns its size, which is at most the list's length."""
+    """Returns its size."""
     leaves, size = lists.directories[directory_of(head) + 1 :][: count_blocks(lists, head)], 0
     for index in range(-2 * _AHEAD, len(leaves)):
         prefetch_block(
