@@ -33,6 +33,7 @@ class SplitUpdate(NamedTuple):
     """The update is `rest` of `linear`, rounded to multiples of `step`, plus `biases`."""
 
     linear: UpdateProgram  # from the staged row
+    changes: UpdateProgram  # the same routines, and then each again for an own row of zeros
     biases: Float64s  # [types, width]
     rest: UpdateProgram  # from that, and then the own row if its `input_width` is not 0
     images: UpdateProgram  # from a sender's row, to what `linear` makes of it in each relation
@@ -107,20 +108,26 @@ def split_update(
     }
     if not maps:
         return None
-    width, nodes = padded(max(len(each.bias) for each in maps.values())), list(graph.nodes)
+    width = padded(max(len(each.bias) for each in maps.values()))
+    linear = ShapedProgram(list(graph.nodes), list(graph.shapes), graph.outputs)
     biases = aligned_zeros((len(results), width), np.float64)
-    by_type: list[list[Value]] = [[] for _ in results]
+    by_type: list[list[Value]] = [[] for _ in range(2 * len(results))]
     for value, node in maps.items():
-        by_type[graph.shapes[value].type].append(value)
-        biases[graph.shapes[value].type, : len(node.bias)] = node.bias
-        nodes[value] = Affine(np.zeros_like(node.bias), node.blocks)
+        shape, of_means = graph.shapes[value], [b for b in node.blocks if b.input in stage.gathers]
+        biases[shape.type, : shape.width] = node.bias
+        for routine, blocks in ((shape.type, node.blocks), (len(results) + shape.type, of_means)):
+            by_type[routine].append(len(linear.nodes))
+            linear.nodes.append(Affine(np.zeros(shape.width), tuple(blocks)))
+            linear.shapes.append(shape)
     own = range(whole.own_column, whole.own_column + whole.input_width)
     columns = {value: given[value] - own.start for value in stage.row}
     needed = needed_for(graph, [each for some in results for each in some], {*columns, *maps})
     rest = {value: width + at for value, at in columns.items()} | dict.fromkeys(maps, 0)
     after = range(width, width + len(own) * any(each in columns for each in needed))
+    changes = assemble(linear, given, plain_layout(linear, by_type, width), own, 0.0)
     split = SplitUpdate(
-        assemble(graph._replace(nodes=nodes), given, plain_layout(graph, by_type, width), own, 0.0),
+        changes._replace(routines=changes.routines[: len(results)]),
+        changes,
         biases,
         assemble(graph, rest, output, after, whole.output_step),
         *_images(graph, stage, [*maps.values()], columns, width),

@@ -268,7 +268,8 @@ def _patch(
                 prefetch(kept.bounds, 2 * vertex)
             reached = list_changes(inputs, window, space, scratch, count)
             if split is not None:
-                preactivations.multiply_changes(inputs, kept, window, space, scratch, count)
+                given = inputs, kept, window, space, scratch
+                preactivations.multiply_changes(split.changes, *given, count)
             for i in range(-_AHEAD, reached):
                 if i + _AHEAD < reached:
                     later = space.reached[i + _AHEAD]

@@ -121,12 +121,12 @@ def _find_arcs(window: Window, first: int, vertex: int) -> int:
 
 @inline
 def _pick_narrow(lists: Adjacency, block: int, senders: Members, found: Int64s, at: int) -> int:
-    """Stores in the inner loop would hold up its loads, and branches would be mispredicted."""
+    """The inner loop has no store and no branch. Nor can LLVM give it gathers, which are slower."""
     block, length = block & ~WIDE, length_of(block)
     for first in range(0, length, _CELLS_AT_ONCE):
         hits = 0
-        for i in range(min(_CELLS_AT_ONCE, length - first)):
-            hits |= is_member(senders, entry_at(lists, block, first + i) >> NUMBER_SHIFT) << i
+        for cell in range(min(first + _CELLS_AT_ONCE, length) - 1, first - 1, -1):
+            hits += hits + is_member(senders, entry_at(lists, block, cell) >> NUMBER_SHIFT)
         while hits:
             found[np.uint64(at)] = entry_at(lists, block, first + trailing_zeros(hits))
             hits, at = hits & hits - 1, at + 1

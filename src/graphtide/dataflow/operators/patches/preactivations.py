@@ -24,6 +24,7 @@ from graphtide.dataflow.operators.patches.changes import (
 )
 from graphtide.dataflow.operators.scan import LayerInputs, Scratch
 from graphtide.graph.adjacency.entries import MAX_COPIES
+from graphtide.graph.number_sets import is_member
 from graphtide.graph.rows import published_address
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
@@ -36,6 +37,7 @@ from graphtide.kernels.lanes import (
     load_at,
     maximum,
     multiply_add,
+    prefetch,
     rounded,
     splat,
     store,
@@ -43,7 +45,7 @@ from graphtide.kernels.lanes import (
 )
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.splitting import SplitUpdate
-from graphtide.model.update import run_update
+from graphtide.model.update import UpdateProgram, run_update
 
 _UPWARDS = 1 + 2.0**-20  # so that a bound is still one as a float32
 _RATIO, _ARCS_CHANGE, _OWN_CHANGE, _OWN_SIZE = range(4)  # columns of `Space.figures`
@@ -128,6 +130,10 @@ def _stage_change(
         if count and aggregation.relations > 1:
             return False
     ratio, vertex = max(1, counts[0] - added[0]) / max(1, counts[0]), scratch.vertices[member]
+    figures[_RATIO] = ratio
+    if ratio == 1 and not is_member(window.senders, vertex):
+        scratch.group.types[into] += len(linear.routines)
+        return True
     old, new = published_address(versions, vertex), address_of(versions.rows, vertex)
     largest = of_change = splat(0.0)
     for column in range(0, linear.input_width, LANES):
@@ -135,22 +141,31 @@ def _stage_change(
         change = multiply_add(lanes_at(aggregation, old, column), splat(-ratio), own)
         store(staged, into, linear.own_column + column, change)
         largest, of_change = maximum(absolute(own), largest), maximum(absolute(change), of_change)
-    figures[_RATIO], figures[_OWN_CHANGE] = ratio, largest_lane(of_change)
-    figures[_OWN_SIZE] = largest_lane(largest)
+    figures[_OWN_CHANGE], figures[_OWN_SIZE] = largest_lane(of_change), largest_lane(largest)
     return True
 
 
 @kernel
 def multiply_changes(
-    inputs: LayerInputs, kept: Kept, window: Window, space: Space, scratch: Scratch, count: int
+    changes: UpdateProgram,
+    inputs: LayerInputs,
+    kept: Kept,
+    window: Window,
+    space: Space,
+    scratch: Scratch,
+    count: int,
 ) -> None:
     """For the members whose arcs or own rows have changed, into the scratch's outputs."""
     products = 0
     for member, vertex in enumerate(scratch.vertices[:count]):
         space.figures[member], space.products[member] = 0.0, -1
         if has_own_changes(window, space, member, vertex):
-            prefetch_wide(inputs.versions.rows, vertex)
-            space.products[member] = 0
+            space.products[member] = added = 0
+            for at in range(space.arcs[member, 0], space.arcs[member, 1]):
+                added += changed_arc(inputs, window, at)[1]
+            if added or is_member(window.senders, vertex):
+                prefetch(inputs.versions.slots, vertex)
+                prefetch_wide(inputs.versions.rows, vertex)
     for member, vertex in enumerate(scratch.vertices[:count]):
         if space.products[member] >= 0 and kept.bounds[vertex, SIZE]:
             space.products[member] = products
@@ -159,7 +174,7 @@ def multiply_changes(
                 products += 1
             else:
                 kept.bounds[vertex, SIZE] = 0
-    run_update(inputs.weights.update, scratch.group, products, scratch.outputs)
+    run_update(changes, scratch.group, products, scratch.outputs)
 
 
 @inline
