@@ -20,6 +20,7 @@ from graphtide.protocol import text_ids
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import check, check_ids
+from graphtide_lab.runners.simulator.early import run_going_first
 from graphtide_lab.runners.simulator.readers import run_with_readers, setup_for_readers
 from graphtide_lab.runners.simulator.trial import Violation
 from tests.dataflow.test_readers import program_for
@@ -29,13 +30,13 @@ MODEL = load_model(stand_in())
 MODEL = MODEL._replace(schema=MODEL.schema._replace(text_types=(0,)))
 
 
-def trial(seed, family, keeps, text_types=(0,)):
+def trial(seed, family, keeps, text_types=(0,), run=run_with_readers):
     setup = setup_for_readers(seed, program_for(family, keeps, seed), 1)
     setup = replace(setup, text_types=text_types, crashes=3, batches=12)
     if seed % 3 == 0:  # so that batches are large, and are applied in slices
         setup = replace(setup, tuning=setup.tuning._replace(budget=Budget(size_bytes=0)))
     setup = replace(setup, tuning=setup.tuning._replace(giant_length=None), unsplits=False)
-    return run_with_readers(seed, setup)
+    return run(seed, setup)
 
 
 @pytest.mark.slow
@@ -56,6 +57,14 @@ def test_no_two_ids_are_one_vertex_and_ties_go_by_the_ids(family, keeps, text_ty
         events += trial(seed, family, keeps, text_types)
     for name in "reads amid collisions", "crashes", "assumptions during windows", "inspections":
         assert events[name] > 0, name
+
+
+@pytest.mark.slow
+def test_a_replica_that_applies_rows_early_ends_with_the_bits_of_one_that_does_not(monkeypatch):
+    monkeypatch.setattr(text_ids, "HASH_BITS", 2)
+    trials = (trial(seed, "directed sage", "latest", run=run_going_first) for seed in range(3))
+    events = sum(trials, Counter())
+    assert events["windows ahead"] > 0 and events["reads amid collisions"] > 0
 
 
 @pytest.mark.slow

@@ -33,7 +33,7 @@ class EarlyTrial(ReadersTrial):
         super().run(crash_steps)
         self._twin.run_until_quiet()
         for own, twin in zip(self.replica.workers, self._twin.workers, strict=True):
-            ids = self._ids[self._owners == own.index]
+            ids = self._spelling.rows(self._ids[self._owners == own.index])
             if own.read(ids)[1].tobytes() != twin.read(ids)[1].tobytes():
                 raise Violation(f"worker {own.index} ends with other bits than its twin")
 
@@ -45,7 +45,7 @@ class EarlyTrial(ReadersTrial):
             for batch in batches[chance.randint(start, end - 1) : end]:
                 places = np.flatnonzero(~are_edges(batch.op))
                 early.append(take(batch, places[self._random.random(len(places)) < 0.8], schema))
-            log.early[start] = concatenated(early)
+            log.early[start] = self._spelling.batch(concatenated(early))
             log.ahead.update(range(start, end))
             start = end + chance.randint(1, 3)
 
