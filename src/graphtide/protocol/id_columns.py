@@ -1,7 +1,7 @@
 """A caller's ids as the engine's, where some types have ids that are text.
 
 Whole columns are converted at once. Cells are looked at one by one only to name the one at fault,
-or if they are objects of other classes than `str`. Arrow is imported only if it was given.
+or if they are not all `str` or all `UUID`. Arrow is imported only if it was given.
 """
 
 import binascii
@@ -50,10 +50,14 @@ class UntypedIds:
         return self.integers(np.ones(len(self), np.bool_))
 
 
-class CheckedIds(NamedTuple):
+class CheckedIds:
     """What `check_ids` has given, to be read without another check."""
 
-    rows: Int64s
+    def __init__(self, rows: Int64s) -> None:
+        self.rows = rows
+
+    def __len__(self) -> int:
+        return len(self.rows)
 
 
 Ids = ArrayLike | Sequence[int | str | UUID] | UntypedIds | CheckedIds
@@ -144,6 +148,8 @@ def _from_objects(name: str, cells: list[Any] | tuple[Any, ...], is_text: Bools)
         if len(ends := np.flatnonzero(text == 0)) == len(cells):
             starts = np.append(0, ends[:-1] + 1)
             return text, starts, ends - starts
+    if {*map(type, cells)} == {UUID}:
+        return _from_uuids(b"".join([cell.int.to_bytes(16) for cell in cells]))
     rows = enumerate(zip(cells, is_text.tolist(), strict=True))
     encoded = [text_in(name, cell, row) if is_due else b"" for row, (cell, is_due) in rows]
     lengths = np.fromiter(map(len, encoded), np.int64, len(encoded))
@@ -172,17 +178,22 @@ def _from_arrow(name: str, column: Any, is_text: Bools) -> _Text:
     if not is_text_type(column.type):
         raise InvalidRow(int(np.argmax(is_text)), not_text(name, column.type))
     if _is_uuid(column.type):
-        raw = column.storage.buffers()[1][16 * column.storage.offset :][: 16 * count]
-        return uuid_texts(np.frombuffer(raw, np.uint8)), 36 * np.arange(count), np.full(count, 36)
+        return _from_uuids(column.storage.buffers()[1][16 * column.storage.offset :][: 16 * count])
     try:
-        column = column.cast(pa.large_string())
+        column = column if pa.types.is_string(column.type) else column.cast(pa.large_string())
         column.validate(full=True)
     except pa.ArrowInvalid:
         return _from_objects(name, column.cast(pa.large_binary()).to_pylist(), is_text)
     _, offsets, content = column.buffers()
-    bounds = np.frombuffer(offsets, np.int64, count + 1, 8 * column.offset)
+    kind = np.dtype(np.int32 if pa.types.is_string(column.type) else np.int64)
+    bounds = np.frombuffer(offsets, kind, count + 1, kind.itemsize * column.offset).astype(np.int64)
     text = np.frombuffer(content or b"", np.uint8)[bounds[0] : bounds[-1]]
     return text, bounds[:-1] - bounds[0], np.diff(bounds)
+
+
+def _from_uuids(raw: bytes) -> _Text:
+    count = len(raw) // 16
+    return uuid_texts(np.frombuffer(raw, np.uint8)), 36 * np.arange(count), np.full(count, 36)
 
 
 def uuid_texts(uuids: Bytes) -> Bytes:

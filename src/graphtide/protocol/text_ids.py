@@ -79,11 +79,13 @@ def places_of(starts: Int64s, counts: Int64s, step: int = 1) -> Int64s:
 
 def keys_of(words: Int64s, lengths: Int64s) -> Int64s:
     """Without types. An id of no bytes has the key 0."""
-    counts, sums = lengths + 7 >> 3, np.zeros(len(words) + 1, np.uint64)
+    counts = lengths + 7 >> 3
     if len(counts) and counts.min() == (most := counts.max()) > 0:
         bits = words.view(np.uint64).reshape(-1, most) * _MULTIPLIERS[:most]
-        bits = (bits ^ bits >> _HALF) @ _MULTIPLIERS[:most]
+        bits ^= bits >> _HALF
+        bits = bits @ _MULTIPLIERS[:most]
     else:
+        sums = np.zeros(len(words) + 1, np.uint64)
         multipliers = _MULTIPLIERS.take(places_of(np.zeros_like(counts), counts))
         bits, ends = words.view(np.uint64) * multipliers, counts.cumsum()
         np.cumsum((bits ^ bits >> _HALF) * multipliers, out=sums[1:])
@@ -102,9 +104,16 @@ def keys_with_types(named: NamedIds, schema: Schema) -> Int64s:
 def from_text(text: Bytes, starts: Int64s, lengths: Int64s) -> NamedIds:
     """The keys, without types, of the ids that are at these places."""
     counts, padded = lengths + 7 >> 3, np.concatenate([text, np.zeros(8, np.uint8)])
-    from_any_byte: Int64s = np.ndarray(len(text) + 1, np.int64, padded.data, strides=(1,))
-    words, some = from_any_byte[places_of(starts, counts, 8)], lengths.compress(lengths)
-    words[(some + 7 >> 3).cumsum() - 1] &= _LAST_BITS.take(some & 7)
+    some = lengths.compress(lengths)
+    if len(some) and some.min() == (length := int(some.max())):  # as UUIDs are
+        size = length + 7 & ~7
+        from_any_byte = np.ndarray(len(padded) + 1 - size, f"V{size}", padded.data, strides=(1,))
+        words = from_any_byte[starts.compress(lengths)].view(np.int64)
+        words[size // 8 - 1 :: size // 8] &= _LAST_BITS[length & 7]
+    else:
+        from_any_byte = np.ndarray(len(text) + 1, np.int64, padded.data, strides=(1,))
+        words = from_any_byte[places_of(starts, counts, 8)]
+        words[(some + 7 >> 3).cumsum() - 1] &= _LAST_BITS.take(some & 7)
     return NamedIds(keys_of(words, lengths), words)
 
 

@@ -39,6 +39,7 @@ from graphtide.node.worker.addition_cost import AdditionCost
 from graphtide.node.worker.assignments.ownership import StartOver
 from graphtide.node.worker.driver import LONGEST_HOLD_S, Driver
 from graphtide.node.worker.view import ServedView
+from graphtide.protocol.text_ids import MOST_WORDS
 from graphtide.system.memory import Memory, MemoryGauge, resident_heap_bytes
 
 SHORTEST_INTERVAL_S, LONGEST_INTERVAL_S = 0.25, 1.0  # between measurements
@@ -80,6 +81,7 @@ def bytes_per_end(model: Model, workers: int) -> int:
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
     sides = min(2, workers)  # with mirrors, an end may bring two vertices
     of_edge = _BOOKKEEPING_BYTES * sides + _attribute_bytes(model)
+    raw_bytes += 8 * (1 + MOST_WORDS) * bool(model.schema.text_types)  # the longest id
     of_end = of_edge + raw_bytes + _COPIES_OF_A_ROW * sides * sum(rows)
     # However many workers share the ends, new features can reach a mirror on every one.
     return max(of_end, int((rows[0] + _UNDO_BYTES) / ends_per_addition(workers)))
