@@ -183,6 +183,7 @@ class WorkerProcess:
         stored = await read_model(self._registry, replica.model)
         model_file = as_accepted(stored, has_times=schema.has_times)
         model = load_model(model_file, schema.feature_limit)
+        model = model._replace(schema=model.schema._replace(text_types=schema.text_types))
         verdict = self._loading_verdict = FaultTracker(replica.workers, time.monotonic())
         watched = self._log, held.ownership, self._loading, self._thread, verdict
         others = self._kernels.child_cpu_s, held.server.threads.native_ids
