@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators import sums
-from graphtide.dataflow.operators.aggregators.messages import ArcMessage, tag_of
+from graphtide.dataflow.operators.aggregators.messages import ArcMessage, prefetch_wide, tag_of
 from graphtide.dataflow.operators.delta_queues import FIELD_MASK, SLOT_SHIFT, UNDO_SHIFT
 from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, Marks, extend_list
 from graphtide.dataflow.operators.receivers import Receivers
@@ -31,8 +31,7 @@ from graphtide.kernels.lanes import (
     load,
     padded,
     prefetch,
-    prefetch_at,
-    prefetch_row,
+    prefetch_near,
     size_of,
     splat,
     store,
@@ -147,8 +146,8 @@ def _subtract(
         for i in range(some.start - _SENDERS_AHEAD, some.stop):
             later = senders[min(i + _SENDERS_AHEAD, some.stop - 1)]
             for line in range(0, columns * size_of(aggregation.identity), CACHE_LINE_BYTES):
-                prefetch_at(address_of(versions.rows, later) + line)
-                prefetch_at(published_address(versions, later) + line)
+                prefetch_near(address_of(versions.rows, later) + line)
+                prefetch_near(published_address(versions, later) + line)
             if i < some.start or senders[i] == 0:
                 continue
             old = published_address(versions, senders[i])
@@ -222,9 +221,9 @@ def _prefetch_difference(aggregation: Aggregation, rows: DifferenceRows, delta: 
     first = place * words + _first_column(aggregation, delta)
     stop = first + (aggregation.width if aggregation.limbs == 1 else words)
     for word in range(first, stop, LANES):
-        prefetch(rows.low, word)
+        prefetch_near(address_of(rows.low, 0) + word * rows.low.itemsize)
     if rows.have_high[np.uint64(place)]:
-        prefetch_row(rows.high, place)
+        prefetch_wide(rows.high, place)
 
 
 @inline
@@ -265,7 +264,7 @@ def _add_up(receivers: Receivers, rows: DifferenceRows, space: _Space) -> int:
     state = sums.Sums(receivers.state.totals.sums, receivers.state.totals.carries)
     first = applied = 0
     for i, slot in enumerate(slots):
-        sums.prefetch_state(aggregation, state, slots[min(i + _RECEIVERS_AHEAD, len(slots) - 1)])
+        prefetch_wide(state.low, slots[min(i + _RECEIVERS_AHEAD, len(slots) - 1)])
         while first < ends[i] and marks.by_slot[slot] != marks.stamp + SCANNED:
             stop = min(first + _ADDED_AT_ONCE, ends[i])
             for at in range(first, stop):

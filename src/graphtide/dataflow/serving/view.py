@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.operators.aggregators.messages import prefetch_wide
 from graphtide.dataflow.operators.cache import CachedRows
 from graphtide.dataflow.operators.cache_candidates import nominate
 from graphtide.dataflow.operators.hub_outputs import (
@@ -209,8 +210,8 @@ def _update_kept(
         group = due[first : min(first + GROUP, count)]
         for member in range(-_ROWS_AHEAD, len(group)):
             if member + _ROWS_AHEAD < len(group):
-                prefetch_row(kept.rows, rows[group[member + _ROWS_AHEAD]])
-                prefetch_row(inputs.versions.rows, vertices[group[member + _ROWS_AHEAD]])
+                prefetch_wide(kept.rows, rows[group[member + _ROWS_AHEAD]])
+                prefetch_wide(inputs.versions.rows, vertices[group[member + _ROWS_AHEAD]])
             if member >= 0:
                 i = group[member]
                 scratch.group.types[member] = type_of(inputs.weights.update, ids[i])
