@@ -7,6 +7,7 @@ from graphtide_lab.cli import (
     bench,
     bench_fleet,
     chaos,
+    interfaces,
     overload,
     simulate,
     soak,
@@ -26,6 +27,7 @@ app.command()(bench.rated)
 app.command()(overload.overload)
 app.command()(windows.windows)
 app.command()(windows.yardstick)
+app.command()(interfaces.interfaces)
 app.add_typer(bench_fleet.app, name="bench-fleet")
 app.command()(soak.soak)
 app.add_typer(chaos.app, name="chaos")

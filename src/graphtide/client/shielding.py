@@ -5,14 +5,19 @@ Python code takes and releases it. Whoever needs it next then waits for ever. No
 """
 
 import _thread
+import os
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from queue import Empty, SimpleQueue
-from typing import Generic, TypeVar
+from typing import Generic, NoReturn, TypeVar
 
 Result = TypeVar("Result")
 
 _POLL_S = 0.02
+_Inbox = SimpleQueue[Callable[[], None]]
+_idle: list[_Inbox] = []
+os.register_at_fork(after_in_child=_idle.clear)  # no thread survives a fork
 
 
 class ThreadOutcome(Generic[Result]):
@@ -39,12 +44,18 @@ def shielded(
     timeout_s: float = _thread.TIMEOUT_MAX,
     if_late: Callable[[], Result | None] = lambda: None,
 ) -> Result:
-    """Make the call on a new thread. It goes to its end even if the caller is interrupted.
+    """Make the call on another thread. It goes to its end even if the caller is interrupted.
 
+    Threads are used again, since starting one takes twice as long as waking one. An interrupt
+    before the call has been handed over leaves one asleep for good, which does no harm.
     After the timeout, `if_late` is asked again and again. It may give the result, or raise.
     """
     outcome = ThreadOutcome[Result]()
-    _thread.start_new_thread(outcome.settle, (call,))  # `Thread.start` waits on an `Event`
+    try:
+        inbox = _idle.pop()
+    except IndexError:  # `Thread.start` would wait on an `Event`
+        _thread.start_new_thread(_take_calls, (inbox := _Inbox(),))
+    inbox.put(partial(outcome.settle, call))
     wait_s = min(max(timeout_s, _POLL_S), _thread.TIMEOUT_MAX)
     while True:
         with suppress(Empty):
@@ -52,3 +63,9 @@ def shielded(
         if (result := if_late()) is not None:
             return result
         wait_s = _POLL_S
+
+
+def _take_calls(inbox: _Inbox) -> NoReturn:
+    while True:
+        inbox.get()()
+        _idle.append(inbox)

@@ -1,8 +1,8 @@
 """`graphtide.serve`: a model and its graph inside this process, behind a client's methods.
 
-One worker runs the real dataflow, a window for each write. So a row has the same bits as a
-cluster's, and is never stale. Nothing is saved. A real clock is looked at by each call, so edges
-expire while nobody writes, with no thread to do it.
+One worker runs the real dataflow. So a row has the same bits as a cluster's, and is never stale.
+Nothing is saved. A real clock is looked at by each call, so edges expire while nobody writes, with
+no thread to do it. Once writes have proved frequent, small ones share a window (`HeldWrites`).
 
 Ctrl-C may strike a caller's thread at any line, so that thread takes no lock and changes nothing.
 It hands a write over in one step, and waits while another thread does the work.
@@ -14,7 +14,8 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Self, TypeVar, Unpack, get_args
@@ -31,6 +32,7 @@ from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import shielded
 from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.overlays.assuming import Assumer
+from graphtide.dataflow.overlays.held_writes import HeldWrites
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features, with_whole_features
 from graphtide.dataflow.worker import Worker
@@ -48,6 +50,9 @@ from graphtide.pyg.exporter import Exported, checked, only_invalid_input
 from graphtide.pyg.layout import batches_of
 from graphtide.pyg.translation import ExportOptions
 from graphtide.pyg.vertex_ids import GivenIds, VertexIds
+
+# Loading the kernels of overlays takes as long as so many windows, and compiling them far longer.
+WINDOWS_BEFORE_HOLDING = 100
 
 T = TypeVar("T")
 
@@ -130,6 +135,7 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         self._seen = MinPositions(1)
         self._lock = threading.Condition()
         self._handed_over: deque[_Write] = deque()
+        self._held: HeldWrites | None = None
         self._needs_join, self._phase = True, ""
         self._ended = CLOSED  # why there is no worker, if there is none
         self._worker.on_phase = partial(setattr, self, "_phase")
@@ -215,8 +221,16 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             require_serving(self.schema, query.tables, encode(query.assuming))
         is_typed = self.schema.is_typed
         width = output_width(query, self._type_widths, self.schema) if is_typed else None
-        rows, position, clock = self._look(query, partial(self._rows, query))
+        rows, position, clock = self._look(query, partial(self._rows, query), self._read_held)
         return result_at(np.ascontiguousarray(rows[:, :width]), position, clock, self._model_name)
+
+    def _read_held(self, query: Query, worker: Worker) -> Float32s | None:
+        """None unless the query can be answered while writes are held."""
+        if not self._held or query.assuming is not None or worker.published == self._feed.end:
+            return None
+        with self._ending_on_failure(), worker.publication.visit() as base:
+            assert base is not None
+            return self._held.read(base, query.ids, self._feed.clock)
 
     def _rows(self, query: Query, worker: Worker, base: Base) -> Float32s:
         if (batch := query.assuming) is None or not len(query.ids):
@@ -245,24 +259,42 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         )
         return FeaturesResult(features, np.full(len(features), position))
 
-    def _look(self, query: Query, look: Callable[[Worker, Base], T]) -> tuple[T, int, int]:
-        """What `look` finds once the query's position is reached, and the position and clock."""
+    def _look(
+        self,
+        query: Query,
+        look: Callable[[Worker, Base], T],
+        quick_look: Callable[[Query, Worker], T | None] = lambda *_: None,
+    ) -> tuple[T, int, int]:
+        """What is found once the query's position is reached, and the position and clock.
+
+        Unless `quick_look` finds it, `look` is called with no write held.
+        """
+        feed = self._feed
 
         def once_there() -> tuple[T, int, int]:
             least = max(query.at_least, self._seen[0]) + self._start
             with self._lock:
-                if not self._lock.wait_for(
-                    lambda: self._catch_up().position >= least, query.timeout_s
-                ):
+                worker = self._lock.wait_for(partial(if_at, least), query.timeout_s)
+                if not worker:
                     raise Unavailable(f"no write has reached position {least - self._start}")
-                with (worker := self._catch_up()).publication.visit() as base:
-                    assert base is not None
-                    self._seen.lift(0, base.position - self._start)
-                    self._reading = query
-                    try:
-                        return look(worker, base), base.position - self._start, base.clock
-                    finally:
-                        self._reading = None
+                self._seen.lift(0, feed.end - self._start)
+                self._reading = query
+                try:
+                    return find(worker), feed.end - self._start, feed.clock
+                finally:
+                    self._reading = None
+
+        def if_at(position: int) -> Worker | None:
+            worker = self._catch_up()
+            return worker if feed.end >= position else None
+
+        def find(worker: Worker) -> T:
+            if (found := quick_look(query, worker)) is not None:
+                return found
+            self._run_windows(worker)
+            with worker.publication.visit() as base:
+                assert base is not None
+                return look(worker, base)
 
         def if_late() -> None:
             if self._is_writing or (self._reading or query) is not query:
@@ -271,7 +303,7 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
         return shielded(once_there, query.timeout_s, if_late)
 
     def _catch_up(self) -> Worker:
-        """Apply every write that has been handed over, in order."""
+        """Give each write that has been handed over its position, and apply it or hold it."""
         with self._lock:
             if self._worker is None:
                 self._handed_over.clear()
@@ -280,13 +312,10 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             for write in iter(self._take, None):
                 self._sequence(write)
             if (now := self._now()) >= self._feed.clock + TICK_MS:
-                self._feed.append(None, now)
+                self._append(None, now)
             try:
-                self._run_windows(self._worker)
-            except BaseException as error:
-                if not self._phase.startswith("layer"):  # only rows can be computed again
-                    self._end(f"a write failed half-way with {error!r}: call serve again")
-                raise
+                if self._needs_join or not self._held or self._held.is_window_due:
+                    self._run_windows(self._worker)
             finally:
                 self._is_writing = False
             return self._worker
@@ -304,23 +333,45 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             position = known.setdefault(write.identity.sequence, following)
         write.position = position
         if position == following:
-            self._feed.append(write.batch, write.clock)
+            self._append(write.batch, write.clock)
             self._lock.notify_all()
+
+    def _append(self, batch: Batch | None, clock: int) -> None:
+        self._feed.append(batch, clock)
+        held, self._held = self._held, None  # so that it is not used if it fails to take this one
+        if held:
+            held.add(batch, self._feed.clock)
+        self._held = held
 
     def _run_windows(self, worker: Worker) -> None:
         """After a window that failed, the worker recovers as in a cluster."""
         feed = self._feed
-        if self._needs_join:
-            run_together([worker.join(feed)])
-        while worker.published != feed.end or self._needs_join:
-            self._needs_join = True
-            run_together([worker.window(feed)])
-            self._needs_join = False
+        with self._ending_on_failure():
+            if self._needs_join:
+                run_together([worker.join(feed)])
+            while worker.published != feed.end or self._needs_join:
+                self._needs_join = True
+                run_together([worker.window(feed)])
+                self._needs_join = False
         feed.forget()
+        if self._held:
+            self._held.clear()
+        elif worker.counters.windows > WINDOWS_BEFORE_HOLDING and not self.schema.text_types:
+            self._held = HeldWrites(self._model, worker.graph)
+
+    @contextmanager
+    def _ending_on_failure(self) -> Iterator[None]:
+        """Around all that changes the worker. A look at what will expire changes its deadlines."""
+        try:
+            yield
+        except BaseException as error:
+            if not self._phase.startswith("layer"):  # only rows can be computed again
+                self._end(f"a write failed half-way with {error!r}: call serve again")
+            raise
 
     def _end(self, reason: str) -> None:
         with self._lock:
-            self._worker, self._ended = None, reason
+            self._worker, self._held, self._ended = None, None, reason
             self._lock.notify_all()
 
 

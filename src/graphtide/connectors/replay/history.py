@@ -14,25 +14,19 @@ from functools import partial
 import numpy as np
 
 from graphtide.dataflow.in_process import MemoryFeed, run_together
+from graphtide.dataflow.overlays.blocks import Block, BlockOverlay
 from graphtide.dataflow.overlays.evaluation import Evaluator
-from graphtide.dataflow.overlays.events import EventEncoder, Events
-from graphtide.dataflow.overlays.overlay import NEVER, add_events, empty_overlay, spread
+from graphtide.dataflow.overlays.overlay import NEVER
 from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
 from graphtide.dataflow.overlays.publication import Base
-from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
-from graphtide.dataflow.serving.inspection import with_whole_features
 from graphtide.dataflow.worker import Start, Tuning, Worker, hub_order_for
-from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.naming import Naming
-from graphtide.graph.records import Undirected
-from graphtide.graph.retention.times import times_in
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Floats, Int64s
 from graphtide.protocol.batches import Batches
-from graphtide.protocol.schema import KINDS
 from graphtide.protocol.times import NO_TIME, NO_TIMES
-from graphtide.protocol.updates import Op, Updates, check
+from graphtide.protocol.updates import Updates, check
 
 LEAST_BLOCK, LARGEST_BLOCK = 64, 1 << 13  # events
 MOST_QUERIES = 1 << 14  # in a block
@@ -42,7 +36,6 @@ ARCS_FOR_A_QUERY = 1 << 17  # beyond which a window is cheaper
 _SPARE_PATCHES = 1 << 18
 _QUERIES_AT_ONCE = 64
 _ADJUSTMENT = 1.25
-_ADDITIONS = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
 
 
 class History:
@@ -72,10 +65,8 @@ class History:
         nothing = check(Updates([], []), model.schema)
         self._held = Batches.singly(nothing, 1, NO_TIMES, model.schema)  # read, and not applied
         self._block = float(4 * LEAST_BLOCK)
-        self._encoder, self._expiring = EventEncoder(model), NO_ARCS
-        self._undirected = Undirected.of(model.schema).by_kind
         ids = 2 * LARGEST_BLOCK + MOST_QUERIES
-        self._overlay = empty_overlay(len(model.layers), ids, _SPARE_PATCHES)
+        self._blocks = BlockOverlay(model, self._worker.graph, ids, _SPARE_PATCHES)
         self._evaluators = [Evaluator(model, ARCS_FOR_A_QUERY) for _ in range(pool.cores)]
         self._worker.graph.clock = clock
         run_together([self._worker.join(self._feed)])
@@ -152,18 +143,13 @@ class History:
         """The rows of the first queries, and the places of those among them that are missing."""
         clocks, moments = np.unique(times, return_inverse=True)
         firsts, block = clocks.searchsorted(block.clocks, "right"), self._as_logged(block)
-        named = np.concatenate([block.updates.src, block.updates.dst, ids])
         with self._worker.publication.visit() as base:
             assert base is not None
-            updates = with_whole_features(base, self._worker.graph, block.updates)
-            events = self._encoder.encode(updates, firsts, clocks)
             base = base.with_ties(self._naming.table.collisions.ties)
-            add_events(base.graph, self._overlay, events.table, events.payloads, named)
-            stop = min(self._remove(base, block, events, named), len(clocks))
-            count = int(moments.searchsorted(min(stop, self._expire(base, clocks[:stop]))))
-            spread(base.graph, self._overlay)
+            laid = self._blocks.lay(base, Block(block.updates, block.clocks, firsts, clocks), ids)
+            events, count = laid.events, int(moments.searchsorted(laid.moments))
             rows = np.full(count, NEEDS_ROOM)
-            reads = Reads(named[2 * len(block) :][:count], moments[:count], rows)
+            reads = Reads(laid.vertices[:count], moments[:count], rows)
             embeddings = np.empty((count, self._model.output_width), np.float32)
             starts = iter(
                 range(0, count, size := min(_QUERIES_AT_ONCE, -(-count // self._pool.cores)))
@@ -171,28 +157,6 @@ class History:
             task = partial(self._evaluate, base, events.features, reads, embeddings, starts, size)
             self._pool.run([task] * self._pool.cores)
         return embeddings, np.flatnonzero(rows < 0)
-
-    def _remove(self, base: Base, block: Batches, events: Events, ends: Int64s) -> int:
-        batch, schema = block.updates, self._model.schema
-        if not batch.op.tobytes().translate(None, _ADDITIONS):
-            return NEVER
-        times = np.zeros((len(block), 2), np.int64)
-        if schema.has_times:
-            unexpired = block.clocks - self._encoder.lifetimes[batch.kind] + 1
-            times[:, 0] = np.maximum(batch.time, unexpired)
-            times[:, 1] = np.where(batch.time == NO_TIME, NEVER, batch.time)
-        given = events.table, events.payloads, ends, times, self._undirected, schema.attribute_width
-        return add_removals(base.graph, self._evaluators[0].limits, self._overlay, Removals(*given))
-
-    def _expire(self, base: Base, clocks: Int64s) -> int:
-        if (expiry := self._worker.graph.expiry) is None:
-            return NEVER
-        arcs = expiry.foresee(int(clocks[-1]))
-        lifetimes = self._encoder.lifetimes[arcs.keys >> 1 & KINDS - 1]
-        moments = clocks.searchsorted(times_in(arcs.attributes) + lifetimes)
-        order = moments.argsort()
-        self._expiring = Arcs._make(column[order] for column in arcs)  # patches point into it
-        return add_expiries(base.graph, self._overlay, self._expiring, moments[order])
 
     def _evaluate(
         self,
@@ -204,7 +168,7 @@ class History:
         size: int,
         thread: int,
     ) -> None:
-        evaluate = partial(self._evaluators[thread].evaluate, base, self._overlay, features)
+        evaluate = partial(self._evaluators[thread].evaluate, base, self._blocks.overlay, features)
         for first in starts:
             stop = min(first + size, len(embeddings))
             while first < stop:

@@ -102,6 +102,8 @@ class Expiry:
 
     def foresee(self, clock: int) -> Arcs:
         """All that `due` would give, for a caller that does not remove them."""
+        if not any(len(each.regions_due(clock)) for each in (self._by_vertex, self._by_leaf)):
+            return self._harvest.arcs.first(0)
         arcs = Arcs.join(self._harvest.arcs.first(0), *self.due(clock))
         self.arcs_changed(arcs)
         return arcs
