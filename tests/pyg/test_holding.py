@@ -3,9 +3,11 @@
 from operator import methodcaller
 
 import numpy as np
+import torch
 
 import graphtide
 from graphtide.pyg import serving
+from tests.pyg import test_x_alone as x_alone
 from tests.pyg.graphs import WIDTH
 from tests.pyg.test_serving import IDS, serve
 
@@ -40,3 +42,18 @@ def test_a_caller_may_reuse_its_arrays_once_a_held_write_has_returned(monkeypatc
             other.add_edges([vertex], [7])
         assert client.read(IDS[:9]).embeddings.tobytes() == other.read(IDS[:9]).embeddings.tobytes()
         assert client.features(IDS[:3]).features[:, 0].tolist() == [1, 2, 3]
+
+
+def test_held_writes_of_x_alone_keep_the_rows_of_tables(monkeypatch):
+    random, model = np.random.default_rng(0), x_alone.Shop().eval()
+    example = torch.tensor(x_alone.draw_x(random, x_alone.COUNT)), x_alone.EDGES
+    with graphtide.serve(model, example) as other:
+        monkeypatch.setattr(serving, "WINDOWS_BEFORE_HOLDING", 0)
+        client = graphtide.serve(model, example)
+        monkeypatch.undo()
+        for vertex in (3, x_alone.NEW, 3, 4):
+            x = x_alone.draw_x(random, 1)
+            assert client.set_features([vertex], x) == other.set_features([vertex], x)
+            rows = (each.read(x_alone.IDS).embeddings for each in (client, other))
+            assert np.array_equal(*rows)
+        assert client._worker.counters.windows == other._worker.counters.windows - 4

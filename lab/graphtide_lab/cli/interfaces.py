@@ -21,7 +21,7 @@ Rows = Annotated[
 
 def interfaces(
     rows: Rows = None,
-    width: Annotated[int, typer.Option(help="Of the features and the embeddings.")] = 48,
+    width: Annotated[int, typer.Option(help="Of the features and the embeddings.")] = 128,
     times: Annotated[bool, typer.Option(help="Give the calls a model with `within`.")] = True,
     seconds: Annotated[float, typer.Option(help="For each figure of a call, at most.")] = 0.4,
     seed: Annotated[int | None, typer.Option(help="By default, a new one.")] = None,

@@ -10,7 +10,6 @@ from typing import Any, Protocol
 import numpy as np
 import orjson
 import pyarrow as pa
-from graphtide.protocol.arrow import embedding_column
 
 from graphtide import Updates
 from graphtide.client.methods import Methods
@@ -18,6 +17,7 @@ from graphtide.gateway import arrow_streams
 from graphtide.gateway.data import ASSUMING_KEY
 from graphtide.gateway.messages import ARROW, JSON
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.tables.arrow import embedding_column
 
 
 class NotOffered(Exception):

@@ -26,11 +26,14 @@ import graphtide
 from graphtide import Op, Updates
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
+from graphtide.cluster.local.options import ClusterOptions
 from graphtide.model.files import read_program
 from graphtide.node.tuning import exempt_from_collection
 from graphtide.protocol.arrays import Float64s
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import check
 from graphtide.pyg.serving import WINDOWS_BEFORE_HOLDING
-from graphtide_lab.checkers.oracle import Oracle
+from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.interfaces import callers
 from graphtide_lab.runners.interfaces.callers import Caller, NotOffered, PythonCaller
 from graphtide_lab.runners.interfaces.inputs import Inputs
@@ -84,7 +87,7 @@ class Calls:
     def write_and_read(self, size: int) -> Call:
         """Reads both ends of the edges that it adds."""
         edges = self._inputs.edges(size)
-        ends = np.append(edges.src, np.asarray(edges.dst))
+        ends = np.array([edges.src, edges.dst]).ravel()
         return Call(self._writing(edges).write, lambda caller, at: caller.read(ends, at))
 
     def read(self, size: int) -> Call:
@@ -94,7 +97,7 @@ class Calls:
     def assuming(self, size: int) -> Call:
         """Reads both ends of the first of the edges."""
         edges = self._inputs.edges(size)
-        ends = np.append(edges.src, np.asarray(edges.dst))[::size].copy()
+        ends = np.array([edges.src, edges.dst]).ravel()[::size].copy()
         return Call(look=lambda caller, at: caller.read(ends, at, edges))
 
     def edges(self, size: int) -> Call:
@@ -189,7 +192,7 @@ def twins(folder: Path, width: int, has_times: bool, seed: int) -> Iterator[Twin
     features, edges, model, data = _example(inputs, has_times)
     options: dict[str, Any] = {"keep": KEEP} if has_times else {}
     clock: dict[str, Any] = {"clock": "manual"} if has_times else {}
-    files = local.Options(model=folder / "model.safetensors", graph=folder / "graph", **clock)
+    files = ClusterOptions(model=folder / "model.safetensors", graph=folder / "graph", **clock)
     with contextlib.ExitStack() as stack:
         with contextlib.redirect_stdout(io.StringIO()):
             graphtide.export(model, folder / "model.safetensors", example=data, **options)
@@ -212,25 +215,25 @@ def twins(folder: Path, width: int, has_times: bool, seed: int) -> Iterator[Twin
             served.add_edges([], [])
         yield (both := Twins(calls := Calls(inputs, edges), everyone, http))
         answers = both.everything()
-    oracle = Oracle(read_program((folder / "model.safetensors").read_bytes()))
-    _tell(oracle, [features, edges, *calls.written])
+    oracle = ProgramOracle(read_program((folder / "model.safetensors").read_bytes()))
+    _tell(oracle, served.schema, [features, edges, *calls.written])
     reference = oracle.reference(np.arange(VERTICES))
     assert not any(reference.wrong(rows).any() for rows in answers), "the oracle disagrees"
 
 
-def _tell(oracle: Oracle, batches: list[Updates]) -> None:
+def _tell(oracle: ProgramOracle, schema: Schema, batches: list[Updates]) -> None:
     """It would search all its edges for each removed vertex, so a run of those is done at once."""
     for op, run in groupby(batches, lambda each: np.asarray(each.op)[0]):
         if op != Op.REMOVE_VERTEX:
             for updates in run:
-                oracle.apply(updates)
+                oracle.apply(check(updates, schema))
             continue
         removed = {vertex for each in run for vertex in np.asarray(each.src).tolist()}
         for vertex in removed:
             oracle.features.pop(vertex, None)
         for edge in oracle.edges:
             if not removed.isdisjoint(edge[:2]):
-                oracle.stored.apply(Op.CLEAR_EDGES, edge)
+                oracle.stored.apply(Op.CLEAR_EDGES, edge[:3])
 
 
 def _example(inputs: Inputs, has_times: bool) -> tuple[Updates, Updates, GraphSAGE, Data]:

@@ -108,7 +108,7 @@ class Commands:
     def _ingest(self, suffix: str) -> None:
         edges = self._inputs.edges(self._edges // EDGES_FOR_A_ROW)
         _FORMATS[suffix](as_table(edges), self._folder / f"edges.{suffix}")
-        due = self._degree(0) + np.count_nonzero(np.minimum(edges.src, np.asarray(edges.dst)) == 0)
+        due = self._degree(0) + np.count_nonzero(np.array([edges.src, edges.dst]).min(axis=0) == 0)
         self._run(f"ingest edges.{suffix}")
         assert self._degree(0) == due
 

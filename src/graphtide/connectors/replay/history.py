@@ -14,7 +14,7 @@ from functools import partial
 import numpy as np
 
 from graphtide.dataflow.in_process import MemoryFeed, run_together
-from graphtide.dataflow.overlays.blocks import Block, BlockOverlay
+from graphtide.dataflow.overlays.blocks import BlockOverlay, EventBlock
 from graphtide.dataflow.overlays.evaluation import Evaluator
 from graphtide.dataflow.overlays.overlay import NEVER
 from graphtide.dataflow.overlays.planning import NEEDS_ROOM, Reads
@@ -146,7 +146,9 @@ class History:
         with self._worker.publication.visit() as base:
             assert base is not None
             base = base.with_ties(self._naming.table.collisions.ties)
-            laid = self._blocks.lay(base, Block(block.updates, block.clocks, firsts, clocks), ids)
+            laid = self._blocks.lay(
+                base, EventBlock(block.updates, block.clocks, firsts, clocks), ids
+            )
             events, count = laid.events, int(moments.searchsorted(laid.moments))
             rows = np.full(count, NEEDS_ROOM)
             reads = Reads(laid.vertices[:count], moments[:count], rows)

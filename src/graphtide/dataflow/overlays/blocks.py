@@ -24,7 +24,7 @@ from graphtide.protocol.updates import Batch, Op
 _ADDITIONS = bytes([Op.ADD_EDGE, Op.SET_FEATURES])
 
 
-class Block(NamedTuple):
+class EventBlock(NamedTuple):
     """Updates that the worker has yet to apply, and the moments at which they are looked at."""
 
     updates: Batch  # whose additions have their times
@@ -52,7 +52,7 @@ class BlockOverlay:
         self._add_events, self._spread = FixedTypes(add_events), FixedTypes(spread)
         self._add_removals = FixedTypes(add_removals)
 
-    def lay(self, base: Base, block: Block, ids: Int64s) -> Laid:
+    def lay(self, base: Base, block: EventBlock, ids: Int64s) -> Laid:
         """In place of the last block. The base must be quiet."""
         updates, clocks, graph = block.updates, block.clocks, base.graph
         whole = with_whole_features(base, self._graph, updates)
@@ -64,7 +64,7 @@ class BlockOverlay:
         self._spread(graph, self.overlay)
         return Laid(events, named[2 * len(updates.op) :], moments)
 
-    def _remove(self, base: BaseGraph, block: Block, events: Events, ends: Int64s) -> int:
+    def _remove(self, base: BaseGraph, block: EventBlock, events: Events, ends: Int64s) -> int:
         batch, schema = block.updates, self._schema
         if not batch.op.tobytes().translate(None, _ADDITIONS):
             return NEVER

@@ -6,7 +6,7 @@ the overlay is laid anew for each read, and grows with the writes. See journal/h
 
 import numpy as np
 
-from graphtide.dataflow.overlays.blocks import Block, BlockOverlay
+from graphtide.dataflow.overlays.blocks import BlockOverlay, EventBlock
 from graphtide.dataflow.overlays.evaluation import Evaluator
 from graphtide.dataflow.overlays.planning import Reads
 from graphtide.dataflow.overlays.publication import Base
@@ -56,7 +56,7 @@ class HeldWrites:
             return None
         self._batches = [concatenated(self._batches)]
         written_at, count = np.array(self._written_at, np.int64), len(ids)
-        block = Block(self._batches[0], written_at, 0, np.array([clock]))
+        block = EventBlock(self._batches[0], written_at, 0, np.array([clock]))
         laid = self._blocks.lay(base, block, ids)
         if laid.moments and count:
             reads = Reads(laid.vertices, np.zeros(count, np.int64), np.empty(count, np.int64))
