@@ -42,12 +42,12 @@ from graphtide.dataflow.operators.aggregators.messages import (
     ArcMessage,
     Inbox,
     message_at,
-    prefetch_rows,
     tag_of,
 )
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.functions import exp
 from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
     LANES,
     ROUNDER,
     STACK_NUMBERS,
@@ -68,6 +68,7 @@ from graphtide.kernels.lanes import (
     multiply_add,
     number_at,
     padded,
+    prefetch_near,
     put_at,
     rounded,
     splat,
@@ -88,14 +89,16 @@ _HALF_BITS = 31  # a low half can be multiplied by 2^32 copies
 _HALF_MASK = (1 << _HALF_BITS) - 1
 _WORD = 2 * LANES  # cells, for `LANES` columns
 _TOP, _IN_TOP, _WEIGHTS = range(3)  # in a header. The top is a float64's bits
+_Sums = tuple[Lanes, Lanes, Lanes]  # of the first three digits
 _FLOAT64, _PACKED, _ANY = range(3)  # the forms of a value
 _NO_LOGIT = -1e300
-_HEADS_AT_ONCE = (STACK_NUMBERS - LANES) // RUN  # they share exponentials
+_ARCS_AT_ONCE = RUN // 2  # so the rows that were prefetched last are not needed next
+_HEADS_AT_ONCE = (STACK_NUMBERS - LANES) // _ARCS_AT_ONCE  # they share exponentials
 _FURTHEST = 10.0  # bins apart, beyond which the lower weight is as good as none
 
 
 class _Run(NamedTuple):
-    """Up to `RUN` messages of one source. From `scales` on are addresses of float64."""
+    """Some messages of one source. From `scales` on are addresses of float64."""
 
     inbox: Inbox
     arcs: range
@@ -243,31 +246,37 @@ def _term(
 
 
 @inline
+def _after_first_digits(values: Lanes, weights: Lanes, first: Lanes, second: Lanes) -> Lanes:
+    """What is left of the product, in units of its third digit."""
+    rest = multiply_add(values, weights, splat(ROUNDER) - first)
+    return (rest - (second - splat(_SECOND_ROUNDER))) * splat(_BASE * _BASE)
+
+
+@inline
 def _add_terms(
-    functions: Functions,
-    head: Head,
-    run: _Run,
-    chosen: int,
-    column: int,
-    form: int,
-    sums: tuple[Lanes, Lanes],
-) -> tuple[Lanes, Lanes]:
-    """The innermost loop, which is compiled apart for each form."""
-    firsts, seconds = sums
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int, form: int, sums: _Sums
+) -> _Sums:
+    """The innermost loop, which is compiled apart for each form. A plain one has no third digit."""
+    firsts, seconds, thirds = sums
     while chosen:
-        first, second = _first_digits(*_term(functions, head, run, chosen, column, form))
+        values, weight = _term(functions, head, run, chosen, column, form)
+        first, second = _first_digits(values, weight)
         firsts, seconds = firsts + bits_of(first), seconds + bits_of(second)
+        if form == _ANY and functions.first_moment.length > 2:
+            rest = _after_first_digits(values, weight, first, second)
+            thirds = thirds + bits_of(rest + splat(ROUNDER))
         chosen &= chosen - 1
-    return firsts, seconds
+    return firsts, seconds, thirds
 
 
 @inline
 def _sum_first_digits(
     functions: Functions, head: Head, run: _Run, chosen: int, column: int
-) -> tuple[Lanes, Lanes]:
+) -> _Sums:
     """The sums begin with minus all their terms' rounders, and wrap."""
     count = -count_bits(chosen)
-    sums = splat(count * _ROUNDER_BITS[0]), splat(count * _ROUNDER_BITS[1])
+    whole = splat(count * _ROUNDER_BITS[0])
+    sums = whole, splat(count * _ROUNDER_BITS[1]), whole
     if functions.value_step:
         sums = _add_terms(functions, head, run, chosen & run.plain, column, _PACKED, sums)
     else:
@@ -282,13 +291,27 @@ def _sum_further_digit(
     total = splat(0)
     while chosen:
         values, weight = _term(functions, head, run, chosen, column, _ANY)
-        first, second = _first_digits(values, weight)
-        rest = multiply_add(values, weight, splat(ROUNDER) - first)
-        rest = (rest - (second - splat(_SECOND_ROUNDER))) * splat(_BASE * _BASE)
+        rest = _after_first_digits(values, weight, *_first_digits(values, weight))
         for _ in range(2, digit):
             rest = (rest - rounded(rest)) * splat(_BASE)
         total, chosen = total + fixed_point(rest, 1.0), chosen & chosen - 1
     return total
+
+
+@inline
+def _prefetch(inbox: Inbox, arcs: range, ahead: int, rows: int, row_bytes: int) -> int:
+    """So many rows from `ahead` on, up to `RUN` beyond the arcs. Returns the next.
+
+    Into the first level of the cache: a few for the second are dropped if they miss the TLB.
+    """
+    stop = min(ahead + rows, arcs.stop + RUN)
+    for i in range(ahead, stop):
+        line = inbox.rows[np.uint64(i)]
+        end = line + row_bytes
+        while line < end:
+            prefetch_near(line)
+            line += CACHE_LINE_BYTES
+    return stop
 
 
 @inline
@@ -309,17 +332,18 @@ def _add_values(
     """
     kept = min(functions.first_moment.length, _words(functions) - depth)
     for column in range(0, functions.value_width, LANES):
-        stop = min(ahead + run.rows_at_once, run.arcs.stop + RUN)
-        prefetch_rows(run.inbox, range(ahead, stop), run.row_bytes)
-        firsts, seconds = _sum_first_digits(functions, head, run, chosen, column)
-        ahead, at = stop, cell + _word_at(functions, column, depth)
+        ahead = _prefetch(run.inbox, run.arcs, ahead, run.rows_at_once, run.row_bytes)
+        firsts, seconds, thirds = _sum_first_digits(functions, head, run, chosen, column)
+        at = cell + _word_at(functions, column, depth)
         used = where(first_lanes(functions.value_width - column), splat(-1), splat(0))
         _add_to_word(state, row, at, firsts & used, run.copies)
         if kept > 1:
             _add_to_word(state, row, at + _WORD, seconds & used, run.copies)
         for digit in range(2, kept):
-            further = _sum_further_digit(functions, head, run, chosen, column, digit)
-            _add_to_word(state, row, at + digit * _WORD, further & used, run.copies)
+            sums = thirds
+            if digit > 2:
+                sums = _sum_further_digit(functions, head, run, chosen, column, digit)
+            _add_to_word(state, row, at + digit * _WORD, sums & used, run.copies)
     return ahead
 
 
@@ -368,8 +392,8 @@ def _add_attributes(
 
 @inline
 def _next_run(functions: Functions, inbox: Inbox, span: range) -> tuple[int, range]:
-    """The first message's source, and up to `RUN` messages from there on that all have it."""
-    sources, last = functions.source_of, min(span.start + RUN, span.stop)
+    """The first message's source, and some messages from there on that all have it."""
+    sources, last = functions.source_of, min(span.start + _ARCS_AT_ONCE, span.stop)
     source = sources[tag_of(inbox.entries[span.start])]
     stop = span.start + 1 if len(functions.offsets) > 1 else last
     while stop < last and sources[tag_of(inbox.entries[np.uint64(stop)])] == source:
@@ -395,11 +419,12 @@ def add(
     """
     is_emptied, arcs = False, range(span.start, span.start)
     scales, bins, weights, factors = stack_space(), stack_space(), stack_space(), stack_space()
-    strips = functions.heads * _whole_lanes(functions.value_width) // LANES
+    steps = 2 + functions.heads * _whole_lanes(functions.value_width) // LANES
     while arcs.stop < span.stop:
         source, arcs = _next_run(functions, inbox, range(arcs.stop, span.stop))
         count, ahead = len(arcs), arcs.start + RUN
-        at_once = (count + strips - 1) // strips if row_bytes else 0
+        at_once = (count + steps // 2) // steps if row_bytes else 0
+        ahead = _prefetch(inbox, arcs, ahead, at_once, row_bytes)
         store_at(scales, count & -LANES, splat(0.0))
         plain = find_plain(functions, head_of(functions, source, 0, own), inbox, arcs, scales)
         for first in range(0, functions.heads, _HEADS_AT_ONCE):
@@ -407,6 +432,7 @@ def add(
             for number in heads:
                 head = head_of(functions, source, number, own)
                 write_logits(functions, head, inbox, arcs, bins + 8 * count * (number - first))
+            ahead = _prefetch(inbox, arcs, ahead, at_once, row_bytes)
             _weigh(functions, bins, weights, count * len(heads))
             for number in heads:
                 head, at = head_of(functions, source, number, own), 8 * count * (number - first)
@@ -416,7 +442,7 @@ def add(
                 ahead = _add_head(functions, head, run, state, row, cell, ahead)
                 if state[row, cell + _IN_TOP] == 0:
                     state[row, cell + _TOP], is_emptied = 0, True
-        prefetch_rows(inbox, range(ahead, arcs.stop + RUN if row_bytes else 0), row_bytes)
+        _prefetch(inbox, arcs, ahead, count if row_bytes else 0, row_bytes)
         if functions.second_moment.length:
             cell = _cell(functions, relation, functions.heads)
             for i in arcs:

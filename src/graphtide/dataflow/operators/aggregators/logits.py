@@ -27,7 +27,7 @@ from graphtide.kernels.lanes import (
     load,
     load_at,
     number_at,
-    prefetch_at,
+    prefetch_near,
     put_at,
     splat,
     where,
@@ -106,7 +106,7 @@ def find_plain(functions: Functions, head: Head, inbox: Inbox, arcs: range, scal
         if scale > step:
             others |= 1 << i - arcs.start
             for line in range(0, 4 * width + CACHE_LINE_BYTES, CACHE_LINE_BYTES):
-                prefetch_at(row + 8 * head.tails + line)
+                prefetch_near(row + 8 * head.tails + line)
     return ~others if may_be_plain else 0
 
 
