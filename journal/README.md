@@ -74,6 +74,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [one-form-of-layer.md](one-form-of-layer.md): GraphSAGE, GIN, GCN and R-GCN on the same kernels
 - [lowering-programs.md](lowering-programs.md): from any graph of operations to layers, and bounds that do not refuse ordinary models
 - [sums-that-grow.md](sums-that-grow.md): limbs, and which models are refused
+- [attention-in-two-words.md](attention-in-two-words.md): attention's terms rounded in their own bins, int32 values with tails, and the proof
 - [attention-in-any-order.md](attention-in-any-order.md): a softmax whose deltas, pieces and parts agree bit for bit, and variances without cancellation
 - [exporting-by-watching.md](exporting-by-watching.md): from a forward pass to a model file
 - [tracing-through-convolutions.md](tracing-through-convolutions.md): any graph of operations, with hardly a case for any class
