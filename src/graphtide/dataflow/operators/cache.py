@@ -85,7 +85,7 @@ class CacheTuning(NamedTuple):
         part = _LAST_LAYERS_PART if is_last else (1 - _LAST_LAYERS_PART) / (layers - 1)
         share = self.share * (part if layers > 1 else 1)
         delta_cost = max(1, round(self.delta_cost * relative_price(weights.aggregation)))
-        tuning = self._replace(share=share, delta_cost=min(delta_cost, self.delta_cost))
+        tuning = self._replace(share=share, delta_cost=delta_cost * (self.delta_cost > 0))
         if is_last and weights.aggregation.cache_lines >= _WIDE_LINES:
             return tuning._replace(write_cost=self.least_length // 2, price=_WIDE_PRICE)
         return tuning._replace(price=_LAST_PRICE) if is_last else tuning

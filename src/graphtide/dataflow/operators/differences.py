@@ -39,7 +39,7 @@ from graphtide.kernels.lanes import (
 )
 from graphtide.kernels.queues import RUN, Queues
 from graphtide.kernels.threads import PerThread, Pool, Work, claims
-from graphtide.model.aggregation import Aggregation
+from graphtide.model.aggregation import Aggregation, Function
 from graphtide.protocol.arrays import Bools, Int32s, Int64s
 
 SORTED_AT_ONCE = 8 * RUN  # deltas of one owner
@@ -50,6 +50,7 @@ _ADDED_AT_ONCE = 256  # differences, which then cannot overflow a word
 _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 _HALF_BITS = 32
 _LINES_TO_QUEUE = 3  # that could be fetched in the time it takes to find and sort a delta
+_GAT_PRICE, _ATTENTION_PRICE = 8.0, 3.0  # journal/attention-in-two-words.md
 
 
 class DifferenceRows(NamedTuple):
@@ -82,6 +83,9 @@ def words_of(aggregation: Aggregation) -> int:
 
 def relative_price(aggregation: Aggregation) -> float:
     """Of a delta beside that of a gather, where it is 1 for rows of one line, and for pairs."""
+    if (functions := aggregation.functions) and functions.heads:  # a scan shares its exponentials
+        is_plain = functions.function == Function.GAT and not functions.attributes
+        return _GAT_PRICE if is_plain else _ATTENTION_PRICE
     if not only_sums(aggregation):
         return 1.0
     lines = aggregation.width // LANES * aggregation.limbs * min(2, aggregation.limbs)

@@ -42,7 +42,7 @@ _EARLY_ALLOWANCE = 2.5  # early deltas may cost so many scans, on a worker of se
 _SAMPLED = 2048  # changed rows, and words of the sources, to tell that a window is dense
 # A scan's cost is all in fetching rows, while much of a delta's is the same at any width.
 _WIDTH_EXPONENT, _MOST_LINES = 0.3, 10
-_ATTENTION_FACTOR, _MOST_FOR_DIFFERENCES = 0.5, 4
+_MOST_FOR_DIFFERENCES = 4
 
 
 class Density:
@@ -52,8 +52,9 @@ class Density:
         self.is_dense = False  # whether the layer's last update scanned all of its hubs
         self.last_cost = 0.0  # of all that update's deltas, in scans, as a sample foretold it
         factor = min(max(1, aggregation.cache_lines), _MOST_LINES) ** _WIDTH_EXPONENT
-        factor = max(factor, min(1 / relative_price(aggregation), _MOST_FOR_DIFFERENCES))
-        self.fraction = dense_fraction * factor * (_ATTENTION_FACTOR if aggregation.attends else 1)
+        price = relative_price(aggregation)
+        factor = factor / price if price > 1 else max(factor, min(1 / price, _MOST_FOR_DIFFERENCES))
+        self.fraction = dense_fraction * factor
 
 
 class HubGroup:

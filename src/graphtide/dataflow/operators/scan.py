@@ -20,6 +20,7 @@ from graphtide.dataflow.operators.aggregators.messages import (
     bytes_read,
     message_at,
     prefetch_rows,
+    prefetch_wide,
     tag_of,
 )
 from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
@@ -291,12 +292,20 @@ def compute_group(inputs: LayerInputs, count: int, scratch: Scratch, as_publishe
 
 
 @inline
+def _prefetch_own(aggregation: Aggregation, rows: Floats, vertex: int) -> None:
+    if aggregation.functions is None:
+        prefetch_row(rows, vertex)
+    else:  # attention needs its query at once
+        prefetch_wide(rows, vertex)
+
+
+@inline
 def _stage_lists(
     aggregation: Aggregation, inputs: LayerInputs, count: int, scratch: Scratch, as_published: bool
 ) -> None:
     (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
     for vertex in vertices[:_OWN_ROWS_AHEAD]:
-        prefetch_row(versions.rows, vertex)
+        _prefetch_own(aggregation, versions.rows, vertex)
     collect_lists(aggregation, lists, count, scratch)
     span = entries_of(aggregation, scratch, range(count))
     if as_published and has_undo(versions):
@@ -307,7 +316,8 @@ def _stage_lists(
         locate(aggregation, versions.rows, scratch, span)
     prefetch_first(aggregation, scratch, span)
     for member in range(count):
-        prefetch_row(versions.rows, vertices[np.uint64(min(member + _OWN_ROWS_AHEAD, count - 1))])
+        later = vertices[np.uint64(min(member + _OWN_ROWS_AHEAD, count - 1))]
+        _prefetch_own(aggregation, versions.rows, later)
         own = address_of(versions.rows, vertices[member])
         if as_published and has_undo(versions):
             own = published_address(versions, vertices[member])

@@ -42,12 +42,12 @@ from graphtide.dataflow.operators.aggregators.messages import (
     ArcMessage,
     Inbox,
     message_at,
+    prefetch_rows,
     tag_of,
 )
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.functions import exp
 from graphtide.kernels.lanes import (
-    CACHE_LINE_BYTES,
     LANES,
     ROUNDER,
     STACK_NUMBERS,
@@ -68,7 +68,6 @@ from graphtide.kernels.lanes import (
     multiply_add,
     number_at,
     padded,
-    prefetch_near,
     put_at,
     rounded,
     splat,
@@ -300,17 +299,9 @@ def _sum_further_digit(
 
 @inline
 def _prefetch(inbox: Inbox, arcs: range, ahead: int, rows: int, row_bytes: int) -> int:
-    """So many rows from `ahead` on, up to `RUN` beyond the arcs. Returns the next.
-
-    Into the first level of the cache: a few for the second are dropped if they miss the TLB.
-    """
+    """So many rows from `ahead` on, up to `RUN` beyond the arcs. Returns the next."""
     stop = min(ahead + rows, arcs.stop + RUN)
-    for i in range(ahead, stop):
-        line = inbox.rows[np.uint64(i)]
-        end = line + row_bytes
-        while line < end:
-            prefetch_near(line)
-            line += CACHE_LINE_BYTES
+    prefetch_rows(inbox, range(ahead, stop), row_bytes)
     return stop
 
 
