@@ -182,7 +182,8 @@ def test_attention_follows_the_new_query_of_a_cached_vertex_whose_row_is_streame
     shrink_pieces(monkeypatch)
     program, random = FAMILIES[family](), np.random.default_rng(0)
     model, oracle = load_model(save_program(program)), ProgramOracle(program)
-    replica, buyers = Replica(model, 2, 0, Tuning(dense_fraction=1e9)), BUYERS[:1200]
+    tuning = Tuning(dense_fraction=1e9, cache=CacheTuning(delta_cost=0))  # so none is evicted
+    replica, buyers = Replica(model, 2, 0, tuning), BUYERS[:1200]
     listings = LISTINGS[:30]  # too short for the hidden layer to cache
 
     def features(ids):
