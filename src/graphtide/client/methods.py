@@ -9,8 +9,10 @@ from __future__ import annotations
 import numbers
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import Generic, NamedTuple, TypedDict, TypeVar, Unpack
+from typing import Generic, TypedDict, TypeVar, Unpack
 from uuid import UUID
+
+import msgspec
 
 from graphtide.client.inputs import ArrowTable, as_updates, tables_of
 from graphtide.protocol.arrays import Int64s
@@ -44,7 +46,7 @@ class WriteOptions(TypedDict, total=False):
     tables: str | None
 
 
-class Query(NamedTuple):
+class Query(msgspec.Struct, gc=False):
     """A checked read."""
 
     ids: Int64s  # the engine's, which have the type in them; or rows, if they are text
@@ -197,7 +199,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
             self._query(ids, type, at_least, timeout),
             tables_of(assuming, self.schema, tables),
         )
-        return self._read(query._replace(assuming=batch, tables=tables))
+        return self._read(msgspec.structs.replace(query, assuming=batch, tables=tables))
 
     def edges(
         self,

@@ -52,9 +52,9 @@ def type_folders(table: str, schema: Schema) -> list[str]:
 
 def vertex_type_number(name: Any, schema: Schema) -> int:
     """Raises `InvalidInput`. A plain graph has the one type 0, whose name is None."""
-    names = [each.name for each in schema.vertex_types]
-    if name is None and len(names) <= 1:
+    if name is None and len(schema.vertex_types) <= 1:
         return 0
+    names = [each.name for each in schema.vertex_types]
     if not names:
         raise InvalidInput(NO_TYPES)
     if isinstance(name, str) and name in names:

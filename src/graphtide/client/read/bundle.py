@@ -7,10 +7,10 @@ its own rows have come, so a partition that is held up does not delay those that
 import asyncio
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 from itertools import accumulate
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -56,8 +56,7 @@ def put_rows(result: ReadResult, rows: slice | Bools, new: ReadResult) -> None:
     result.stale[rows], result.clocks[rows] = new.stale, new.clocks
 
 
-@dataclass(eq=False, slots=True)
-class Read:
+class Read(msgspec.Struct, eq=False):
     """One caller's request."""
 
     ids: Int64s  # [1 or more]
@@ -112,22 +111,24 @@ class Bundle:
 
     def _end_answered_reads(self) -> None:
         lookup = self.lookup
-        embeddings, positions, marks = lookup.embeddings, lookup.positions, lookup.marks
+        rows, take_rows, model = lookup.rows, lookup.embeddings.take, self._model
+        # The reads get views of these narrow columns, and embeddings of their own.
+        positions, marks = lookup.positions.take(rows), lookup.marks.take(rows)
         stale, may_be_unproven = (marks & STALE).view(np.bool_), marks.max() >= UNPROVEN
-        clocks = lookup.clocks.view(TIME)
-        for read in list(self._reads) if positions.min() != MISSING else self._answered_reads():
-            rows = self._rows(read)
-            del self._reads[read]
+        clocks = lookup.clocks.take(rows).view(TIME)
+        is_whole = positions.min() != MISSING
+        for read in list(self._reads) if is_whole else self._answered_reads(positions):
+            own = slice(start := self._reads.pop(read), start + len(read.ids))
             if not read.result.done():  # or else its caller was cancelled
-                columns = embeddings.take(rows, 0), positions[rows], stale[rows]
-                result = ReadResult(*columns, self._model, clocks[rows])
-                if may_be_unproven and (is_unproven := marks[rows] == UNPROVEN).any():
+                columns = take_rows(rows[own], 0), positions[own], stale[own], model, clocks[own]
+                result = tuple.__new__(ReadResult, columns)
+                if may_be_unproven and (is_unproven := marks[own] == UNPROVEN).any():
                     self._on_unproven(read, result, is_unproven)
                 else:
                     read.result.set_result(result)
 
-    def _answered_reads(self) -> list[Read]:
-        gaps = np.flatnonzero(self.lookup.positions[self.lookup.rows] == MISSING)
+    def _answered_reads(self, positions: Int64s) -> list[Read]:
+        gaps = np.flatnonzero(positions == MISSING)
         spans = [(start, start + len(read.ids)) for read, start in self._reads.items()]
         found = zip(self._reads, gaps.searchsorted(spans).tolist(), strict=True)
         return [read for read, (gaps_before, gaps_by_end) in found if gaps_before == gaps_by_end]

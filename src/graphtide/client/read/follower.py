@@ -9,7 +9,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from functools import partial
 from typing import Self, TypeVar
 
 import numpy as np
@@ -88,15 +87,19 @@ class ReplicaSetFollower:
         """Read checked ids, int64 [n]. `width_of` says how many of a model's columns they have."""
         deadline = time.monotonic() + timeout_s
 
-        async def attempt(reader: ReplicaSetReader) -> ReadResult:
+        while True:  # as `call` does, which would cost each read two more coroutines
+            reader = self.reader
             width = width_of(reader.replica_set) if width_of else None
-            read = partial(reader.read_assuming, assuming) if assuming else reader.read
-            result = await read(ids, at_least, deadline)
+            try:
+                if assuming:
+                    result = await reader.read_assuming(assuming, ids, at_least, deadline)
+                else:
+                    result = await reader.read(ids, at_least, deadline)
+            except _HandedOver:
+                continue
             if width is None:
                 return result
             return result._replace(embeddings=np.ascontiguousarray(result.embeddings[:, :width]))
-
-        return await self.call(attempt)
 
     async def call(self, attempt: Callable[[ReplicaSetReader], Awaitable[T]]) -> T:
         """Make the attempt with the current reader, and again after each handover."""
