@@ -100,3 +100,20 @@ We ran one of 50 load machines' part of the oracle, with made-up peers and no ne
 
 - We took the generator's own work for a third of a reader, from a profile. Removing it gained nothing, so we suspect that it was mostly the cost of running first after a wake-up.
 - We first compared on saturated cores, where wake-ups merge by themselves and every variant looks alike.
+
+## A second try, for the large rig
+
+Its load needs about eight cores, and has five. We ran one process of each kind against an empty cluster: 10,200 requests a second, or 25 writers of 300 updates.
+Old and new ran at once, on a crowded Zen 5, twice.
+
+| CPU, with the generator | before | after |
+|---|---|---|
+| a read, with all of the changes below | 84, 80 µs | 75, 74 µs |
+| a write, if batches are drawn 25 at a time and not 10 | 656, 629 µs | 630, 604 µs. Not kept: it coarsens the stream for 4% |
+
+The client runs two coroutines for a read and not four, gathers positions and marks once for a bundle, and uses msgspec's structs for two tuples.
+The generator collects its records a block at a time. We did not time these apart.
+
+**That is a tenth, and the rig needs four tenths.** `perf` gives the interpreter 58 to 62% of either process, NumPy 9 to 13%, and the operating system 8%. No function stands out.
+Drawing traffic is 13% of a reader and 30% of a writer, so even drawing all of it ahead would leave over six cores, and it would take 8 GB for three minutes.
+This machine's Python was built without profile-guided optimisation. What is left is fewer steps for each write (`log/writer.py`), or fewer, fuller bundles at the cost of latency.

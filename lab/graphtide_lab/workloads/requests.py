@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from graphtide.protocol.arrays import Int32s, Int64s
@@ -36,7 +37,7 @@ FRAUD = Kind(0.05, 1, 8)
 UNIFORM = Kind(0.10, 1, 100)
 
 
-class Request(NamedTuple):
+class Request(msgspec.Struct, gc=False):
     due: float
     numbers: Int32s
     ids: Int64s

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from functools import cached_property
 from multiprocessing.sharedctypes import RawArray
 from typing import Any, NamedTuple
@@ -75,8 +76,14 @@ class Board:
         parties = self._field("parties").ravel()
         return np.asarray(parties[parties > 0] if parties.any() else parties[:1])
 
-    def note_reads(self, reader: int, ids: int) -> None:
-        self._field("ids_read")[self._readers.index(reader)] += ids
+    def read_counter(self, reader: int) -> Callable[[int, int], None]:
+        """For that reader to call with the size of each answer, and its position."""
+        counts, own = self._field("ids_read").data.cast("B").cast("q"), self._readers.index(reader)
+
+        def count(ids: int, _: int) -> None:
+            counts[own] += ids
+
+        return count
 
     def note_visible(self, position: int) -> None:
         self._field("visible")[...] = position

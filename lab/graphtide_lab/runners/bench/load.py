@@ -190,7 +190,7 @@ async def _write_for_giants(part: _Part) -> list[Writes]:
 async def _read(part: _Part) -> Reads:
     client = await part.connect()
     board, readers = part.board, part.duty.readers_in_all
-    reader = Reader(client, part.scenario, lambda ids, _: board.note_reads(part.nth, ids))
+    reader = Reader(client, part.scenario, board.read_counter(part.nth))
     requests = shopper_requests(part.scenario, part.nth, readers, board.recent_parties)
     await part.await_start()
     return await reader.run(part.until_cut_short(requests), board.clock(), part.duty.reader_nap_s)

@@ -1,7 +1,10 @@
 """One client's reads: each is sent when it is due, whatever became of the ones before."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from time import monotonic
 from typing import Any, NamedTuple, cast
 
 import numba
@@ -24,6 +27,7 @@ SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make on
 MOST_REMEMBERED = 1 << 22  # vertices
 
 _VERTEX, _POSITION = range(2)
+_Row = tuple[float, ...]  # of `READ`
 
 
 class Reads(NamedTuple):
@@ -158,7 +162,9 @@ class Reader:
         scenario: Scenario,
         on_answer: Callable[[int, int], None],
     ) -> None:
-        self._client = client
+        self._send: Callable[[Int64s], Awaitable[ReadResult]] = partial(
+            read_vertices, client, timeout_s=READ_TIMEOUT_S
+        )
         self._on_answer = on_answer
         self._keeps_clocks = scenario.expires
         self._sample_period = scenario.total_seconds / scenario.samples
@@ -173,43 +179,43 @@ class Reader:
         Waking costs more than a request does, so it sleeps at least `nap_s` at a time. The delay
         counts in the latencies.
         """
-        tables, now = [], clock.now()
-        async with asyncio.TaskGroup() as tasks:
-            block = next(blocks, None)
-            while block is not None:
-                coming = tasks.create_task(asyncio.to_thread(next, blocks, None))
-                tables.append(np.zeros(len(block), READ))
-                for row, request in enumerate(block):
-                    if request.due > now and request.due > (now := clock.now()):
-                        await clock.reach(max(request.due, now + nap_s))
-                    tasks.create_task(self._read(request, clock, tables[-1], row))
-                block = await coming
+        tables, now, start = [], clock.now(), asyncio.get_running_loop().create_task
+        sent: deque[list[asyncio.Task[_Row]]] = deque()  # by block, until all of one have ended
+        block = next(blocks, None)
+        while block is not None:
+            coming = start(asyncio.to_thread(next, blocks, None))
+            sent.append(reads := [])
+            for request in block:
+                if request.due > now and request.due > (now := clock.now()):
+                    await clock.reach(max(request.due, now + nap_s))
+                reads.append(start(self._read(request, clock.start)))
+            block = await coming
+            while sent and (block is None or all(map(asyncio.Task.done, sent[0]))):
+                tables.append(np.array([await each for each in sent.popleft()], READ))
         self._failures.report("reads failed")
         return Reads(np.concatenate(tables), self._samples)
 
-    async def _read(self, request: Request, clock: Clock, table: Table, row: int) -> None:
-        min_positions = self._seen.of(request.numbers)
-        began = clock.now()
+    async def _read(self, request: Request, start_s: float) -> _Row:
+        min_positions, count = self._seen.of(request.numbers), len(request.ids)
+        began = monotonic() - start_s
         try:
-            result = await read_vertices(self._client, request.ids, READ_TIMEOUT_S)
+            result = await self._send(request.ids)
         except Unavailable as error:
             self._failures.note(error)
-            ended, outcome = clock.now(), (True, 0, 0, NO_ROW, NO_ROW)
-        else:
-            ended = clock.now()
-            marked, backwards, lowest, unmarked = self._seen.judge(
-                request.numbers, min_positions, result.positions, result.stale
-            )
-            outcome = (False, marked, backwards, lowest, unmarked)
-            self._sample(request, result)
-            self._on_answer(len(request.ids), lowest)
-        table[row] = (request.due, began, ended, len(request.ids), *outcome)
-
-    def _sample(self, request: Request, result: ReadResult) -> None:
+            return request.due, began, monotonic() - start_s, count, True, 0, 0, NO_ROW, NO_ROW
+        ended = monotonic() - start_s
+        marked, backwards, lowest, unmarked = self._seen.judge(
+            request.numbers, min_positions, result.positions, result.stale
+        )
         # The period's middle, so that no sample is of the loaded graph or of a quiet cluster.
         moment, into = divmod(request.due - self._sample_period / 2, self._sample_period)
         if into < SAMPLE_SECONDS:
-            rows = Rows(request.numbers, result.positions.copy(), result.embeddings.copy())
-            if self._keeps_clocks:
-                rows = rows._replace(clocks=(result.clocks - START).view(np.int64))
-            self._samples.setdefault(int(moment), []).append(rows)
+            self._sample(int(moment), request, result)
+        self._on_answer(count, lowest)
+        return request.due, began, ended, count, False, marked, backwards, lowest, unmarked
+
+    def _sample(self, moment: int, request: Request, result: ReadResult) -> None:
+        rows = Rows(request.numbers, result.positions.copy(), result.embeddings.copy())
+        if self._keeps_clocks:
+            rows = rows._replace(clocks=(result.clocks - START).view(np.int64))
+        self._samples.setdefault(moment, []).append(rows)
