@@ -10,7 +10,7 @@ from graphtide.node.worker.freshness import FRESH_FOR_S
 
 START = CpuTotals(0, 0, 0, 0, 0, 0, 0, 0)
 STEP_S, STEPS_IN_A_LOOK = 0.005, 20
-FAIR_SHARE = 0.5  # of a core that a read thread wants too
+NICED_SHARE = 0.1  # of a core that a read thread wants too
 
 
 @dataclass
@@ -42,7 +42,7 @@ class ModelWorker:
             self.left_s, self.began_s = 0.002 + self.writes * (now_s - self.began_s), now_s
         working_s = STEP_S * (self.left_s > 0)
         reads_s = min(self.reads, self.budget.read_share) * STEP_S
-        reads_s = min(reads_s, STEP_S - FAIR_SHARE * working_s)
+        reads_s = min(reads_s, STEP_S - NICED_SHARE * working_s)
         ran_s = min(working_s, STEP_S - reads_s)
         self.left_s -= ran_s
         self.marked_s += reads_s * (now_s - self.published_s > FRESH_FOR_S)
@@ -140,7 +140,7 @@ def test_with_cheap_windows_a_change_is_visible_within_100_ms(cost_s: float) -> 
     assert 0 < Allowance().rest_s(cost_s) < 0.1 - 2 * cost_s
 
 
-@pytest.mark.parametrize(("reads_queue", "most_s"), [(False, 0.4), (True, 0.7)])
+@pytest.mark.parametrize(("reads_queue", "most_s"), [(False, 0.4), (True, 0.45)])
 @given(st.floats(0, 10))
 def test_resting_never_makes_a_period_long(reads_queue: bool, most_s: float, cost_s: float) -> None:
     assert cost_s <= cost_s + Allowance(reads_queue).rest_s(cost_s) <= max(cost_s, most_s + 1e-9)

@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 from contextlib import contextmanager
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -14,13 +15,14 @@ from graphtide.node.worker import threads
 from graphtide.node.worker.budget import Allowance
 from graphtide.node.worker.cpu_meter import CpuMeter
 from graphtide.node.worker.phases import PhaseTimer
+from graphtide.node.worker.priority import DataflowThread
 
 PATIENCE_S = 60
 
 
 @pytest.fixture
 def worker():
-    dataflow, reading, counters = threads.DataflowThread(), threads.Started(1, "reads"), Counters()
+    dataflow, reading, counters = DataflowThread(), threads.Started(1, "reads"), Counters()
     graph = SimpleNamespace(pool=dataflow.pool, workers=1)
     driver = SimpleNamespace(
         worker=SimpleNamespace(graph=graph, counters=counters),
@@ -72,14 +74,14 @@ def test_reads_are_held_to_a_third_while_a_late_window_wants_the_core(worker):
     worker.lag_s = 1.6
     with keeping_busy(worker.dataflow):
         measure_until(worker, lambda: worker.shares[-1] == pytest.approx(1 / 3))
-    measure_until(worker, lambda: worker.shares[-1] == 1)
+    measure_until(worker, lambda: worker.shares[-1] > 0.99)
 
 
 def test_each_thread_s_time_goes_to_its_own_account(worker):
-    worker.reading.submit(burn, 0.2).result()
+    worker.reading.submit(partial(burn, 0.2)).result()
     for phase, seconds in [("layer 1", 0.1), ("dump", 0.4), ("rest", 0)]:
         worker.driver.timer.begin(phase)
-        worker.dataflow.submit(burn, seconds).result()
+        worker.dataflow.submit(partial(burn, seconds)).result()
     measure_until(worker, lambda: True)
     use = worker.meter.budget.use
     assert (use.reads / use.windows, use.chores / use.windows) == pytest.approx((2, 4), rel=0.2)

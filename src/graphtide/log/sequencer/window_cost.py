@@ -14,7 +14,7 @@ from graphtide.protocol.reads import PROMISE_S
 LEAST_BYTES_PER_S = 20_000
 
 _FRESH_LAG_S = 0.98 * PROMISE_S
-_AIMS_S = 0.5, 1.2  # the least and the most
+_AIMS_S = 0.8, 1.2  # shorter ones would apply much less, and a dear write is as dear in those
 _FIRST_LAG_RATIO, _FIRST_DEVIATION = 2.05, 0.15  # a batch may wait for two windows, and a report
 _LEAST_DEVIATION = 0.02  # since reports come only so often
 _DEVIATIONS = 2.1  # that are left as a margin. Rows are then stale for under 1% of the time

@@ -1,10 +1,10 @@
 """One budget for a worker's cores: what windows, reads and chores each get, by measured CPU time.
 
-All threads run at one priority, so the kernel gives reads and a window half of a core each while
-both want it. The budget moves that line either way. Windows that need more in order to keep the
-rows fresh get it from reads, down to a third of each core. Windows that need less rest, which
-leaves the cores to reads and chores, and makes the next coalesce more. Clients refuse the reads
-that do not fit, and the sequencer refuses the writes. See journal/one-cpu-budget.md.
+Reads run at a higher priority than the dataflow, which keeps them prompt. So it is reads that are
+limited: to whatever windows do not need in order to keep the rows fresh, down to a third of each
+core. Windows with time to spare rest, which leaves the cores to reads and chores, and makes the
+next coalesce more. Clients refuse the reads that do not fit, and the sequencer refuses the writes.
+See journal/one-cpu-budget.md.
 
 One window can cost many times the last, as when a hub gets new features. Reads that have been
 taking most of their third, or more, then stand back until the rows are fresh: their answers would
@@ -18,15 +18,14 @@ from typing import NamedTuple
 
 from graphtide.metadata.worker_totals import CpuUse
 
-LAG_GOAL_S = 1.3  # within which a window should end, however many reads there are
+LAG_GOAL_S = 1.0  # windows that reads hold up then last about 0.4 s, below the sequencer's aim
 NEARLY_STALE_S = 1.7
-FAIR_SHARE = 0.45  # of a core, that a window gets without asking
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
 LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
 ASSURED_PART, STANDING_BACK_PART = 0.75, 0.3  # of that least share: on average, and at any moment
-# From the start of a window to the next, if it has time to spare. The second is for when chores or
-# a queue of reads want that time, and is below the sequencer's aim, or that would slow the writes.
-EASY_PERIOD_S, SHARED_PERIOD_S = 0.4, 0.7
+# From the start of a window to the next, if it has time to spare: with nothing else to do, while
+# reads queue, and with chores. The sequencer would take longer ones for an overload.
+EASY_PERIOD_S, READS_PERIOD_S, CHORES_PERIOD_S = 0.4, 0.45, 0.7
 LEAST_REST_S, REST_PER_COST = 0.015, 2.0
 MOST_CHORES_S, LEAST_CHORES_SHARE = 0.2, 0.1  # after one window; the second is of its time
 RECENT_S = 1.0  # a window that has wanted no core for so long is waiting for a peer or the log
@@ -36,18 +35,18 @@ REPORTED_S = 3.0
 class Allowance(NamedTuple):
     """What the time after a window goes to."""
 
-    reads_queue: bool = False  # beside windows so cheap that they may rest for that
+    reads_queue: bool = False
     is_late: bool = False  # the windows, for lack of cores
 
     def rest_s(self, window_s: float) -> float:
         """From the end of such a window to the next. A batch may wait for both, and for this."""
         if self.reads_queue:
-            return max(0.0, SHARED_PERIOD_S - window_s)
+            return max(0.0, READS_PERIOD_S - window_s)
         return max(0.0, min(max(LEAST_REST_S, REST_PER_COST * window_s), EASY_PERIOD_S - window_s))
 
     def chores_s(self, window_s: float) -> float:
         """The time to spare, and some even in an overload."""
-        spare_s = 0.0 if self.is_late else min(MOST_CHORES_S, SHARED_PERIOD_S - window_s)
+        spare_s = 0.0 if self.is_late else min(MOST_CHORES_S, CHORES_PERIOD_S - window_s)
         return max(spare_s, LEAST_CHORES_SHARE * window_s)
 
 
@@ -106,12 +105,10 @@ class CpuBudget:
         usable = max(each.wanted_share for each in recent)
         stands_back = lag_s > NEARLY_STALE_S and self._has_had_assured_reads()
         least = self._least * (STANDING_BACK_PART if stands_back else 1)
-        kept = min(needed, usable)
-        self.read_share = max(least, 1 - kept) if kept > FAIR_SHARE or stands_back else 1.0
+        self.read_share = max(least, 1 - min(needed, usable))
         was_queued = totals.queued_ids > recent[0].totals.queued_ids
-        is_cheap = self._window_s < FAIR_SHARE * SHARED_PERIOD_S / 2
         is_late = self._looks[-1].is_pressed and lag_s > LAG_GOAL_S
-        self.allowance = Allowance(was_queued and is_cheap, is_late)
+        self.allowance = Allowance(was_queued and not is_late, is_late)
 
     @property
     def use(self) -> CpuUse:

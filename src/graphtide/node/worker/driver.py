@@ -31,8 +31,8 @@ from graphtide.node.worker import budget
 from graphtide.node.worker.chores import Chores
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.phases import PhaseTimer
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.setbacks import SETBACK_S, Setbacks
-from graphtide.node.worker.threads import DataflowThread
 from graphtide.node.worker.write_costs import WriteCosts
 
 RECENT_WINDOWS = 32
@@ -106,11 +106,13 @@ class Driver:
 
     def _run(self, mesh: Mesh) -> NoReturn:
         try:
-            self._join(mesh)
+            if not self._has_memory:
+                self._thread.try_cores()
+            self._thread.step(partial(self._join, mesh))
             while True:
                 if self.worker.recovering:
                     self._recover(mesh)
-                self._advance(mesh)
+                self._thread.step(partial(self._advance, mesh))
         finally:
             self.timer.end_window(self.worker.position, next_phase=JOIN)
 
@@ -156,7 +158,7 @@ class Driver:
     def _recover(self, mesh: Mesh) -> None:
         """Replay the log, up to the window that rebuilds the derived state and publishes it."""
         began_s = time.monotonic()
-        while (cost_s := self._run_window(mesh)) is None:
+        while (cost_s := self._thread.step(partial(self._run_window, mesh))) is None:
             self.timer.begin(REST)
             if not self.worker.is_cut_short:
                 time.sleep(budget.LEAST_REST_S)  # the feed fills meanwhile, so this loses nothing
@@ -166,7 +168,7 @@ class Driver:
             time.monotonic() - began_s - cost_s,
             cost_s,
         )
-        self.chores.audit()
+        self._thread.step(self.chores.audit)
         self.timer.end_window(self.worker.position)
 
     def _run_window(self, mesh: Mesh) -> float | None:

@@ -46,13 +46,13 @@ from graphtide.node.worker.assignments.ownership import Ownership, StartOver
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.copy_watch import empty_cache_of_spare, own_disk
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import ReadIndexNode
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.running import HeldAssignment, RunningWorker
 from graphtide.node.worker.stragglers.diagnosis import FaultTracker
 from graphtide.node.worker.stragglers.loading import watch_loading
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
-from graphtide.node.worker.threads import DataflowThread
 from graphtide.node.worker.view import ServedView
 from graphtide.node.worker.warm_pages import WarmPages
 from graphtide.node.worker.warmup import KernelLoader
@@ -229,7 +229,7 @@ class WorkerProcess:
     async def _load(self, model: Model, file: bytes, held: HeldAssignment) -> Worker:
         replica, partition = held.replica, held.assignment.partition
         # This goes on while the snapshot comes.
-        compiling = self._thread.submit(partial(self._kernels.load_all, model, file))
+        compiling = self._thread.insist_on(partial(self._kernels.load_all, model, file))
         partitioner = held.description.partitioner
         start = await fetch_start(
             self._registry,
@@ -254,7 +254,7 @@ class WorkerProcess:
         return worker
 
     async def _load_common_kernels(self) -> None:
-        await asyncio.wrap_future(self._thread.submit(self._kernels.load_all))
+        await asyncio.wrap_future(self._thread.insist_on(self._kernels.load_all))
 
     def _encoded_status(self) -> bytes:
         status = WorkerStatus(

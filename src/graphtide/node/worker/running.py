@@ -42,12 +42,12 @@ from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.growth import keep_reporting_growth
 from graphtide.node.worker.handover import await_other_copies, await_stop_request, obey_stop_request
 from graphtide.node.worker.outline import keep_reporting_outline
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import Duties, ReadIndexNode, parent_of
 from graphtide.node.worker.rebuild_turns import RebuildTurns
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
-from graphtide.node.worker.threads import DataflowThread
 from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.view import ServedView
 from graphtide.snapshots.own_disk import OwnDisk
@@ -90,6 +90,8 @@ class RunningWorker:
         self._held, self._thread, self._view = held, thread, view
         config, log, replica, assignment = held.config, held.log, held.replica, held.assignment
         self._registry = Registry(log)
+        if replica.workers > 1 and config.cores == 1:
+            thread.always_insist()
         self._answer_reads(model, worker)
         self._dumps = Dumps(log, assignment, view.lag_s, config.cache_folder)
         feed, on_published = self._open_feed(worker), held.server.notify_published

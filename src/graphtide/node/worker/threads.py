@@ -5,10 +5,9 @@ import hashlib
 import os
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-
-from graphtide.kernels.threads import Pool
 
 _THREAD_CPU_CLOCK = 6  # the low bits of a clock's id; the rest is the thread's id, inverted
 _PROCESS_CPU_CLOCK = 2
@@ -20,10 +19,10 @@ _pread.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
 
 
 class Started(ThreadPoolExecutor):
-    """Threads that all start now, so that their ids are known."""
+    """Threads that all start now, since a thread takes its niceness from the one that starts it."""
 
-    def __init__(self, count: int, name: str) -> None:
-        super().__init__(max(1, count), name)
+    def __init__(self, count: int, name: str, prepare: Callable[[], None] | None = None) -> None:
+        super().__init__(max(1, count), name, prepare)
         together = threading.Barrier(max(1, count))
 
         def report() -> int:
@@ -31,20 +30,6 @@ class Started(ThreadPoolExecutor):
             return threading.get_native_id()
 
         self.native_ids = [each.result() for each in [self.submit(report) for _ in range(count)]]
-
-
-class DataflowThread:
-    """The thread that drives the dataflow, and the `pool` that helps it with the other cores."""
-
-    def __init__(self, cores: int = 1) -> None:
-        driver, helpers = Started(1, "dataflow"), Started(cores - 1, "dataflow-helper")
-        self.submit, self.pool = driver.submit, Pool(cores, helpers.submit)
-        self.native_ids = driver.native_ids + helpers.native_ids
-
-    @property
-    def cpu_s(self) -> list[float]:
-        """For each core, how long its thread has run."""
-        return list(map(cpu_s, self.native_ids))
 
 
 def cpu_s(native_id: int) -> float:

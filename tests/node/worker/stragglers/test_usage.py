@@ -23,9 +23,10 @@ from graphtide.node.worker import driver as driving
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.freshness import Lags
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import diagnose
 from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter, UsageTotals, is_hung
-from graphtide.node.worker.threads import DataflowThread, process_cpu_s
+from graphtide.node.worker.threads import process_cpu_s
 from tests.client.fakes import fake_cluster, on_loop, until
 
 pytestmark = pytest.mark.usefixtures("apart_from_earlier_threads")

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 from graphtide.metadata.membership import Assignment, Member
 from graphtide.metadata.worker_faults import Fault
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import diagnosis, links, loading, messages, watch
 from graphtide.node.worker.stragglers.diagnosis import FaultTracker, Vitals
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
 from graphtide.node.worker.stragglers.watch import StragglerWatch
-from graphtide.node.worker.threads import DataflowThread
 from tests.log.rig import LogCluster
 from tests.node.worker.stragglers.test_diagnosis import STARVED
 

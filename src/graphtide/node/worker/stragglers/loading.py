@@ -13,13 +13,13 @@ from typing import NoReturn
 from graphtide.log.connection import Log
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.assignments.ownership import Ownership
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import links, messages
 from graphtide.node.worker.stragglers.bucket import is_cut_off_from_bucket
 from graphtide.node.worker.stragglers.diagnosis import FaultTracker, are_most
 from graphtide.node.worker.stragglers.usage import HangTest
 from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, PEER_PROBES, some_of
-from graphtide.node.worker.threads import DataflowThread
 
 
 async def watch_loading(

@@ -11,8 +11,8 @@ from typing import NamedTuple, NoReturn
 from graphtide.node.worker import threads
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.freshness import FRESH_FOR_S, Lags
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Vitals
-from graphtide.node.worker.threads import DataflowThread
 
 SPAN_S = 3.0
 CALM_TICK_S = 0.25
