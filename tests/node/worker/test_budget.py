@@ -140,10 +140,10 @@ def test_with_cheap_windows_a_change_is_visible_within_100_ms(cost_s: float) -> 
     assert 0 < Allowance().rest_s(cost_s) < 0.1 - 2 * cost_s
 
 
-@pytest.mark.parametrize(("reads_queue", "most_s"), [(False, 0.4), (True, 0.45)])
+@pytest.mark.parametrize("reads_queue", [False, True])
 @given(st.floats(0, 10))
-def test_resting_never_makes_a_period_long(reads_queue: bool, most_s: float, cost_s: float) -> None:
-    assert cost_s <= cost_s + Allowance(reads_queue).rest_s(cost_s) <= max(cost_s, most_s + 1e-9)
+def test_resting_never_makes_a_period_long(reads_queue: bool, cost_s: float) -> None:
+    assert cost_s <= cost_s + Allowance(reads_queue).rest_s(cost_s) <= max(cost_s, 0.4 + 1e-9)
 
 
 @pytest.mark.parametrize(("dataflow_s", "chores_s"), [(1, 0.04), (0.01, 0.2)])

@@ -13,6 +13,7 @@ be marked. They still get a quarter over any few seconds.
 Nothing here reads a clock.
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -23,9 +24,9 @@ NEARLY_STALE_S = 1.7
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
 LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
 ASSURED_PART, STANDING_BACK_PART = 0.75, 0.3  # of that least share: on average, and at any moment
-# From the start of a window to the next, if it has time to spare: with nothing else to do, while
-# reads queue, and with chores. The sequencer would take longer ones for an overload.
-EASY_PERIOD_S, READS_PERIOD_S, CHORES_PERIOD_S = 0.4, 0.45, 0.7
+# From the start of a window to the next, at most, if it has time to spare: for a rest, and for
+# chores. The sequencer would take longer ones for an overload.
+EASY_PERIOD_S, CHORES_PERIOD_S = 0.4, 0.7
 LEAST_REST_S, REST_PER_COST = 0.015, 2.0
 MOST_CHORES_S, LEAST_CHORES_SHARE = 0.2, 0.1  # after one window; the second is of its time
 RECENT_S = 1.0  # a window that has wanted no core for so long is waiting for a peer or the log
@@ -40,9 +41,8 @@ class Allowance(NamedTuple):
 
     def rest_s(self, window_s: float) -> float:
         """From the end of such a window to the next. A batch may wait for both, and for this."""
-        if self.reads_queue:
-            return max(0.0, READS_PERIOD_S - window_s)
-        return max(0.0, min(max(LEAST_REST_S, REST_PER_COST * window_s), EASY_PERIOD_S - window_s))
+        wanted_s = math.inf if self.reads_queue else max(LEAST_REST_S, REST_PER_COST * window_s)
+        return max(0.0, min(wanted_s, EASY_PERIOD_S - window_s))
 
     def chores_s(self, window_s: float) -> float:
         """The time to spare, and some even in an overload."""
