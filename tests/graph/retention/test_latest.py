@@ -169,6 +169,15 @@ def test_a_giant_that_keeps_losing_its_latest_arc_is_seldom_scanned(monkeypatch)
     assert sum(scans) == 2
 
 
+def test_a_flood_of_new_arcs_does_not_pass_through_the_shortlist():
+    graph = Graph([0], [2], 2)
+    for times in (range(50), range(50, 5000)):
+        graph.change([(1, 2, 0, time, 0) for time in times], 1)
+        assert graph.graph.latest.shortlists.lists.copies == 0
+        graph.publish()
+        graph.check()
+
+
 def test_a_part_that_was_offered_before_its_first_choice_follows_later_changes():
     """As when a new worker is interrupted between the two rounds."""
     graph = Graph([0], [2], 2)

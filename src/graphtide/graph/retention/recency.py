@@ -285,8 +285,13 @@ def _heap_of_leaves(
 def _next_leaf(
     ranking: Ranking, lists: Adjacency, top: int, room: Int64s, heap: Int64s, size: int
 ) -> int:
-    """Given what is left of the top one."""
+    """Given what is left of the top one. Once a group is full, all leaves skip it in one pass."""
     _sift_down(ranking, heap, size, 0, _rest_of(ranking, lists, top, room))
+    if heap[0, _BLOCK] and room[_place_in_room(ranking, heap[0, _KEY])] == 0:
+        for at in range(size):
+            prefetch_block(lists, heap[min(at + _AHEAD, size - 1), _BLOCK], WIDE)
+            _put(heap, at, _rest_of(ranking, lists, heap[at, _BLOCK], room))
+        _heapify(ranking, heap, size)
     return heap[0, _BLOCK]  # type: ignore[no-any-return]
 
 

@@ -4,7 +4,8 @@ In each group, a *shortlist* has all the stored arcs that are later than its *fl
 is older. Without a floor it has the whole group. Changes at or above the floor are applied to it as
 they come. It is cut back once it has doubled, and filled again by a scan of the list only when
 fewer than k are left. It starts with twice the root of the list's length to spare, so a giant of
-25M arcs is scanned once for every 10,000 of its very latest that go with none coming.
+25M arcs is scanned once for every 10,000 of its very latest that go with none coming. A scan
+usually reads only the end of each leaf, so a flood of changes is not followed, but scanned for.
 """
 
 from typing import NamedTuple
@@ -67,6 +68,7 @@ class Shortlists:
             places,
         )
         self._pool.share(len(places), _ARCS_AT_ONCE, _admit, *arguments)
+        self._close_flooded(arcs.vertices, places)
         if places.any():
             self.lists.change(arcs := arcs._replace(vertices=places).select(places != 0))
             self._count(arcs)
@@ -101,6 +103,20 @@ class Shortlists:
 
     def _places_of(self, vertices: Int64s) -> Int64s:
         return self.places.array.take(vertices).astype(np.int64)
+
+    def _close_flooded(self, vertices: Int64s, places: Int64s) -> None:
+        """Those with so many changes that filling them again costs less. Their places become 0."""
+        admitted, usual = np.flatnonzero(places), 4 * self._most.sum()
+        if len(admitted) <= usual:
+            return
+        counts = np.bincount(own := places.take(admitted))
+        if len(busy := np.flatnonzero(counts > usual)):
+            owners = np.empty_like(counts)
+            owners[own] = vertices.take(admitted)
+            lengths = self._stored.lengths(owners[busy])
+            of_filling = usual + 4 * np.sqrt(lengths) + (lengths >> self._stored.leaf_order)
+            self.close(owners[busy[counts[busy] > of_filling]])
+            places[admitted] = self.places.array.take(owners.take(own))
 
     def _count(self, changes: Arcs) -> None:
         groups = self.lists.ranking().group_of.take(changes.keys & TAG_MASK)
