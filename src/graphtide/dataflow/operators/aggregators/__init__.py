@@ -30,6 +30,7 @@ import numpy as np
 from graphtide.dataflow.operators.aggregators import attention, extrema, moments, sums
 from graphtide.dataflow.operators.aggregators.messages import (
     RUN,
+    WIDE_RUN,
     ArcMessage,
     Inbox,
     bytes_read,
@@ -142,10 +143,10 @@ def add(
     `own` is the address of the row that the receiver itself sends.
     """
     totals.counts[row, relation] += span.stop - span.start
-    first = span.start
+    first, length = span.start, WIDE_RUN if aggregation.width > LANES else RUN
     while first < span.stop:
-        run = range(first, min(first + RUN, span.stop))
-        first += RUN
+        run = range(first, min(first + length, span.stop))
+        first += length
         if aggregation.limbs == 2 and not aggregation.extremes and aggregation.functions is None:
             sums.add_both_limbs(aggregation, _sums_of(totals), row, relation, inbox, run)
             continue
@@ -163,11 +164,10 @@ def _add_tops_and_maxima(
     aggregation: Aggregation, totals: Totals, row: int, relation: int, inbox: Inbox, run: range
 ) -> None:
     """In one walk for every `LANES` columns, since the end of each is a mispredicted branch."""
-    ahead, offset = run.start + RUN, 0
     for column in range(0, aggregation.width, LANES):
         total, largest = splat(BIAS * (run.start - run.stop)), extrema.identity_of(aggregation, 0)
         for i in range(run.start, run.stop):
-            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+            prefetch_next(aggregation, inbox, i, column)
             lanes = lanes_of(aggregation, message_at(inbox, i), column)
             total, largest = total + sums.top_term(aggregation, lanes), maximum(lanes, largest)
         if aggregation.limbs:

@@ -30,6 +30,7 @@ from graphtide.model.aggregation import Aggregation, Function, Functions
 from graphtide.protocol.arrays import Float64s, Int64s
 
 RUN = 64  # messages that are added in registers, and how far ahead rows are prefetched
+WIDE_RUN = 16  # of wide rows, whose lines should be fetched soon after each other
 ATTRIBUTE = np.float32(0)  # as an example of their type
 
 
@@ -99,19 +100,16 @@ def prefetch_rows(inbox: Inbox, span: range, row_bytes: int) -> None:
 
 
 @inline
-def prefetch_next(
-    aggregation: Aggregation, inbox: Inbox, ahead: int, offset: int
-) -> tuple[int, int]:
-    """Fetch `LANES` columns of the row of message `ahead`, and say which come after them.
+def prefetch_next(aggregation: Aggregation, inbox: Inbox, i: int, column: int) -> None:
+    """Fetch the same `LANES` columns of the row that is `RUN` messages after this one.
 
-    It goes whole row by whole row: memory delivers consecutive lines much faster than others.
+    So neighbouring fetches go to different pages, and their misses of the TLB overlap.
     """
-    step = LANES * size_of(aggregation.identity)
+    size = size_of(aggregation.identity)
     if aggregation.functions is None or aggregation.row_width:
-        for line in range(0, step, CACHE_LINE_BYTES):
-            _prefetch_line(inbox.rows[np.uint64(ahead)] + offset + line, bytes_read(aggregation))
-    offset = offset + step if offset + step < bytes_read(aggregation) else 0
-    return ahead + (offset == 0), offset
+        first = inbox.rows[np.uint64(i + RUN)] + column * size
+        for line in range(0, LANES * size, CACHE_LINE_BYTES):
+            _prefetch_line(first + line, bytes_read(aggregation))
 
 
 @inline

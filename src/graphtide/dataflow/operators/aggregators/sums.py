@@ -15,7 +15,6 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators.messages import (
-    RUN,
     ArcMessage,
     Inbox,
     lanes_of,
@@ -126,11 +125,11 @@ def add_both_limbs(
     aggregation: Aggregation, state: Sums, row: int, relation: int, inbox: Inbox, run: range
 ) -> None:
     """Of a sum that has two, in one walk, so that fetching goes on all the time."""
-    ahead, offset, scale = run.start + RUN, 0, aggregation.scales[0]
+    scale = aggregation.scales[0]
     for column in range(0, aggregation.width, LANES):
         top = low = splat(-BIAS * len(run))
         for i in run:
-            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+            prefetch_next(aggregation, inbox, i, column)
             lanes = lanes_of(aggregation, message_at(inbox, i), column)
             top, low = top + top_term(aggregation, lanes), low + _lower_term(lanes, scale)
         _add(state, row, _cell(aggregation, relation, 0, column), low, splat(0))
@@ -147,11 +146,10 @@ def add_below_top(
         _add_lower_limbs(aggregation, state, row, relation, inbox, run, done)
         done = min(done + _LIMBS_AT_ONCE, limbs - 1)
     for limb in range(done, limbs - 1):
-        ahead, offset = run.start + RUN, 0
         for column in range(0, aggregation.width, LANES):
             total = splat(-BIAS * len(run))
             for i in run:
-                ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+                prefetch_next(aggregation, inbox, i, column)
                 total = total + term(aggregation, message_at(inbox, i), limb, column)
             _add(state, row, _cell(aggregation, relation, limb, column), total, splat(0))
 
@@ -167,11 +165,11 @@ def _add_lower_limbs(
     first: int,
 ) -> None:
     """Several in one walk, from the `first` on, but not the top one. They are those of `term`."""
-    ahead, offset, down = run.start + RUN, 0, splat(-LIMB)
+    down = splat(-LIMB)
     for column in range(0, aggregation.width, LANES):
         a = b = c = d = splat(0.0)
         for i in run:
-            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+            prefetch_next(aggregation, inbox, i, column)
             value = convert(lanes_of(aggregation, message_at(inbox, i), column), np.float64)
             value = value * splat(aggregation.scales[np.uint64(first)])
             low, second = rounded(value), rounded(value * splat(LIMB**-1))
