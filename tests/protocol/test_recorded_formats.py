@@ -27,6 +27,7 @@ OTHER_FOLDERS = {"lab", "gateway", "model"}
 OTHER_STRUCTS = {
     *("_PandasMetadata", "_Range"),
     *("Shortage", "WriteCost"),  # only shown
+    *("Query", "Read"),  # which never leave a client
     *("CompileRequest", "Signature", "Signatures"),  # of the compiler
     *("_RaftReport", "_StreamDetail", "_AccountDetail", "_Storage", "_StorageReport"),
     *("Purge", "_PurgeEntry", "_GroupSettings"),  # in NATS's own files
