@@ -1,13 +1,15 @@
 """A patched row has the bits of a folded one, whatever it has been through."""
 
 from dataclasses import replace
+from itertools import cycle
 
 import msgspec
 import numpy as np
 import pytest
 
 from graphtide.dataflow.operators import patches
-from graphtide.dataflow.worker import Tuning
+from graphtide.dataflow.reserve import reserve_for
+from graphtide.dataflow.worker import Budget, Tuning
 from graphtide.model import precision, splitting
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program
@@ -61,12 +63,13 @@ def stream(model, batches, sizes=(1.0,), count=24):
     return [check(each, model.schema) for each in fit_to_schema(random, made, model.schema)]
 
 
-def arcs_saved(model, batches):
+def arcs_saved(model, batches, before_each=id):
     """The share of the first layer's folding that patches save. All rows must be the same."""
     pair = [model, model._replace(patchings=(None,) * len(model.layers))]
     replicas, scanned = [Replica(each, 1, 0, Tuning(hub_order=6)) for each in pair], []
     ids = typed_ids(np.arange(VERTICES), model.schema)
     for number, batch in enumerate(batches):
+        before_each(replicas[0].workers[0])
         for replica in replicas:
             replica.log.batches.append(batch)
             replica.log.clocks = list(range(number + 2)) * model.schema.has_times
@@ -112,10 +115,27 @@ def test_after_too_many_changed_rows_nothing_that_was_kept_is_used(monkeypatch):
     assert arcs_saved(model, batches) > 0
 
 
+@pytest.mark.parametrize("name", ["plain", "gcn"])
+def test_patches_give_way_to_the_caches_when_memory_is_short(name):
+    model, fractions, seen = model_of(PATCHED[name]), cycle([1, 1, 1, 0.6, 0.6, 0, 0.3]), {}
+
+    def limit(worker):
+        reserve, fraction = reserve_for(worker), worker.budget.cache_fraction
+        [kept] = (layer.patches for layer in worker.layers if layer.patches)
+        assert reserve.cache_bytes >= kept.kept_count * kept.vertex_bytes
+        seen[fraction] = kept.kept_count / len(worker.graph.ids), worker.layers[-1].cache.fraction
+        worker.budget = Budget(cache_fraction=next(fractions))
+
+    assert arcs_saved(model, stream(model, 40), limit) > 0
+    assert (seen[1], seen[0]) == ((1, 1), (0, 0))
+    assert 0 < seen[0.6][0] < 0.6 < seen[0.6][1]
+
+
 @pytest.mark.parametrize("name", PATCHED)
 def test_each_is_exact_at_every_position_amid_crashes(name):
     for seed in range(3):
         setup = replace(Setup.draw(seed), workers=1, vertices=200, batches=20, has_flood=True)
+        setup = replace(setup, shrinks=seed == 2)
         Trial(seed, replace(setup, program=PATCHED[name], cores=1 + seed % 2, crashes=2)).run()
 
 

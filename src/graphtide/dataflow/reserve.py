@@ -6,7 +6,7 @@ Work that can be sliced is, and is not counted here. What is left grows with the
   and each short list that it changes, and one update to a hub may change them all.
 - A snapshot has a queue. A dump keeps old rows, within what was spare when it began.
 - A full list moves and the index doubles, so one more edge may cost far more than its share.
-- Each layer's cache of aggregates may fill up, as far as the worker's budget lets it.
+- Each layer's cache and patches may fill up, as far as the worker's budget lets them.
 - A column that was refused its address space is copied when it grows.
 
 For a large whole copy, the dearest window would double its memory. So it reserves only a share of
@@ -77,6 +77,13 @@ def reserve_for(worker: Worker) -> Reserve:
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
     caches = [layer.cache for layer in worker.layers]
     of_caches = sum(max(0, each.allowed_size - each.held_size) * each.slot_bytes for each in caches)
+    held_bytes = sum(each.held_size * each.slot_bytes for each in caches)
+    full_bytes, unmade_bytes = sum(each.full_size * each.slot_bytes for each in caches), 0
+    for each in (layer.patches for layer in worker.layers if layer.patches):
+        kept_bytes = each.kept_count * each.vertex_bytes
+        of_caches += max(0, int(each.fraction * each.full_bytes) - kept_bytes)
+        held_bytes, full_bytes = held_bytes + kept_bytes, full_bytes + each.full_bytes
+        unmade_bytes = _unmade_bytes(worker)
     of_links = sum(each.members.links.size_bytes for each in caches)
     mirrors = _mirrors_reserved_for(worker)
     of_mirrors = _undo_bytes(worker, mirrors) - _undo_bytes(worker)
@@ -95,18 +102,25 @@ def reserve_for(worker: Worker) -> Reserve:
         of_lists = 2 * stored.used_bytes + len(stored.hub_lengths) * int(prices.of_hub)
         totals = worker.additions, of_lists, graph.vertex_count
         overdraft = Overdraft(of_old, dearest_bytes, lean, *totals)
+    of_dump = dump.unused_bytes if dump else 0
     return Reserve(
-        of_old + of_mirrors + of_caches + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
+        of_old + of_mirrors + of_caches + unmade_bytes + of_dump + unreserved_bytes(),
         saving_bytes(graph),
         _working_bytes(worker, stored.hub_lengths, share, mirrors) + stored.longest_list_bytes(),
         stored.doublings(of_links, keeps_old=True) if share == 1 else lean,
         stored.hub_bytes_per_end(),
         optional_bytes,
-        of_caches + sum(each.held_size * each.slot_bytes for each in caches),
-        sum(each.full_size * each.slot_bytes for each in caches),
+        of_caches + held_bytes,
+        full_bytes,
         whole_dump_bytes(worker.layers[-1].rows),
         overdraft,
     )
+
+
+def _unmade_bytes(worker: Worker) -> int:
+    """The hidden rows of a graph that is being restored. Patches must leave room for them."""
+    rows = (layer.rows.array for layer in worker.layers)
+    return sum(max(0, len(worker.graph.ids) - len(a)) * a.shape[1] * a.itemsize for a in rows)
 
 
 def _mirrors_reserved_for(worker: Worker) -> int:

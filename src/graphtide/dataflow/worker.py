@@ -31,7 +31,7 @@ from graphtide.dataflow.exchange.rounds import Round, carrying
 from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
 from graphtide.dataflow.operators.cache import CacheTuning
-from graphtide.dataflow.operators.layer import build_layers
+from graphtide.dataflow.operators.layer import build_layers, share_memory
 from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.dataflow.overlays.publication import Publication
 from graphtide.dataflow.ports import ALL_TYPES, NO_DUMP, Audit, AuditReport, EmptyFeed, Feed
@@ -338,6 +338,7 @@ class Worker:
 
     def claim_memory(self) -> None:
         """Before the first window: touch what it will need, so that it waits for no fresh page."""
+        self._fit_caches()
         for layer in self.layers:
             layer.claim_memory()
 
@@ -429,8 +430,9 @@ class Worker:
 
     def _fit_caches(self) -> None:
         """To the budget. One that is too large shrinks by a step, so that no window waits long."""
+        fraction = share_memory(self.layers, self.budget.cache_fraction)
         for layer in self.layers:
-            layer.cache.allow(self.budget.cache_fraction)
+            layer.cache.allow(fraction)
             if layer.cache.is_too_large and self._view and not self.recovering:
                 layer.shrink_cache()
                 if layer is self.layers[-1]:

@@ -126,7 +126,7 @@ class Layer:
         """Make room for the vertices and hubs that the graph has now."""
         self.cache.members.extend()
         if self.patches:
-            self.patches.extend_to(len(self._graph.ids))
+            self.patches.extend(is_gradual=self.rows.versions.is_published)
         if self.outputs:
             self.outputs.extend_to(len(self._graph.ids))
         else:
@@ -186,8 +186,9 @@ class Layer:
         """Compute the outputs of those of these vertices that are owned and keep no aggregates."""
         assert self.outputs is not None
         if (kept := self.patches) and kept.can_follow(self.inputs):
-            self._count(*kept.fold(self.inputs, self._folding, vertices, self.outputs.versions))
-            return
+            have_room, outputs = vertices < kept.kept_count, self.outputs.versions
+            self._count(*kept.fold(self.inputs, self._folding, vertices[have_room], outputs))
+            vertices = vertices[~have_room]
         pool, arguments = self._graph.pool, self._recomputing(vertices, self._scratch)
         self._count(*pool.share(len(vertices), _VERTICES_AT_ONCE, scan.recompute, *arguments))
         if kept:
@@ -404,6 +405,20 @@ class Layer:
         if has_peers and self._deferred is not None and len(cached := self.cache.members):
             # Their rows are in place already, and would be sent a second time.
             self._deferred = self._deferred.compress(~cached.numbers.has(self._deferred))
+
+
+def share_memory(layers: list[Layer], fraction: float) -> float:
+    """Of all that caches and patches could use. Patches give way first. Returns the caches'."""
+    patches, of_patches = [layer.patches for layer in layers if layer.patches], fraction
+    if patches and fraction < 1:
+        cache_bytes = max(1, sum(each.cache.full_size * each.cache.slot_bytes for each in layers))
+        patch_bytes = max(1, sum(each.full_bytes for each in patches))
+        allowed_bytes = fraction * (cache_bytes + patch_bytes)
+        fraction = min(1.0, allowed_bytes / cache_bytes)
+        of_patches = max(0.0, allowed_bytes - cache_bytes) / patch_bytes
+    for each in patches:
+        each.allow(of_patches)
+    return fraction
 
 
 def build_layers(

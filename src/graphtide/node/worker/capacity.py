@@ -79,6 +79,7 @@ def bytes_per_end(model: Model, workers: int) -> int:
     vertex, with a new neighbour. What hubs keep is apart, in the `Reserve`."""
     rows = [layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers]
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
+    raw_bytes += sum(8 * each.width for each in model.patchings if each and workers == 1)
     sides = min(2, workers)  # with mirrors, an end may bring two vertices
     of_edge = _BOOKKEEPING_BYTES * sides + _attribute_bytes(model)
     raw_bytes += 8 * (1 + MOST_WORDS) * bool(model.schema.text_types)  # the longest id

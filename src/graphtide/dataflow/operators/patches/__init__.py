@@ -6,6 +6,7 @@ depends on whether, or how often, a vertex was patched. See journal/patching-hid
 
 A vertex's state is that of its published list and rows, or is marked as not kept. So whatever
 computes its output in another way must `forget` it. Hubs and cached vertices keep none.
+When memory is short, nor do those with the highest numbers.
 """
 
 import numpy as np
@@ -36,6 +37,7 @@ _LEAST_IMAGES = 1 << 10
 _VERTICES_AT_ONCE = 256
 _FINISHED_AT_ONCE = 12  # whose rows stay in the first cache
 _AHEAD = 2
+_GROWTH_BYTES = 16 << 20  # for each core, in one window
 
 
 class Patches:
@@ -59,7 +61,7 @@ class Patches:
             scan.empty_scratch(self._weights, order, np.dtype(np.float64)) for _ in cores
         )
         self._spaces = PerThread(self._empty_space(outputs) for _ in cores)
-        graph.keeps_arcs = True
+        self.fraction, self.vertex_bytes, graph.keeps_arcs = 1.0, 8 * patching.width, True
 
     @property
     def image_bytes(self) -> int:
@@ -67,15 +69,34 @@ class Patches:
         count, width = self._images.array.shape
         return int(max(0, self._most_images - count) * 8 * width)
 
-    def extend_to(self, count: int) -> None:
-        """New ones are written, so that they take their memory now."""
-        used, values = len(self._values.array), self._values
-        for by_vertex in (values, self._bounds, self._senders):
-            by_vertex.extend_to(count)
-        new = values.array[used:]
+    @property
+    def kept_count(self) -> int:
+        """Only vertices with lower numbers have room for a state. Any thread may ask."""
+        return len(self._values.array)
+
+    @property
+    def full_bytes(self) -> int:
+        """Of the state, if every vertex had room. Likewise."""
+        return len(self._graph.ids) * self.vertex_bytes
+
+    def allow(self, fraction: float) -> None:
+        """Between windows: room for so many of the vertices, from now on."""
+        self.fraction, count = fraction, int(fraction * len(self._graph.ids))
+        if count < self.kept_count:
+            self.forget(slice(count, self.kept_count))
+            self._values.shorten_to(count)
+
+    def extend(self, *, is_gradual: bool) -> None:
+        """New room is written, so that it takes its memory now."""
+        count, used = len(self._graph.ids), self.kept_count
+        self._bounds.extend_to(count)
+        self._senders.extend_to(count)
+        most = used + _GROWTH_BYTES * self._graph.pool.cores // self.vertex_bytes
+        self._values.extend_to(min(int(self.fraction * count), most if is_gradual else count))
+        new = self._values.array[used:]
         self._graph.pool.map(len(new), 1 << 13, lambda some: new[some].fill(0))
 
-    def forget(self, vertices: Int64s) -> None:
+    def forget(self, vertices: Int64s | slice) -> None:
         """Their rows are computed in another way, or their numbers are free."""
         self._bounds.array[vertices, SIZE] = 0
 
@@ -112,7 +133,7 @@ class Patches:
     def fold(
         self, inputs: LayerInputs, folding: Folding, vertices: Int64s, outputs: Versions
     ) -> list[tuple[int, int]]:
-        """As `scan.recompute`, and keep their state."""
+        """As `scan.recompute`, and keep their state. All must have room."""
         arguments = (*self._given(inputs, folding), self._scratch, vertices, outputs)
         return self._graph.pool.share(len(vertices), GROUP, _fold, *arguments, self.serves_all)
 
