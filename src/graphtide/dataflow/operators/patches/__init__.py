@@ -25,7 +25,7 @@ from graphtide.graph.number_sets import NumberSet, include
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, published_address, write_row
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import address_of, aligned_zeros, prefetch
+from graphtide.kernels.lanes import address_of, aligned_zeros
 from graphtide.kernels.threads import PerThread, Work, claims
 from graphtide.model.splitting import Patching, SplitUpdate
 from graphtide.model.update import GROUP, empty_group, run_update
@@ -214,7 +214,7 @@ def _finish(
 def _prefetch_vertex(inputs: LayerInputs, kept: Kept, outputs: Versions, vertex: int) -> None:
     prefetch_wide(kept.values, vertex)
     prefetch_wide(outputs.rows, vertex)
-    prefetch(outputs.slots, vertex)
+    prefetch_wide(outputs.slots, vertex)
     if kept.rest.input_width:
         prefetch_wide(inputs.versions.rows, vertex)
 
@@ -286,7 +286,7 @@ def _patch(
             place, places = stop, range(stop, some.stop)
             count, stop = scan.choose_group(weights, folding, vertices, places, scratch)
             for vertex in scratch.vertices[:count]:
-                prefetch(kept.bounds, 2 * vertex)
+                prefetch_wide(kept.bounds, vertex)
             reached = list_changes(inputs, window, space, scratch, count)
             if split is not None:
                 given = inputs, kept, window, space, scratch

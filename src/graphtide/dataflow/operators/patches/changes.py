@@ -11,12 +11,13 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 
 from graphtide.dataflow.operators.aggregators import Totals, relation_of
 from graphtide.dataflow.operators.aggregators.messages import prefetch_wide, tag_of
-from graphtide.dataflow.operators.scan import LayerInputs, Scratch, fetch_lists
+from graphtide.dataflow.operators.scan import LayerInputs, Scratch
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.cells import (
     NARROW_TAG_MASK,
     WIDE,
     Adjacency,
+    attributes_at,
     entry_at,
     length_of,
 )
@@ -26,11 +27,12 @@ from graphtide.graph.records import TAG_MASK
 from graphtide.graph.rows import published_address
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
     Lanes,
     address_of,
     convert,
     load_at,
-    prefetch,
+    prefetch_near,
     rounded,
     splat,
 )
@@ -41,7 +43,7 @@ from graphtide.protocol.arrays import Float32s, Float64s, Floats, Int32s, Int64s
 SIZE, ERROR = 0, 1  # columns of `Kept.bounds`
 
 _PLACE_MASK = (1 << NUMBER_SHIFT) - 1
-_CELLS_AT_ONCE = 63
+_CELLS_AT_ONCE, _CELLS_PREFETCHED = 63, 256
 
 
 class Kept(NamedTuple):
@@ -143,13 +145,21 @@ def list_changes(
     """
     ((aggregation, _, _), lists, versions), inbox, at = inputs, scratch.inbox, 0
     vertices, relations, reached = scratch.vertices[:count], aggregation.relations, 0
-    fetch_lists(lists, vertices)
+    for vertex in vertices:
+        prefetch_wide(lists.heads, vertex)
+    for vertex in vertices:
+        block = max(0, lists.heads[vertex])
+        end = attributes_at(lists, block, min(length_of(block), _CELLS_PREFETCHED) - 1)
+        for line in range(
+            attributes_at(lists, block, -1) & -CACHE_LINE_BYTES, end, CACHE_LINE_BYTES
+        ):
+            prefetch_near(line)
     for member, vertex in enumerate(vertices):
         space.arcs[member, 0] = first = _find_arcs(window, at, vertex)
         space.arcs[member, 1] = at = _find_arcs(window, first, vertex + 1)
         for i in range(first, at):
             sender = window.arcs.keys[window.order[i] & _PLACE_MASK] >> TAG_BITS
-            prefetch(versions.slots, sender)
+            prefetch_wide(versions.slots, sender)
             prefetch_wide(versions.rows, sender)
         block = max(0, lists.heads[vertex])
         for span in range(member * relations, (member + 1) * relations):
@@ -165,7 +175,7 @@ def list_changes(
                         if is_member(window.senders, entry >> NUMBER_SHIFT):
                             inbox.entries[np.uint64(found)], found = entry, found + 1
             for i in range(scratch.ends[span], found):
-                prefetch(versions.slots, inbox.entries[np.uint64(i)] >> NUMBER_SHIFT)
+                prefetch_wide(versions.slots, inbox.entries[np.uint64(i)] >> NUMBER_SHIFT)
             scratch.ends[span + 1], scratch.copies[span] = found, copies
         has_images = scratch.ends[(member + 1) * relations] > scratch.ends[member * relations]
         space.reached[reached] = member

@@ -37,7 +37,6 @@ from graphtide.kernels.lanes import (
     load_at,
     maximum,
     multiply_add,
-    prefetch,
     rounded,
     splat,
     store,
@@ -164,7 +163,7 @@ def multiply_changes(
             for at in range(space.arcs[member, 0], space.arcs[member, 1]):
                 added += changed_arc(inputs, window, at)[1]
             if added or is_member(window.senders, vertex):
-                prefetch(inputs.versions.slots, vertex)
+                prefetch_wide(inputs.versions.slots, vertex)
                 prefetch_wide(inputs.versions.rows, vertex)
     for member, vertex in enumerate(scratch.vertices[:count]):
         if space.products[member] >= 0 and kept.bounds[vertex, SIZE]:
