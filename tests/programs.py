@@ -230,17 +230,13 @@ def typed_sage(message="row", hidden=8):
 
 
 def typed_means(hidden=32):
-    """Three types, of which one gathers nothing, and one has a narrower pre-activation."""
+    """Three types, of which one gathers nothing, and one sends to two of unequal widths."""
     s = Sketch()
-    features = (s.features(w, type) for type, (_, w) in enumerate(VERTEX_TYPES))
-    buyer, listing, seller = (s.apply(s.linear(x, hidden), "tanh") for x in features)
+    features = [s.features(w, type) for type, (_, w) in enumerate(VERTEX_TYPES)]
+    buyer, listing = (s.apply(s.linear(x, hidden), "tanh") for x in features[:2])
     for _ in range(2):
-        of_buyer = s.sage(_BOUGHT, listing, buyer, hidden), s.sage(_FRIENDS, buyer, buyer, hidden)
-        of_listing = s.sage(_BUYERS, buyer, listing, 20), s.sage(_SELLERS, seller, listing, 20)
-        buyer, listing = (
-            s.apply(s.combine(a, "add", b), "relu") for a, b in (of_buyer, of_listing)
-        )
-        seller = s.apply(s.linear(seller, hidden), "tanh")
+        both = s.sage(_FRIENDS, buyer, buyer, hidden), s.sage(_BUYERS, buyer, listing, 20)
+        buyer, listing = (s.apply(each, "relu") for each in both)
     return s.typed((buyer, listing, None), _edge_types(0))
 
 

@@ -28,7 +28,6 @@ PATCHED = {
     "plain": means(),
     "large weights": means(scale=5.0),
     "directed": means(relations=(FORWARD,)),
-    "relations": means(relations=RELATIONS),
     "encoder and skips": means(is_encoded=True),
     "three layers": means((32, 32, 32, 32), scale=2.0),
     "narrower outputs": means((64, 32, 32)),
@@ -37,7 +36,7 @@ PATCHED = {
     "latest": msgspec.structs.replace(means(), keep=(KeepRule(0, 4),)),
     # These keep sums.
     "wider outputs": means((32, 128, 32)),
-    "relations of sums": means((32, 128, 128), RELATIONS),
+    "relations": means((32, 128, 128), RELATIONS),
     "gcn": programs.gcn(hidden=32, width=32),
     "latest gcn": msgspec.structs.replace(programs.gcn(False, 32, 32), keep=(KeepRule(0, 9),)),
     "norms": programs.skips(hidden=32),

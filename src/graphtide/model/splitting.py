@@ -1,6 +1,6 @@
 """Splitting a hidden layer's update at its *pre-activation*, so that a change can patch that.
 
-Where a layer takes only means, and one linear map reads them and the vertex's own row, the result
+Where each type takes only one mean, and one linear map reads that and the vertex's own row, the result
 of that map is linear in each neighbour's row. The update rounds it to a step, which
 `graphtide.model.precision` pays for. So whoever knows it to well within that step can finish the
 update with the same bits, however they came to know it: see `graphtide.dataflow.operators.patches`.
@@ -36,7 +36,7 @@ class SplitUpdate(NamedTuple):
     changes: UpdateProgram  # the same routines, and then each again for an own row of zeros
     biases: Float64s  # [types, width]
     rest: UpdateProgram  # from that, and then the own row if its `input_width` is not 0
-    images: UpdateProgram  # from a sender's row, to what `linear` makes of it in each relation
+    images: UpdateProgram  # from a sender's row, to what `linear` makes of it for each type
     image_of: Int32s  # [tags]: the column of that
     step: float
     # For inputs of size 1, the most by which float64 is off:
@@ -78,7 +78,7 @@ def preactivations_of(graph: ShapedProgram, stage: Stage, following: Stage) -> d
                 maps[value] = substitute(maps[value], each, inner, False)
     if (
         len({graph.shapes[each].type for each in maps}) < len(found)
-        or np.sum([tags_of(each.relation) for each in means], axis=0).max() > 1
+        or len({graph.shapes[each].type for each in stage.gathers}) < len(means)
         or {*stage.gathers} & {*following.row}
         or any({*inputs_of(each)} - {*stage.gathers, *stage.row} for each in maps.values())
     ):

@@ -93,7 +93,7 @@ class Layer:
         self.patches = None
         if patching and graph.workers == 1:  # among peers, most numbers are mirrors'
             self.patches = Patches(patching, weights, graph, output_type)
-            caching = caching._replace(begins_full=not self.patches.serves_all)
+            caching = caching._replace(begins_full=False)
         self.cache = self._empty_cache(caching)
         self.density = Density(aggregation, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)

@@ -55,7 +55,6 @@ class Patches:
         self._image_of = split.image_of if split else aggregation.offset_of
         if not split:
             self._image_of = self._image_of // np.int32(aggregation.row_type.itemsize)
-        self.serves_all = not split or aggregation.relations == 1  # whatever happens to their arcs
         order, cores = graph.adjacency.short_order, range(graph.pool.cores)
         self._scratch = PerThread(
             scan.empty_scratch(self._weights, order, np.dtype(np.float64)) for _ in cores
@@ -135,7 +134,7 @@ class Patches:
     ) -> list[tuple[int, int]]:
         """As `scan.recompute`, and keep their state. All must have room."""
         arguments = (*self._given(inputs, folding), self._scratch, vertices, outputs)
-        return self._graph.pool.share(len(vertices), GROUP, _fold, *arguments, self.serves_all)
+        return self._graph.pool.share(len(vertices), GROUP, _fold, *arguments)
 
     @property
     def _most_images(self) -> int:
@@ -230,7 +229,6 @@ def _fold(
     scratch: Scratch,
     vertices: Int64s,
     outputs: Versions,
-    serves_all: bool,
 ) -> tuple[int, int]:
     """It nominates only those that patches will not serve."""
     aggregation, computed, scanned = inputs.weights.aggregation, 0, 0
@@ -253,7 +251,7 @@ def _fold(
             else:
                 preactivations.keep_one(split, aggregation, kept, space, scratch, member, filled)
             scratch.vertices[nominated], filled = vertex, filled + 1
-            nominated += not (serves_all and kept.bounds[vertex, SIZE] > 0)
+            nominated += kept.bounds[vertex, SIZE] == 0
             if filled == _FINISHED_AT_ONCE or member == count - 1:
                 _finish(inputs, kept, space, filled, work.thread, outputs)
                 filled = 0
@@ -279,7 +277,7 @@ def _patch(
 ) -> int:
     """Returns how many it has patched. It flags those that must be folded."""
     weights, aggregation, patched, filled = inputs.weights, inputs.weights.aggregation, 0, 0
-    image_bytes = 8 * kept.values.shape[1] // (aggregation.relations if split is None else 1)
+    image_bytes = 8 * kept.values.shape[1] // aggregation.relations
     for some in claims(work):
         stop = some.start
         while stop < some.stop:

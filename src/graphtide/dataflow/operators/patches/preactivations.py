@@ -103,36 +103,31 @@ def keep_one(
 @inline
 def _stage_change(
     inputs: LayerInputs, window: Window, space: Space, scratch: Scratch, member: int, into: int
-) -> bool:
-    """What the member's arcs and own row add to the inputs of the linear map, if that is linear.
+) -> None:
+    """What the member's arcs and own row add to the inputs of the linear map.
 
     Where n messages have become n', the old mean counts n / n' times. So does the old own row in
     the old pre-activation, which the new own row must make up for.
     """
     ((aggregation, linear, _), _, versions), staged = inputs, scratch.group.staged
-    counts, figures = scratch.copies[member * aggregation.relations :], space.figures[member]
-    added = space.totals.counts[0, : aggregation.relations]
-    added[:] = 0
-    for column in range(0, linear.own_column, LANES):
+    count, figures = scratch.copies[member], space.figures[member]
+    before, share = count, 1 / (max(1, count) * aggregation.scales[0])
+    for column in range(0, aggregation.width, LANES):
         store(staged, into, column, splat(0.0))
     for at in range(space.arcs[member, 0], space.arcs[member, 1]):
         relation, copies, row = changed_arc(inputs, window, at)
         if relation >= 0:
-            added[relation] += copies
-            factor, largest = copies / max(1, counts[relation]) / aggregation.scales[0], splat(0.0)
+            before, factor, largest = before - copies, splat(copies * share), splat(0.0)
             for column in range(0, aggregation.width, LANES):
-                term, to = units_at(aggregation, row, column), relation * aggregation.width + column
-                store(staged, into, to, multiply_add(term, splat(factor), load(staged, into, to)))
+                term = units_at(aggregation, row, column) * factor
+                store(staged, into, column, load(staged, into, column) + term)
                 largest = maximum(absolute(term), largest)
-            figures[_ARCS_CHANGE] += abs(factor) * largest_lane(largest)
-    for count in added:
-        if count and aggregation.relations > 1:
-            return False
-    ratio, vertex = max(1, counts[0] - added[0]) / max(1, counts[0]), scratch.vertices[member]
+            figures[_ARCS_CHANGE] += largest_lane(largest)
+    ratio, vertex = max(1, before) / max(1, count), scratch.vertices[member]
     figures[_RATIO] = ratio
     if ratio == 1 and not is_member(window.senders, vertex):
         scratch.group.types[into] += len(linear.routines)
-        return True
+        return
     old, new = published_address(versions, vertex), address_of(versions.rows, vertex)
     largest = of_change = splat(0.0)
     for column in range(0, linear.input_width, LANES):
@@ -141,7 +136,6 @@ def _stage_change(
         store(staged, into, linear.own_column + column, change)
         largest, of_change = maximum(absolute(own), largest), maximum(absolute(change), of_change)
     figures[_OWN_CHANGE], figures[_OWN_SIZE] = largest_lane(of_change), largest_lane(largest)
-    return True
 
 
 @kernel
@@ -169,10 +163,8 @@ def multiply_changes(
         if space.products[member] >= 0 and kept.bounds[vertex, SIZE]:
             space.products[member] = products
             scratch.group.types[products] = scratch.group.types[member]
-            if _stage_change(inputs, window, space, scratch, member, products):
-                products += 1
-            else:
-                kept.bounds[vertex, SIZE] = 0
+            _stage_change(inputs, window, space, scratch, member, products)
+            products += 1
     run_update(changes, scratch.group, products, scratch.outputs)
 
 
@@ -188,25 +180,17 @@ def patch_one(
 ) -> bool:
     """And stage it. Says whether it is sure to have been rounded as a fold would round it."""
     vertex, product, inbox = scratch.vertices[member], space.products[member], scratch.inbox
-    spans = range(member * aggregation.relations, (member + 1) * aggregation.relations)
-    terms, figures = (
-        range(scratch.ends[spans.start], scratch.ends[spans.stop]),
-        space.figures[member],
-    )
-    ratio, change = figures[_RATIO] if product >= 0 else 1.0, figures[_ARCS_CHANGE]
-    factors, farthest = inbox.attributes.view(np.float64), splat(0.0)  # which are unused
-    for span in spans:
-        share = 1 / max(1, scratch.copies[span])
-        change += share * space.sizes[span]
-        for i in range(scratch.ends[span], scratch.ends[span + 1]):
-            factors[np.uint64(i)] = share * (inbox.entries[np.uint64(i)] & MAX_COPIES)
+    terms, figures = range(scratch.ends[member], scratch.ends[member + 1]), space.figures[member]
+    ratio, share = figures[_RATIO] if product >= 0 else 1.0, 1 / max(1, scratch.copies[member])
+    change, farthest = figures[_ARCS_CHANGE] + share * space.sizes[member], splat(0.0)
     for column in range(0, split.linear.output_width, LANES):
         value = load(kept.values, vertex, column)
         if product >= 0:
             value = multiply_add(value, splat(ratio), load(scratch.outputs, product, column))
         for i in terms:
             image = load_at(inbox.rows[np.uint64(i)], column, 0.0)
-            value = multiply_add(image, splat(factors[np.uint64(i)]), value)
+            copies = inbox.entries[np.uint64(i)] & MAX_COPIES
+            value = multiply_add(image, splat(share * copies), value)
         store(kept.values, vertex, column, value)
         farthest = maximum(_stage(split, space, into, column, value), farthest)
     # Whatever was added went through the map once. And each term rounds sums of all that went in.
