@@ -1,7 +1,7 @@
 """Splitting a hidden layer's update at its *pre-activation*, so that a change can patch that.
 
-Where each type takes only one mean, and one linear map reads that and the vertex's own row, the result
-of that map is linear in each neighbour's row. The update rounds it to a step, which
+Where each type takes only one mean, and one linear map reads that and the vertex's own row, the
+result of that map is linear in each neighbour's row. The update rounds it to a step, which
 `graphtide.model.precision` pays for. So whoever knows it to well within that step can finish the
 update with the same bits, however they came to know it: see `graphtide.dataflow.operators.patches`.
 """

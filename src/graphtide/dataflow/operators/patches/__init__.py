@@ -16,7 +16,7 @@ from graphtide.dataflow.operators.aggregators import TotalsTable
 from graphtide.dataflow.operators.aggregators.messages import prefetch_rows, prefetch_wide
 from graphtide.dataflow.operators.cache_candidates import nominate
 from graphtide.dataflow.operators.patches import preactivations, sums
-from graphtide.dataflow.operators.patches.changes import SIZE, Kept, Space, Window, list_changes
+from graphtide.dataflow.operators.patches.changes import SIZE, Kept, Space, WindowDiff, list_changes
 from graphtide.dataflow.operators.scan import Folding, LayerInputs, Scratch
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.adjacency.entries import NUMBER_SHIFT
@@ -121,7 +121,7 @@ class Patches:
         every = Arcs.join(NO_ARCS, *(each._replace(attributes=NO_ARCS.attributes) for each in arcs))
         order = np.sort(every.vertices << NUMBER_SHIFT | np.arange(len(every.vertices)))
         images = self._images.array, self._image_of, self._sizes.array
-        window = Window(self._senders.members, *images, every, order)
+        window = WindowDiff(self._senders.members, *images, every, order)
         given, are_left = self._given(inputs, folding), np.zeros(len(vertices), np.bool_)
         pool.share(count, GROUP, _find_images, *given, window)
         arguments = (*given, self._scratch, vertices, outputs, window, are_left)
@@ -171,7 +171,7 @@ def _find_images(
     folding: Folding,
     kept: Kept,
     space: Space,
-    window: Window,
+    window: WindowDiff,
 ) -> None:
     (aggregation, _, width), _, versions = inputs
     for slots in claims(work):
@@ -272,7 +272,7 @@ def _patch(
     scratch: Scratch,
     vertices: Int64s,
     outputs: Versions,
-    window: Window,
+    window: WindowDiff,
     are_left: Bools,
 ) -> int:
     """Returns how many it has patched. It flags those that must be folded."""

@@ -54,8 +54,8 @@ class Kept(NamedTuple):
     rest: UpdateProgram  # what is left of the update
 
 
-class Window(NamedTuple):
-    """All that it has changed."""
+class WindowDiff(NamedTuple):
+    """All that one window has changed."""
 
     senders: Members  # whose rows
     images: Float64s  # by slot of the undo log
@@ -94,7 +94,7 @@ def units_at(aggregation: Aggregation, row: int, column: int) -> Lanes:
 
 
 @inline
-def changed_arc(inputs: LayerInputs, window: Window, at: int) -> tuple[int, int, int]:
+def changed_arc(inputs: LayerInputs, window: WindowDiff, at: int) -> tuple[int, int, int]:
     """Its relation or -1, its copies, and where its old message is. Images do the rest."""
     place, aggregation = window.order[at] & _PLACE_MASK, inputs.weights.aggregation
     key, copies = window.arcs.keys[place], window.arcs.copies[place]
@@ -104,13 +104,13 @@ def changed_arc(inputs: LayerInputs, window: Window, at: int) -> tuple[int, int,
 
 
 @inline
-def has_own_changes(window: Window, space: Space, member: int, vertex: int) -> bool:
+def has_own_changes(window: WindowDiff, space: Space, member: int, vertex: int) -> bool:
     """After `list_changes`: whether its arcs or its own row have changed."""
     return space.arcs[member, 1] > space.arcs[member, 0] or is_member(window.senders, vertex)
 
 
 @inline
-def _find_arcs(window: Window, first: int, vertex: int) -> int:
+def _find_arcs(window: WindowDiff, first: int, vertex: int) -> int:
     """The first of the vertex's, or of a later one's, from the `first` on."""
     order, key, step = window.order, vertex << NUMBER_SHIFT, 1
     while first + step <= len(order) and order[np.uint64(first + step - 1)] < key:
@@ -137,7 +137,7 @@ def _pick_narrow(lists: Adjacency, block: int, senders: Members, found: Int64s, 
 
 @kernel
 def list_changes(
-    inputs: LayerInputs, window: Window, space: Space, scratch: Scratch, count: int
+    inputs: LayerInputs, window: WindowDiff, space: Space, scratch: Scratch, count: int
 ) -> int:
     """As `scan.collect_lists`, for members in order. But the inbox gets only the images.
 

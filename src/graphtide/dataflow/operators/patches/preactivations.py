@@ -16,7 +16,7 @@ from graphtide.dataflow.operators.patches.changes import (
     SIZE,
     Kept,
     Space,
-    Window,
+    WindowDiff,
     changed_arc,
     has_own_changes,
     lanes_at,
@@ -102,7 +102,7 @@ def keep_one(
 
 @inline
 def _stage_change(
-    inputs: LayerInputs, window: Window, space: Space, scratch: Scratch, member: int, into: int
+    inputs: LayerInputs, window: WindowDiff, space: Space, scratch: Scratch, member: int, into: int
 ) -> None:
     """What the member's arcs and own row add to the inputs of the linear map.
 
@@ -143,7 +143,7 @@ def multiply_changes(
     changes: UpdateProgram,
     inputs: LayerInputs,
     kept: Kept,
-    window: Window,
+    window: WindowDiff,
     space: Space,
     scratch: Scratch,
     count: int,

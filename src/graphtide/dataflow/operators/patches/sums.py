@@ -12,7 +12,7 @@ from graphtide.dataflow.operators.patches.changes import (
     SIZE,
     Kept,
     Space,
-    Window,
+    WindowDiff,
     changed_arc,
     units_at,
 )
@@ -94,7 +94,7 @@ def fold_one(
 def patch_one(
     inputs: LayerInputs,
     kept: Kept,
-    window: Window,
+    window: WindowDiff,
     space: Space,
     scratch: Scratch,
     member: int,
