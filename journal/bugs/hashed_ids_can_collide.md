@@ -1,4 +1,4 @@
-# Two names with one hash become one vertex (no fix is possible)
+# Two names with one hash become one vertex (in a hash of the user's own)
 
 **How it showed.** The documents admit it, where they showed how to hash ids that are strings. It has not been seen. [Ids that are text](../text-ids.md) have since ended it.
 

@@ -181,6 +181,8 @@ def test_files_frames_and_http_keep_text_as_it_is(tmp_path):
             csv.writer(file).writerows((each, path.name) for each in printable)
         assert "could be a header or ids" in refusal("ingest", "--dir", folder, path)
         ingest(path, "--no-header", "--set")
+        path.write_text("src, dst\nann, bob\n")
+        assert "spaces around names" in refusal("ingest", "--dir", folder, path, "--finished")
         path = tmp_path / "edges.jsonl"
         path.write_text("".join(json.dumps({"src": x, "dst": path.name}) + "\n" for x in printable))
         ingest(path)

@@ -124,6 +124,8 @@ def _layout_as_declared(texts: list[str], starts: list[int], choices: ColumnChoi
     if not (choices.has_header or choices.names_a_key(first.cells)):
         shown = texts[at].strip()[:60]
         raise InvalidInput(f"its first line {shown!r} could be a header or ids. {_HOW_TO_SAY}")
+    if any(each != each.strip() for each in first.cells):
+        raise InvalidInput("its header has spaces around names, so its ids may too: remove them")
     has_rows = not all(map(is_empty, texts[first.end :])) or starts[-1] == HEAD_BYTES
     named = _filled_in(first.cells), first.separator, starts[first.end]
     return TextLayout(*named, True, has_rows, has_text_ids=True)
