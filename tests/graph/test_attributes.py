@@ -130,7 +130,7 @@ def test_a_loaded_image_has_them_too(schema):
     stream = [Updates(each.op & 2, each.src, each.dst, each.kind, each.features) for each in stream]
     for updates in fit_to_schema(random, stream, schema):
         oracle.apply(batch := check(updates, schema))
-        for chunks, op in zip(source, (Op.SET_FEATURES, Op.ADD_EDGE), strict=True):
+        for chunks, op in zip(source[:2], (Op.SET_FEATURES, Op.ADD_EDGE), strict=True):
             chunks.append([take(batch, np.flatnonzero(batch.op == op), schema)].copy)
     load(graph := partition(schema), source)
     assert contents([flat(through_a_snapshot(graph, schema))], schema) == expected(oracle)
