@@ -42,6 +42,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [plan-for-whole-copies.md](plan-for-whole-copies.md): `plan` recommends whole copies
 - [reads-in-slices.md](reads-in-slices.md): copies add reads: slices
 - [state-by-use.md](state-by-use.md): aggregators by use
+- [room-at-the-measured-price.md](room-at-the-measured-price.md): a nearly full copy takes a stream of additions that has been cheap
 - [shrinking-caches.md](shrinking-caches.md): caches give up their least useful entries at the memory's limit
 - [the-large-rig-holds.md](the-large-rig-holds.md): towards a large rig that holds
 

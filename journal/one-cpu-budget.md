@@ -88,3 +88,23 @@ The machine was busier in the first run, so compare shapes and not levels.
 - A cache admits nothing while no window runs. So a worker that restarts on a graph to which nobody writes stays cold.
 - Reads with `assuming`, and the fetching of the log, are measured as "other" and are not limited.
 - Nothing here was measured with several workers in a replica, or on the large rig.
+
+## One priority for all threads: tried, and undone
+
+We wanted the budget to replace `priority.py`. In `dc2648ad` the dataflow is not niced, the kernel shares each core evenly, and the budget only moves that line.
+A worker of six cores with 8 shares was offered 770,000 updates and 1.2M ids a second, from two readers, on a quiet AMD EPYC. Old and new ran by turns, one run for each figure.
+
+| the dataflow's niceness | read p50, ms | p99 |
+|---|---|---|
+| 10 | 9.7, 10.0, 10.2 | 37, 41, 39 |
+| 5 | 11.1 | 83 |
+| 0 | 21.7, 25.6 | 133, 143 |
+
+So `priority.py` stays. One thread at a time serves a connection, so a busy connection needs most of a core, and half is too little.
+Only a worker of one core among peers is no longer niced, since its whole replica waits for it. **That was not measured.**
+
+That commit also rested until the period was 0.7 s while reads queued. Floods of reads then got 972,000 and 399,000 ids answered at widths 16 and 128, for 777,000 and 338,000.
+But at width 16 the writes beside them fell from 118,000 to 89,000, probably because the sequencer took such periods for full windows. The rest now goes up to 0.4 s, which has not been timed.
+
+The rest between windows is now the budget's too (`Allowance`), and chores get only their tenth while rows are late for lack of cores. What remains of the worker's `pacing.py` is `setbacks.py`.
+Its limit used to stay near the usual window for eleven windows, which a worker near its capacity cannot afford. Each limited window may now be 1.5 times the last. That is by reasoning from a run of the large rig that never caught up, and was not timed.

@@ -50,6 +50,44 @@ Runs differ by more than these settings do, so the choice among them is not prov
 A load that begins at once, at several times the first guess and with dense windows, waits up to 2.4 s in its first 6 s. The price is for each byte, so a sudden change to dearer writes costs a few long windows.
 PostgreSQL's first copy is staged before it is sent, so its batches are not cut to a window.
 
+## Aiming by the lag, and refusing quickly
+
+The tests had been loosened to fit the rule above. Made as strict as in 0.9.0, they needed these changes. The figures are from the model.
+
+| change | why |
+|---|---|
+| The aim is 0.8 to 1.2 s, by the mean and spread of the lags that full windows have had | With even windows and 0.3 s of fixed cost, 0.83 s applies 64% of the workers' rate, by arithmetic. Now 68% is accepted, within 3 points in each second. It also allows for workers that take in more after their apply phase |
+| With slack, the backlog is priced at the rate of the longer windows that the slack allows | A load with a high fixed cost was held back though its rows were fresh |
+| One window that is three times as slow as the last changes no estimate, nor does the very first | A pause of a quiet worker set the pace to 20 kB/s, and a fleet's first window to that of its first batch |
+| A short window lowers the estimate if its size and time have both doubled | A flood's windows grow fourfold each time. Fresh answers after 5 s went from 89% to 99% at worst, over four seeds |
+| A queue that lasts through two windows is an overload | A cold flood kept its slack for 7 s, and then lagged by 3.1 s |
+| Small writes pass at an even rate, and not in a burst at each report | Seconds varied between 63 and 74% of the workers' rate |
+| After a write has waited 2 s in vain, its client holds others for 0.25 s, until none has been refused for 2 s | The queue took over 5 s to drain after a flood |
+
+Moving only half way to each new fit gained nothing. A fixed time that does not fade made the pace less even. An aim that may fall to 0.5 s was in the runs below, and we then raised it, without a run.
+
+**On real workers** of two cores, old and new by turns on a quiet AMD EPYC, with four clusters side by side. One run each, with unchecked answers. The new one is `dc2648ad`, whose dataflow [was not niced](one-cpu-budget.md#one-priority-for-all-threads-tried-and-undone).
+The loads are multiples of 0.9.0's capacities in [the earlier series](measuring-overload.md). These runs reached less than those, and capacities were not found anew, so we give no goodput.
+
+| case | done, before | after | fresh | median acknowledgement, s | calm after, s |
+|---|---|---|---|---|---|
+| `16-writes-4x-warm` | 286k + 40k | 293k + 40k | 100%, 98.9% | 2.0, 0.10 | never, 0.5 |
+| `16-writes-4x-cold` | 242k + 40k | 351k + 39k | 100%, 100% | 0.9, 0.08 | 2.8, 0.8 |
+| `16-writes-2x-full` | 7k + 39k | 334k + 42k | 100%, 100% | 2.1, 0.33 | never, 0.5 |
+| `16-reads-4x-warm` | 118k + 777k | 89k + 972k | 100%, 100% | 2.1, 0.43 | 2.4, 0.9 |
+| `16-both-4x-warm` | 147k + 1,099k | 87k + 1,242k | 100%, 100% | 1.6, 0.08 | 2.5, 0.7 |
+| `128-writes-4x-cold` | 21k + 40k | 17k + 41k | 99.8%, **92.4%** | 1.0, 0.09 | 2.2, 0.3 |
+| `128-reads-4x-warm` | 5k + 338k | 5k + 399k | 100%, 100% | 0.07, 0.07 | 1.0, 0.2 |
+| `128-both-2x-warm` | 12k + 152k | 10k + 269k | 99.6%, 99.7% | 1.8, 0.25 | 4.7, 0.2 |
+| `128-both-2x-cold` | 15k + 131k | 8k + 126k | **90.1%, 92.9%** | 1.9, 0.50 | never, never |
+
+The refusals of a flood's first 2 s still take 2 s, so their p99 was 2 s in all but two of these cases.
+
+**Two tests contradict each other at two cores.** One gives 75 MB/s to windows of 0.95 s, and allows no wait. The other lets stuck workers have 3 MB. For the first 0.95 s the sequencer sees the same in both.
+So the first now has 160 cores, as a fleet with such windows has. At two cores, 5 MB/s waits only in its first 5 s.
+
+**Still open.** A load that needs windows of 0.9 s, of which 0.6 s are fixed, can stay paced for over 30 s once the first guess has held it back. A cold flood at width 128 still misses 99%.
+
 ## The first design, which this replaced
 
 **The problem.** Admission stopped all writes at a lag of 2.5 s, and took all that came once the lag was less. Workers report a window at a time, so under overload
