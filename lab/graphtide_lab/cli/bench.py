@@ -223,7 +223,7 @@ def bench(
         famous = 1 if celebrities is None else celebrities
         removed_at = scenario.warm_up_seconds + 0.75 * seconds if removal else None
         scenarios = [
-            replace(each, celebrity_removed_at=removed_at, is_paired=replicas > 1)
+            replace(each, celebrity_removed_at=removed_at, copies=replicas)
             for each in (_on_the_large_rig(each, famous, slowdown) for each in scenarios)
         ]
         rig = plan_large_rig(scenarios[0], load_cores, not real_stores, replicas)

@@ -59,9 +59,9 @@ class _Readable:
 
     def __init__(self, scenario: Scenario, ids: Slice) -> None:
         self._scenario, self._number = scenario, ids.number
-        self.copies = ids.of if scenario.is_large and not scenario.is_paired else 1
+        self.copies = ids.of if scenario.is_large else 1
         self._listings = np.zeros(0, np.int32)
-        if self.copies > 1:
+        if scenario.is_large:
             end, step = scenario.market.vertices, _LISTINGS_AT_ONCE * LISTING_STRIDE
             runs = (
                 np.arange(first, min(first + step, end), LISTING_STRIDE, dtype=np.int32)
@@ -72,10 +72,9 @@ class _Readable:
     def among(self, numbers: Int32s) -> Int32s:
         if self.copies == 1:
             return numbers
-        ids = self._scenario.market.ids(numbers)
-        return np.asarray(
-            numbers[self._scenario.partitioner.owners(ids, self.copies) == self._number]
-        )
+        ids, ranges = self._scenario.market.ids(numbers), self.copies * self._scenario.copies
+        slices = self._scenario.partitioner.owners(ids, ranges) % self.copies
+        return np.asarray(numbers[slices == self._number])
 
     def drawn(self, draw: Callable[[int], Int32s], count: int) -> Int32s:
         """So many of what `draw(n)` draws n of."""

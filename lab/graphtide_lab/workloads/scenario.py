@@ -68,7 +68,7 @@ class Scenario:
     # The large rig's traffic: fewer writers, reads within an eighth of the ids, a purge that needs
     # no search, and giants' features from writers of their own.
     is_large: bool = False
-    is_paired: bool = False  # it has several copies, so reads are of all ids, and none is marked
+    copies: int = 1  # there. Each is the home of a part of that eighth
     slowdown: float = 1.0  # the rates have been divided by it, and giants get so much more time
     is_on_fleet: bool = False
     assumed_per_second: float = 0.0  # reads that each assume one new edge

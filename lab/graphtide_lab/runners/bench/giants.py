@@ -79,7 +79,7 @@ def may_be_marked(scenario: Scenario, recording: Recording, reads: Table) -> Boo
     marked = np.flatnonzero(reads["marked"] > 0)
     marked_reads = reads[marked]
     for write in freshness.saved(sent_apart(scenario, recording)):
-        if _arcs(scenario, write) > MAY_MARK_ARCS and not scenario.is_paired:
+        if _arcs(scenario, write) > MAY_MARK_ARCS and scenario.copies == 1:
             excused[marked[_overlaps(marked_reads, *_aftermath(scenario, write))]] = True
     return excused
 

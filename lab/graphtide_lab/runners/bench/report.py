@@ -87,9 +87,8 @@ def describe(scenario: Scenario, rig: Rig) -> str:
         apart += f", and the load on {len(rig.load_cpus)}"
     notes = [f"TLS is {'on' if rig.tls else 'off'}"]
     if scenario.is_large:
-        notes.append("the graph is made from its seed")
-    if scenario.is_large and not scenario.is_paired:
         notes += [
+            "the graph is made from its seed",
             "reads are whole requests within an eighth of the ids, where one of eight real copies "
             "would get five times as many, each smaller",
         ]

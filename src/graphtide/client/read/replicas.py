@@ -320,13 +320,13 @@ class Replicas:
         """Whether it cannot stand in for a stale worker. A marked row is better than a refusal.
 
         If most are stale, the first to be fresh again would get all reads at once. So they take
-        only what they answer promptly.
+        only what they answer promptly. Not so for the larger half, which goes first with a giant.
         """
         is_late = link.full or link.delay_s(now_s) > link.late_after_s()
         if not ((wait_s := link.backlog.wait_s(now_s)) or is_late):
             return False
         stale = [each.stale for each in self.links.values() if each.position != UNPUBLISHED]
-        if is_late and 2 * sum(stale) > len(stale):
+        if is_late and 2 * sum(stale) > len(stale) + 1:
             return True
         # One worker's trouble marks no read that could still be answered.
         return wait_s > (MAX_WAIT_S if sum(stale) == 1 else MAX_WAIT_S / 2)
