@@ -36,6 +36,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [pacing-writes.md](pacing-writes.md): accepting writes at the workers' rate, and the log's room
 - [measuring-overload.md](measuring-overload.md): the benchmark of goodput, its figures, and what `status` says is short
 - [pacing-giants.md](pacing-giants.md): batches that reach over a million arcs take turns
+- [giants-go-first.md](giants-go-first.md): half of the replicas apply such a batch before it has a position
 - [an-init-job-that-outlives-upgrades.md](an-init-job-that-outlives-upgrades.md): why the chart asks `status` before it runs `init`
 - [cheaper-deltas.md](cheaper-deltas.md): cheaper deltas
 - [last-layer-in-slices.md](last-layer-in-slices.md): the last layer in slices, or every hub on every copy

@@ -272,6 +272,16 @@ async def test_rows_are_marked_rather_than_swamp_the_fresh_copies(stale, no_hedg
         assert (await cluster.read(ids)).stale.all()
 
 
+@on_loop
+async def test_one_copy_of_three_stands_in_for_the_two_that_go_first_even_if_it_is_late(no_hedges):
+    async with fake_cluster(1, 3) as cluster:
+        cluster[0, 0].stale = cluster[1, 0].stale = True
+        ids = IDS[homes(cluster) < 2]
+        await cluster.read(ids)
+        cluster.readers[0]._route.direct._partitions[0].links[2].delay_s = lambda _: 61.0
+        assert not (await cluster.read(ids)).stale.any()
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @on_loop
 async def test_a_copy_does_not_rest_while_reads_wait_for_it_to_reach_a_lost_one(fault):

@@ -1,5 +1,7 @@
 """How new features for a giant are judged, on made-up records."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -12,13 +14,13 @@ from graphtide_lab.workloads.marketplace import Marketplace
 from graphtide_lab.workloads.scenario import Scenario
 
 
-def judged(shares, marked_until_s=9.0, is_marked=True):
+def judged(shares, marked_until_s=9.0, is_marked=True, copies=1):
     """A celebrity's batch is due at 2 s and saved at 6. Reads then stand still for 2.4 s."""
     market, changes_at = Marketplace(shares, 0), (2.0,)
     scenario = Scenario(
         Workload.STEADY, market, 1, 1, 1, 12, 0, celebrity_changes_at=changes_at, is_large=True
     )
-    times = np.arange(0, 12, 0.25)
+    scenario, times = replace(scenario, copies=copies), np.arange(0, 12, 0.25)
     writes = [(0, n, 1, at, at, at + 0.01, 10 * n + 1) for n, at in enumerate(times)]
     writes.append((scenario.writers, 0, 1, 2.0, 2.0, 6.0, 240))
     reads = []
@@ -43,6 +45,10 @@ def test_a_very_large_vertex_has_its_own_limits_and_both_figures_are_reported():
 
 def test_marks_after_three_seconds_count():
     assert judged(1000, marked_until_s=9.2)[1].stale_reads == 2 * 2
+
+
+def test_no_mark_is_excused_on_the_paired_rig():
+    assert judged(1000, copies=2)[1].stale_reads == 2 * 11
 
 
 def test_a_stale_row_with_no_mark_is_never_excused():

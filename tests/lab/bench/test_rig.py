@@ -47,6 +47,14 @@ def test_the_large_rig_divides_any_machine_alike(monkeypatch, machine, asked, wo
     )
 
 
+def test_the_paired_rig_gives_each_copy_eleven_cores(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(32)))
+    monkeypatch.setattr(rig, "allowed_cores", lambda: 32)
+    scenario = Scenario(Workload.STEADY, Marketplace(400, 0), 1, 6e5, 2e6, is_large=True)
+    found = rig.plan_large_rig(scenario, None, discards_snapshots=True, replicas=2)
+    assert (found.replicas, found.cores, len(found.server_cpus)) == (2, 11, 25)
+
+
 def test_the_busiest_thread_is_held_against_the_cores_of_all_workers():
     def status(*seconds):
         return WorkerStatus(node="", pid=1, incarnation="", cores=2, thread_cpu_s=list(seconds))
