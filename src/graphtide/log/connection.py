@@ -151,6 +151,7 @@ class Log:
         self._behind: dict[Endpoint, Endpoint] = {}  # by proxy, its server
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
+        self.writers = 0  # that share the log, if the sequencer has told this client
         self._moved_at = self._advised_until_s = self._stay_until_s = 0.0
         self._fit: list[bytes] = []  # the names of servers, by the last advice
         self._lateness = Lateness()

@@ -34,11 +34,14 @@ from graphtide.log.nats.client.streams import (
 )
 from graphtide.system.events import happens_within
 
+MOST_WATCHERS = 800  # so that a lost announcement delays a handover by less than its 5 s
+
 _ID_HEADER = "Nats-Msg-Id"
 _DELETED_KEY = "deleted"
 _DELETED_PREFIXES_LISTED = 512
 _LEAST_POLL_S = 0.5  # announcements can be lost
 _POLL_S_PER_WATCHER = 0.005
+_WATCHES_PER_CLIENT = 3
 _REST_S_PER_KEY = 0.001  # after a change, so that a burst of them is taken in a few steps
 _REREAD_S_PER_KEY_AND_WATCHER = 0.0005  # a damaged copy can hide a change
 _FIRST_PAGE_KEYS = 32
@@ -175,7 +178,8 @@ class Registry:
             subject = f"stored.{REGISTRY.name}.{prefix}>"
             with self.log.subscription(subject, announcements.note, is_hint=True):
                 while not changes:
-                    after, watchers = revision, max(len(known), self.watchers)
+                    crowd = min(_WATCHES_PER_CLIENT * self.log.writers, MOST_WATCHERS)
+                    after, watchers = revision, max(len(known), self.watchers, crowd)
                     if now() - read_s > len(known) * watchers * _REREAD_S_PER_KEY_AND_WATCHER:
                         after, read_s = 0, now()
                     changes = _newer(await self._changes(prefix, after), known)

@@ -125,7 +125,6 @@ class _Gate:
     def __init__(self, log: Log, window: CongestionWindow) -> None:
         self.clock = LogClock()
         self.hold_s = 0.0
-        self.writers = 0  # that share the log, or 0 while writes are paced
         self.batch_bytes = ANY_ROOM
         self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
@@ -148,6 +147,10 @@ class _Gate:
     @property
     def room(self) -> int:
         return self._room
+
+    @property
+    def unpaced_writers(self) -> int:
+        return self._log.writers if self._share.limit_bytes == ANY_ROOM else 0
 
     @property
     def knows_the_time(self) -> bool:
@@ -184,7 +187,7 @@ class _Gate:
         self.clock.note(answer.clock_ms, asked_s, loop.time())
         if answer.share_bytes != self._share.limit_bytes:
             self._share.resize(answer.share_bytes)
-        self.writers = answer.writers if answer.share_bytes == ANY_ROOM else 0
+        self._log.writers = answer.writers
         self._room, self._reason = answer.room, answer.reason or self._reason
         self._spare_bytes, self.batch_bytes = answer.spare_bytes, answer.batch_bytes
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
@@ -601,7 +604,7 @@ class LogWriter:
     def _goes_inline(self, write: _Write) -> bool:
         """A source's batches are paced more strictly, and a pack is paced as a whole."""
         is_small = len(write.record) <= MAX_INLINE_BYTES and not self._keeps_bookmarks
-        return is_small and self._cadence.is_sparse(self._gate.writers)
+        return is_small and self._cadence.is_sparse(self._gate.unpaced_writers)
 
     async def _pause_as_giant(self, write: _Write, wait: Wait, pause_s: float) -> None:
         """Only its caller's timeout limits how long it waits for its turn."""

@@ -16,7 +16,7 @@ from graphtide.client.read.direct import Addresses
 from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, own_host
-from graphtide.log.registry import Registry
+from graphtide.log.registry import MOST_WATCHERS, Registry
 from graphtide.log.sequencer_client import recent_positions
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.relays import watch_relays
@@ -25,7 +25,6 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.partition import Partitioner
 
 CLIENTS_PER_RELAY = 8  # as advised. Nothing else tells how many clients there are.
-MOST_WATCHERS = 800  # so that a lost announcement delays a handover by less than its 5 s
 
 _RETRY_PAUSE_S = 0.5
 
