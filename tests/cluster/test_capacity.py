@@ -144,7 +144,7 @@ def test_for_small_machines_the_command_advises_larger_ones_and_warns_of_so_many
     words = "plan --vertices 300M --edges 6B --updates 150k --reads 4M --cores 1 --memory 4"
     output = CliRunner().invoke(app, words.split()).output
     assert "whole copies, on machines of 32 cores and 128 GiB" in output
-    assert f"one replica: {plan(shares(1000, load=0.1), SMALL).workers:,} machines" in output
+    assert f"4 replicas of {plan(shares(1000, load=0.1), SMALL).workers:,} machines" in output
     assert "No run with more than 250 workers" in output
 
 

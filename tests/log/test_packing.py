@@ -84,7 +84,7 @@ def test_a_late_copy_of_a_withdrawn_batch_is_not_applied_with_its_pack(cluster):
 
 @pytest.mark.parametrize(
     ("writers", "per_s", "is_sparse"),
-    [(CROWD, 1, False), (300, 10, True), (300, 50, False), (1000, 10, False), (1000, 2, True)],
+    [(CROWD, 1, False), (300, 10, True), (300, 50, False), (1000, 15, False), (1000, 2, True)],
 )
 def test_only_what_the_sequencer_has_time_for_goes_inline(writers, per_s, is_sparse):
     cadence = Cadence()

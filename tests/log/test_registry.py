@@ -182,6 +182,20 @@ def test_a_watcher_follows_the_membership_while_the_leader_is_paused(cluster):
     run(cluster, scenario)
 
 
+def test_a_client_that_has_heard_of_many_writers_looks_seldom(cluster, monkeypatch):
+    async def scenario(registry):
+        registry.log.writers, counted = 200, asyncio.Queue()
+        monkeypatch.setattr(
+            "graphtide.log.registry._poll_s", lambda _, n, __: counted.put_nowait(n) or 60
+        )
+        await anext(watcher := registry.watch("unused."))
+        news = asyncio.ensure_future(anext(watcher))
+        assert await counted.get() == 600
+        news.cancel()
+
+    run(cluster, scenario)
+
+
 def test_a_watcher_among_many_looks_seldom_and_still_hears_of_a_change(cluster):
     async def scenario(registry):
         await registry.put("crowded.key", b"old")

@@ -46,8 +46,8 @@ _EVIDENCE = 4
 _EVIDENCE_LIFE_S = 0.5
 
 CROWD = 32  # writers. Fewer can each have records of their own
-_INLINE_BATCHES_PER_S = 6_000  # of all writers. Each takes the sequencer about 60 us
-_RATE_SAMPLES = 8
+_INLINE_BATCHES_PER_S = 10_000  # of all writers. Each takes the sequencer about 50 us
+_RATE_SAMPLES = 32  # so that a writer which catches up after a stall is no stream
 
 
 class LingerPolicy:

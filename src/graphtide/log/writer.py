@@ -84,6 +84,7 @@ _SWITCHING = (
 )
 _HELD = (Verdict.WAIT, Verdict.PACED, Verdict.SWITCHING)
 _ENQUIRY_INTERVAL_S = 0.05
+_INLINE_TRIES = 3  # unanswered. A slow log must not be sent a record for each batch instead
 _ANNOUNCED_INTERVAL_S = 0.1
 _FRAMING_BYTES = 6  # the most that a record batch adds to its only batch
 _TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
@@ -541,10 +542,10 @@ class LogWriter:
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
         now = asyncio.get_running_loop().time
-        wait, may_go_inline = Wait(is_held=lambda: self._gate.calls_back(write)), True
+        wait, inline_tries = Wait(is_held=lambda: self._gate.calls_back(write)), _INLINE_TRIES
         while await self._gate.lets_through(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
-            is_inline, may_go_inline = may_go_inline and self._goes_inline(write), False
+            is_inline = not stored and inline_tries > 0 and self._goes_inline(write)
             try:
                 if not (stored or is_inline):
                     stored = await self._uploader.store(write.record, hold_s, wait, write.is_giant)
@@ -562,6 +563,7 @@ class LogWriter:
                 outcome = await self._gate.commit(stored[0], claim, write.is_streamed)
             else:
                 outcome = await self._gate.commit_inline(write.record, claim)
+                inline_tries = 0 if outcome else inline_tries - 1
             wait.left_s -= now() - asked_s if outcome and outcome.verdict in _HELD else 0
             if outcome and outcome.verdict in (*_HELD, Verdict.GIANT):
                 write.unrefused_ms = heard_ms  # or the answer would have been `WITHDRAWN`

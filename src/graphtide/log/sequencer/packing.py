@@ -30,7 +30,7 @@ from graphtide.log.messages import (
 from graphtide.log.nats.client.streams import RECORD_BATCH_KEY, SHARDS
 from graphtide.log.sequencer.state import SequencerState
 
-GATHER_S = 0.01
+GATHER_S = 0.02  # as between cuts
 FULL_BYTES = 64 << 10  # one log reader routes all of a record batch
 MOST_WAITING = 2048
 NOWHERE = Location(len(SHARDS), 0, 0, 0)
@@ -91,7 +91,7 @@ class Packer:
             location = NOWHERE
         claims = [replace(each.request.claim, slot=slot) for slot, each in enumerate(pack)]
         replies = ReplyTo("", b"", tuple(each.reply for each in pack))
-        self._submit(replies, Commit(location, claims, pack[0].checked_ms))
+        self._submit(replies, Commit(location, claims, pack[0].checked_ms, is_streamed=True))
 
 
 def unpacked(reply: ReplyTo, answer: SequencerAnswer) -> Iterator[tuple[ReplyTo, SequencerAnswer]]:
