@@ -346,3 +346,17 @@ async def test_a_relay_asks_only_its_home_replica_while_that_is_well(home, monke
         cluster[home, 2].kill()
         assert not (await cluster.read(EVERYWHERE)).stale.any()
         assert [partition for replica, partition in asked() if replica != home] == [2]
+
+
+@on_loop
+async def test_reads_that_would_queue_at_a_busy_relay_go_to_its_counterpart(monkeypatch):
+    async with fake_cluster(1, relays=2) as cluster:
+        await cluster.read(EVERYWHERE)
+        [reader] = cluster.readers
+        link = next(iter(reader._route._links.values()))
+        monkeypatch.setattr(link.backlog, "wait_s", lambda _: 5.0)
+        monkeypatch.setattr("graphtide.client.read.overload.BUSY_FOR_S", 600)
+        reader._pacer.busy_s, before = time.monotonic(), relayed_ids(cluster)
+        await cluster.read(np.arange(2000))
+        own = [relay.address for relay in cluster.relays].index(link.address)
+        assert relayed_ids(cluster)[own] == before[own]

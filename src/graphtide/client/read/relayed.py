@@ -33,7 +33,7 @@ from graphtide.client.read.detours import Detours, Silences
 from graphtide.client.read.direct import DirectRoute
 from graphtide.client.read.link_budget import LinkBudget
 from graphtide.client.read.lookup import MISSING, LookupCounters, ReplicaSet, RowLookup
-from graphtide.client.read.overload import BUSY_FOR_S
+from graphtide.client.read.overload import BUSY_FOR_S, MAX_WAIT_S
 from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.relay_link import CHECKS_AT_ONCE, Receiver, RelayLink
 from graphtide.protocol.access import Address
@@ -212,14 +212,22 @@ class RelayedRoute:
             self._counters.messages += 1
 
     def _choose(self, stretch: int, tried: RelayLink | None) -> RelayLink | None:
-        """The first relay that is in good standing and was not just tried, or else any."""
-        fallback = None
+        """The first relay that is in good standing and was not just tried, or else any.
+
+        If reads queue there, the next may be better: that relay's machine may be all that is slow.
+        """
+        fallback = queued = None
+        now_s = time.monotonic()
         for link in self._links_up(stretch):
             if not link.is_shunned and not link.is_full and link is not tried:
-                return link
+                if queued:
+                    return min(queued, link, key=lambda each: each.backlog.wait_s(now_s))
+                if link.backlog.wait_s(now_s) <= MAX_WAIT_S / 2:
+                    return link
+                queued = link
             if fallback is None or (fallback.is_shunned and not link.is_shunned):
                 fallback = link
-        return fallback
+        return queued or fallback
 
     def _links_up(self, stretch: int) -> Iterator[RelayLink]:
         connecting = 0
