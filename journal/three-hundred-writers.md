@@ -1,6 +1,6 @@
 # Three hundred writers
 
-**The problem.** With the log on two cores, acknowledgements' p99 was 1.5 s for 300 writers, at a rate that 9 writers get in 0.11 s. **The 250 ms are still missed there.**
+**The problem.** With the log on two cores, acknowledgements' p99 was 1.5 s for 300 writers, at a rate that 9 writers get in 0.11 s. [Packing](#packing-in-the-sequencer) mends most of it.
 
 Figures are from `graphtide_lab.micro.many_writers`: runs of 6 to 8 s on a shared Xeon, with 3,000 batches of 30 edges a second.
 
@@ -30,7 +30,30 @@ There, with 17 batches a second from each writer, p99 fell from 546 to 325 ms. K
 
 Beyond 500 writers the old rule stays. With the new one, a thousand writers lost writes in the model, and cuts queued for 0.50 s where the test allows 0.45. The old rule meets that limit with only two seeds of eight.
 
-**Not built:** packing many clients' batches into one record at a log node. We expect that two cores need it.
+## Packing in the sequencer
+
+| where many clients' batches could be packed | verdict |
+|---|---|
+| a service that only stores them, after which each writer commits | Not built. It leaves four messages for each batch, and several commits would share one record. |
+| the proxies | Not built. Admins do not pass through them. |
+| **the sequencer, which is sent the batch with its commit** | Chosen. It is two messages for each batch. The leader sees one ordinary commit, and nothing stored changes. |
+
+A writer does that if it is one of over 32, and sends at most 20 batches a second, of up to 4 KiB. Streams pack their own, and would only move their bytes through one process.
+A pack has one age for all its claims, so each claim's own age is judged when it arrives. A pack that is paced is given up, and its writers store their batches themselves.
+
+**We had missed half of the cause.** With only 150 batches a second, 300 clients still cost the servers 0.96 of a core. Each looked at three prefixes of the registry twice a second, in case an announcement was lost.
+They now space that by the sequencer's count of writers, up to every 4 s. That took it to 0.73 within their first 13 s, during which the interval is still growing.
+
+These are with the log on two cores of a busy machine. The worker and the four load processes shared two more, which were full, so they overstate every p99.
+
+| 300 writers, p50 / p99 in ms | |
+|---|---|
+| before | 165 / 753, 625 / 2,925, 900 / 2,811 |
+| packs every 10 ms, by turns with those | 39 / 153, 106 / 689, 48 / 295 |
+| and fewer looks at the registry | 44 / 186, 62 / 1,110, and once 839 with 5,418 failed writes |
+| packs every 20 ms, rates judged over 32 writes, and three tries before a writer stores for itself | 99 / 572, 47 / 650 |
+
+We take the collapse in the third row to be writers that fell behind, looked like streams as they caught up, and went back to records of their own. The last row is meant to prevent that.
 
 ## Losing one of three copies
 
