@@ -49,6 +49,7 @@ class Cluster:
     def fail_over(self) -> None:
         self.state, self.admission = decode_state(encode_state(self.state)), Admission(None)
         self.leader = Leader("s", self.state, self.admission, 1e9, self.now_s)
+        self.step()  # a sequencer reads the topology only after its first cut
         self.admission.note_serving(dict.fromkeys(self.positions, 1))
         self.leader.has_all_bookmarks = True
 

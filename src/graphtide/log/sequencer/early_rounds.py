@@ -98,7 +98,7 @@ class EarlyRounds:
         Batches may need the clock for their edges' times, so only waiting reads go before that.
         """
         current = state.early_round
-        if not state.announced:
+        if not (state.announced and self._reports):  # a successor has yet to read the topology
             self._idle_s = self._now_s
         elif current and self._are_reads_unserved(current):
             return self._end(current, draft)
