@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from graphtide.log.messages import (
+    HEARTBEAT_S,
     Claim,
     Commit,
     FenceTables,
@@ -197,6 +198,7 @@ def test_what_must_come_after_it_is_not_answered_until_then(request_):
     cluster = Cluster()
     cluster.start_round(tables=NO_TABLES)
     assert cluster.ask(request_) is cluster.ask(request_) is None
+    assert cluster.leader.due_s() == pytest.approx(cluster.now_s + HEARTBEAT_S)
     cluster.stuck.clear()
     cluster.run(0.5)
     assert cluster.is_applied and cluster.ask(request_)

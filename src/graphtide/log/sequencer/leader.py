@@ -394,7 +394,7 @@ class Leader:
                 decided.append(_Decision(queued.reply, outcomes, is_enquiry))
             self._claims -= _claims_of(request)
             room -= len(outcomes) + len(draft.abandoned) - abandoned  # each repeats a name
-        self._urgent = self._queued()
+        self._urgent = self._queued() - (len(self._marks) if self._state.early_round else 0)
         self._requests.extend(early)
         self._has_commits, self._has_recaps = bool(self._requests), False
         return decided
