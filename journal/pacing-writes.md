@@ -81,7 +81,7 @@ The loads are multiples of 0.9.0's capacities in [the earlier series](measuring-
 | `128-both-2x-warm` | 12k + 152k | 10k + 269k | 99.6%, 99.7% | 1.8, 0.25 | 4.7, 0.2 |
 | `128-both-2x-cold` | 15k + 131k | 8k + 126k | **90.1%, 92.9%** | 1.9, 0.50 | never, never |
 
-The refusals of a flood's first 2 s still take 2 s, so their p99 was 2 s in all but two of these cases.
+The refusals of a flood's first 2 s still take 2 s, so their p99 was 2 s in all but two of the cases that had any.
 
 **Two tests contradict each other at two cores.** One gives 75 MB/s to windows of 0.95 s, and allows no wait. The other lets stuck workers have 3 MB. For the first 0.95 s the sequencer sees the same in both.
 So the first now has 160 cores, as a fleet with such windows has. At two cores, 5 MB/s waits only in its first 5 s.
