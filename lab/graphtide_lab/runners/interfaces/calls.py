@@ -122,7 +122,7 @@ SIZES = {
     Calls.add_edges: (1, 10_000),
     Calls.remove_edges: (1, 10_000),
     Calls.clear_edges: (1, 10_000),
-    Calls.set_features: (1, 10_000),
+    Calls.set_features: (1, 4000),
     Calls.remove_vertices: (1, 1000),
     Calls.advance_clock: (1,),
 }
