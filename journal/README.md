@@ -39,6 +39,10 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [giants-go-first.md](giants-go-first.md): half of the replicas apply such a batch before it has a position
 - [an-init-job-that-outlives-upgrades.md](an-init-job-that-outlives-upgrades.md): why the chart asks `status` before it runs `init`
 - [cheaper-deltas.md](cheaper-deltas.md): cheaper deltas
+- [multiply-when-read.md](multiply-when-read.md): the last layer of wide models: published aggregates, differences, and the order of fetches
+- [transposed-scan.md](transposed-scan.md): scanning all hubs from their senders' side
+- [holding-writes.md](holding-writes.md): holding small writes back in `serve`
+- [the-table-of-interfaces.md](the-table-of-interfaces.md): the table of interfaces
 - [last-layer-in-slices.md](last-layer-in-slices.md): the last layer in slices, or every hub on every copy
 - [plan-for-whole-copies.md](plan-for-whole-copies.md): `plan` recommends whole copies
 - [reads-in-slices.md](reads-in-slices.md): copies add reads: slices

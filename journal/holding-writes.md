@@ -45,3 +45,13 @@ If a window fails, as for lack of memory, the error may now reach a later call t
 ## How it was checked
 
 `test_held_writes.py` compares every read with a worker that runs a window for each write, with all five ops, times and `latest`. We also ran it for 152 further combinations of ten models, two sizes and new seeds. No bit differed.
+
+## In 0.10.0
+
+All the above was measured on a tree that was never released (`cb3d18e0`), and has now been ported. Three things differ:
+
+- A model with ids that are text still runs a window for each write. Held ids would need names that the graph does not have yet.
+- Writes of `x` alone are completed from the stored rows, as in `replay`.
+- Kernels that the cache lacks are compiled on one core.
+
+At width 128 with `within`, on four cores that a benchmark was using too, one edge took 0.14 ms, and with a read of its ends 0.55 and 0.91 ms in two runs. A vertex's removal, which still runs a window, took 4.8 ms.

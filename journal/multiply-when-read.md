@@ -56,7 +56,13 @@ Fetching the same columns of successive rows puts a different page in each fetch
 
 ## What stands in the way
 
-RESULTS
+A window of 50,000 updates (30,000 for GCN) and its reads took this many ms of CPU, with the other levers of that day. Each is one run of `graphtide-lab windows`, right after the other, under a load that changed.
+
+| | the start of 0.10.0 | now | the part | the goal |
+|---|---|---|---|---|
+| `sage-128` | 2,214 | 1,039 | 0.47 | a third |
+| with tripled weights, so float64 rows | 2,847 | 1,829 | 0.64 | a third |
+| `gcn-64` | 6,507 | 3,070 | 0.47 | a third |
 
 For `sage-128` about 5.5M rows of 512 bytes are still fetched at random: 3.2M differences, and 2.3M for the folds of reads. Caching more or less only trades one for the other.
 These would cut a little more, by counting: private sums in the second cache for the 500 largest hubs (50 ms), queueing by vertex with one word (30 ms), and publishing from the kernel that applies (15 ms).
