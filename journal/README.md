@@ -63,6 +63,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 - [expiry-by-blocks.md](expiry-by-blocks.md): expiry keeps a deadline for each block, and nothing for each edge
 - [latest-k.md](latest-k.md): the latest k arcs, as a second family of lists
+- [lists-in-order-of-time.md](lists-in-order-of-time.md): the latest k as a borrowed tail of a list that is kept in order
 - [open-removals.md](open-removals.md): removing the oldest copy, or all copies
 - [overlays.md](overlays.md): scoring an event without saving it
 - [recipes-with-time.md](recipes-with-time.md): two recipes with time, and what a user's trial of it found
