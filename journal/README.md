@@ -78,6 +78,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [folding-the-last-layer.md](folding-the-last-layer.md): hubs, and why nothing is pushed to a buyer
 - [lost-maxima.md](lost-maxima.md): finding a maximum again without scanning a hub
 - [exact-sums.md](exact-sums.md): fixed point that may wrap around
+- [patching-hidden-layers.md](patching-hidden-layers.md): a kept pre-activation or sum with the bits of a fold, and why not rows of int32
 - [one-form-of-layer.md](one-form-of-layer.md): GraphSAGE, GIN, GCN and R-GCN on the same kernels
 - [lowering-programs.md](lowering-programs.md): from any graph of operations to layers, and bounds that do not refuse ordinary models
 - [sums-that-grow.md](sums-that-grow.md): limbs, and which models are refused
