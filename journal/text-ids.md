@@ -45,7 +45,21 @@ The integers' 30 updates also gained the check for writes of `x` alone, and the 
 A list of `UUID` first took 2,990 ns for each update, with `str` called on each. It is now turned into hexadecimal all at once.
 A UUID takes 48 bytes in a worker, so 12 besides itself. An update of an edge takes 98 bytes in the log, against 18.
 
-RIG
+The standard rig has not been run with UUIDs, so half of its rate is not shown. The log is the likeliest limit: 500k updates/s of edges would be 49 MB/s.
+One share was run on a busy machine, at 60k updates/s and 40k ids/s for 20 s, with one core for the worker and four in all, once each:
+
+| | UUIDs | integers |
+|---|---|---|
+| the worker's cores | 0.63 | 0.62 |
+| the log's cores | 1.14 | 1.04 |
+| CPU of the route phase, ms | 12.8 (60 windows) | 4.2 (74 windows) |
+| peak memory, MiB | 468 | 462 |
+| loading, s | 22.5 | 14.3 |
+| p99 of acknowledgements, ms | 56 | 40 |
+| p99 of reads, ms | 32 | 25 |
+
+Neither run held: both missed the limit for reads, and the load ran late. No row was wrong or stale.
+An earlier pair, on cores that tests were using too, did not hold either: UUIDs had 207 refused writes, and integers 375 stale reads.
 
 ## What is left
 
