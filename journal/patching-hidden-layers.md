@@ -32,7 +32,7 @@ A whole copy keeps the unrounded result as float64, with two bounds: on the size
 - A fold would be off by at most the first error, at the present size of the inputs.
 - If every number is further than both from the middle of a step, both round alike. Otherwise the vertex is folded, and its bounds begin anew.
 
-0.3% of patches are in doubt, and 1.5% with tripled weights. Features of about 300 and more would leave most in doubt, or 50 with tripled weights. Those vertices keep no state, and the cache takes them as before.
+0.3% of patches are in doubt, and 1.5% with tripled weights. Features of about 600 would leave half in doubt, or 100 with tripled weights. Those vertices keep no state, and the cache takes them as before.
 
 **Sums,** where the step would be too fine, as before a norm or a sum, or where the pre-activation would not fit. Each sum is kept in one int64, and the whole update still runs. No bit changes for that.
 A sum that outgrows 2^60 is not kept. GCN's scale was 2^60, which left room for nothing: the bounds forgot at a ReLU that an error is a multiple of the root of the degree. They now keep that, and the scale is 2^45.
@@ -55,6 +55,7 @@ Two workers in one process, with and without patches, took the same windows by t
 | `sage-128-latest` | | 305 | 421 | 0.65-0.76 |
 | three layers of 64, 3,000 updates | | 765 | 1,879 | 0.36-0.44 |
 | GraphSAGE of 32, 8 shares, 50,000 updates | | 353 | 353 | 0.96-1.11 |
+| `wide-sage-768-128`, 2 shares, 12,500 updates | | 187 | 302 | 0.50-0.67 |
 | `gcn-64`, 15,000 updates | sums | 1,157 | 1,869 | 0.47-0.78 |
 | `normed-sage-64` | sums | 401 | 469 | 0.82-0.88 |
 
