@@ -229,11 +229,12 @@ def typed_sage(message="row", hidden=8):
     return s.typed((s.linear(buyer, 3), listing, None), _edge_types(int(message == "weighted")))
 
 
-def typed_means(hidden=32):
+def typed_means(hidden=32, of_listings=16):
     """Three types, of which one gathers nothing, and one sends to two of unequal widths."""
     s = Sketch()
     features = [s.features(w, type) for type, (_, w) in enumerate(VERTEX_TYPES)]
-    buyer, listing = (s.apply(s.linear(x, hidden), "tanh") for x in features[:2])
+    buyer = s.apply(s.linear(features[0], hidden), "tanh")
+    listing = s.apply(s.linear(features[1], of_listings), "tanh")
     for _ in range(2):
         both = s.sage(_FRIENDS, buyer, buyer, hidden), s.sage(_BUYERS, buyer, listing, 20)
         buyer, listing = (s.apply(each, "relu") for each in both)

@@ -24,7 +24,7 @@ from tests.programs import FORWARD, means, typed_means
 
 VERTICES = 400
 RELATIONS = (Relation((0,), "forward"), Relation((0, 1), "reverse"))
-PATCHED = {
+SPLIT = {
     "plain": means(),
     "large weights": means(scale=5.0),
     "directed": means(relations=(FORWARD,)),
@@ -34,13 +34,16 @@ PATCHED = {
     "narrowed inputs": means((100, 40, 40)),
     "types": typed_means(),
     "latest": msgspec.structs.replace(means(), keep=(KeepRule(0, 4),)),
-    # These keep sums.
+}
+SUMMED = {
+    "rows that keep features": typed_means(of_listings=32),
     "wider outputs": means((32, 128, 32)),
     "relations": means((32, 128, 128), RELATIONS),
     "gcn": programs.gcn(hidden=32, width=32),
     "latest gcn": msgspec.structs.replace(programs.gcn(False, 32, 32), keep=(KeepRule(0, 9),)),
     "norms": programs.skips(hidden=32),
 }
+PATCHED = SPLIT | SUMMED
 
 
 def model_of(program):
@@ -85,6 +88,7 @@ def arcs_saved(model, batches, before_each=id):
 @pytest.mark.parametrize("name", PATCHED)
 def test_patches_spare_folds_and_change_no_bit(name):
     model = model_of(PATCHED[name])
+    assert any(each and each.split for each in model.patchings) == (name in SPLIT)
     assert arcs_saved(model, stream(model, 40)) > 0.2
 
 
@@ -158,3 +162,13 @@ def test_the_memory_is_reported_and_at_most_doubles(name):
     cost = cost_of(model_of(PATCHED[name]))
     assert 0 < cost.patched_bytes <= cost.vertex_bytes
     assert f"keeps {cost.patched_bytes:,} more" in str(cost)
+
+
+def test_a_vertex_does_not_inherit_the_state_of_another_type_that_had_its_number():
+    model, ids = model_of(PATCHED["types"]), np.arange(300)
+    steps = [
+        Updates(Op.ADD_EDGE, ids, ids, "knows"),
+        Updates(Op.REMOVE_VERTEX, ids, type="buyer"),
+        Updates(Op.SET_FEATURES, ids, features=np.ones((300, 20)), type="listing"),
+    ]
+    arcs_saved(model, [check(each, model.schema) for each in steps * 2])  # which compares all rows
