@@ -167,8 +167,9 @@ def test_the_memory_is_reported_and_at_most_doubles(name):
 def test_a_vertex_does_not_inherit_the_state_of_another_type_that_had_its_number():
     model, ids = model_of(PATCHED["types"]), np.arange(300)
     steps = [
-        Updates(Op.ADD_EDGE, ids, ids, "knows"),
+        Updates(Op.ADD_EDGE, ids + 2000, ids + 2000, "knows"),  # or most rows would change
+        Updates(Op.ADD_EDGE, ids, ids + 1000, "knows"),
         Updates(Op.REMOVE_VERTEX, ids, type="buyer"),
-        Updates(Op.SET_FEATURES, ids, features=np.ones((300, 20)), type="listing"),
+        Updates(Op.SET_FEATURES, ids[:30], features=np.ones((30, 20)), type="listing"),
     ]
     arcs_saved(model, [check(each, model.schema) for each in steps * 2])  # which compares all rows
