@@ -86,3 +86,20 @@ Hashed counted lists, which need k over 256, are merged through a heap and gain 
 
 - We let the limited types borrow when others have no limit. After an interruption, tails that were never published are dropped unread, and the list of all types got their arcs twice. The simulator found it.
 - The heap first had a row for each arc of the longest list, on each thread. For a giant that is gigabytes of address space.
+
+## At width 128
+
+`windows --rate 100k --cores 4`, with all the base reads, by turns and twice each. These are ms of CPU, and the new code includes the changes to layers and reads up to `ab20f96c`.
+
+| | `apply` | the window | its reads | both, the mean |
+|---|---|---|---|---|
+| `sage-128-latest`, `9f430565` | 379, 307 | 1,176, 866 | 307, 308 | 1,436, 1,244 |
+| `ab20f96c` | 173, 243 | 453, 620 | 356, 493 | 813, 1,076 |
+| the stand-in with `--latest 20`, `9f430565` | 325, 248 | 1,012, 869 | 315, 314 | 1,447, 1,226 |
+| `ab20f96c` | 168, 134 | 866, 798 | 417, 461 | 1,280, 1,286 |
+
+That is not yet 0.4 of the old CPU. Reads alone take 0.25 to 0.4 of it. At width 16 these lists did not change what a read costs: 441 ns before, and 423 and 444 after.
+
+**The fall since 0.4.0** of `steady --width 128 --latest 20 --rate 200k`, from 200,000 saved updates a second to about 180,000, is not explained. It is not more work in the dataflow:
+`cd57590f` and `9f430565` have exactly the same outputs, deltas and rows gathered. Side by side, their windows took 488 and 382 ms, then 337 and 346, then 652 and 337.
+Writes have been paced since 0.4.0, so we suspect that they are now held back where rows used to lag. No cluster was run to test that.
