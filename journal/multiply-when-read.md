@@ -62,6 +62,8 @@ A window of 50,000 updates (30,000 for GCN) and its reads took this many ms of C
 |---|---|---|---|---|
 | `sage-128` | 2,214 | 1,039 | 0.47 | a third |
 | with tripled weights, so float64 rows | 2,847 | 1,829 | 0.64 | a third |
+| with 5% of edits to popular items | 6,914 | 2,711 | 0.39 | a third |
+| `sage-128-latest` | 1,058 | 657 | 0.62 | 0.4 |
 | `gcn-64` | 6,507 | 3,070 | 0.47 | a third |
 
 For `sage-128` about 5.5M rows of 512 bytes are still fetched at random: 3.2M differences, and 2.3M for the folds of reads. Caching more or less only trades one for the other.

@@ -28,7 +28,15 @@ CPU times on four cores of a busy Zen 5, by turns in one process, three times ea
 
 We kept the simplest. An addition takes about 8 cycles, where 3 or 4 should do, so the sums probably do not stay in the second cache.
 
-The ordinary scan has since become [up to twice as fast](multiply-when-read.md#what-each-change-gained), and we have not compared the two again by turns.
+The ordinary scan has since become [up to twice as fast](multiply-when-read.md#what-each-change-gained). So we compared the whole passes again by turns, five times each:
+
+| rows | ordinary, ms | transposed, ms |
+|---|---|---|
+| 128 float32 | 802 to 897 | 652 to 753 |
+| 128 float64, as with tripled weights | 2,462 to 2,635 | 667 to 776 |
+| GCN's 64 float64, in two limbs | 689 to 723 | 675 to 761 |
+
+It stays for the second row. For GCN it is now a draw.
 
 ## Limits
 
