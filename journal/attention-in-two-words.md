@@ -47,4 +47,62 @@ Values stay float64 if they are keys too, as in GATv2, if the update needs them,
 
 ## What each change gained
 
-MEASUREMENTS
+### Against 0.9.0's engine
+
+`graphtide-lab windows --model FILE --seed 1 --warm-up 6 --windows 5 --no-check`, at 8 shares. Each model had 8 cores of a quiet 32-core EPYC **without AVX-512**, and all four ran at once, so they shared its memory.
+`9f430565` and `eb7c985d` took turns. These are ms of CPU for a window and its reads. They include the other levers that had landed by then, among them the ordered lists.
+
+| | updates/s | before | after | ratio of the medians | target |
+|---|---|---|---|---|---|
+| `gat-128-latest` | 100,000 | 4,484; 4,163; 3,923 | 2,445; 2,191; 2,414 | **0.58** | 0.4 |
+| the same, tripled | 100,000 | 4,557; 4,588; 4,205 | 2,351; 2,438; 2,435 | **0.53** | 0.4 |
+| `gat-64` | 60,000 | 13,024; 11,024; 10,297 | 5,337; 4,785; 4,527 | **0.43** | 0.33 |
+| the same, tripled | 60,000 | 13,289; 11,243; 11,066 | 5,349; 4,757; 4,583 | **0.42** | 0.33 |
+
+**So both targets are missed there.** The peak of memory fell by a sixth to a fifth. Reads of `gat-64` became 1.5 times as dear, since fewer vertices are cached. No cluster was run.
+
+On a crowded Zen 5, with AVX-512, old and new ran side by side on two cores each, once. The same code varied by a factor of two between cores, so these show little more than that no family is slower.
+
+| shares, rate | model | before | after | |
+|---|---|---|---|---|
+| 4, 50,000 | `gat-128-latest` | 1,438 | 552 | with only the digits and the packing |
+| 4, 30,000 | `gat-64` | 3,366 | 1,052 | the same |
+| 4, 10,000 | `gat-128-latest`, tripled, with 5% popular edits | 2,566 | 1,425 | it computes 431,000 hidden rows |
+| 2, 15,000 | GATv2 of width 64 | 2,191 | 1,323 | |
+| 2, 15,000 | a Transformer of width 16, with attributes | 2,119 | 1,191 | |
+| 2, 15,000 | GAT of width 64, with three layers | 4,018 | 1,973 | |
+
+With tripled weights, 121 rows of each of the two models were put to the oracle. The largest error was 9.5e-7. Packed rows, states and aggregates had the same bits with AVX2 and with AVX-512.
+
+### Each by itself
+
+Nanoseconds for an arc of the first layer, in a loop over the aggregator alone, on the crowded Zen 5. *Hot* rows are in the cache, and *cold* ones are drawn from 300 to 600 MB.
+
+| change | what was timed | before | after |
+|---|---|---|---|
+| Two digits | width 128, hot: lists of 20; of 64 | 89; 63 | 60; 27 |
+| | width 64, hot, the same | 75; 46 | 64; 25 |
+| | width 128, cold, lists of 20 | 177 | 182 |
+| Packed values, a minute later | the same | 182 | 128 |
+| | width 64, cold, lists of 64 | 89 | 49 |
+| Prefetching into the first level, by turns | cold, lists of 64: width 128; width 64 | 123; 105 | 76; 30 |
+| Runs of 32 arcs, not 64, by turns | the same | 76; 30 | 62; 29 |
+| A third digit in the same walk, by turns | a Transformer, hot, lists of 64 | 120 | 91 |
+
+**Pricing a delta at 32 gathers, not 4,** took `gat-64` at 4 shares and 30,000 updates/s from 1,862 ms to 1,235, side by side. The last layer kept 6,400 vertices in place of 26,700, and deltas fell from 196,000 to 65,000.
+At 4,000 updates/s the same vertices stayed. The price of 12 for other attention is an estimate from the loop above. The threshold for a dense pass now follows the same price, which made no measurable difference.
+
+## Wrong guesses
+
+- We expected the arithmetic to give most of the gain. With cold rows it gave nothing until the bytes were halved and the prefetches were mended.
+- We went back to prefetching into the second level, against [the earlier finding](attention-in-any-order.md), and a first comparison showed no harm. It depends on the pages: in some allocations an arc took 30 ns, and in others 100.
+  Those prefetches are probably dropped at a miss of the TLB.
+- One prefetch for each term, in place of a few whole rows at a time, gained nothing. Constant word counts would gain 5%, and were not worth a second copy of the kernel.
+
+## What stands in the way
+
+- **Memory.** On the Zen 5 about a third of a window waits at the prefetches. An arc reads 9 lines at width 128, and 5 at width 64. Values of 24 bits would do for a last layer, and make that 7 and 4.
+- **A short list's fixed cost** is about 450 ns: clearing a state of 6.6 KB, adding to it and reading it. Finishing straight from registers would give the same bits. Neither that nor the matrix product overlaps with fetching.
+- **A popular item's edit** refolds every buyer for which it counts, since attention keeps nothing to patch.
+- The vertex's own row is fetched and staged whole, with its tail, though GAT's update reads none of it.
+- Heads narrower than 16 columns still waste lanes. With AVX2, adding one lone arc takes up to a fifth longer than before.
