@@ -12,6 +12,7 @@ from urllib.parse import unquote_to_bytes
 import msgspec
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 from starlette.requests import Request
 from starlette.responses import Response
 
@@ -46,7 +47,7 @@ from graphtide.gateway.requests import Deadline
 from graphtide.protocol.access import LogLocation
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import InvalidInput, Overloaded
-from graphtide.protocol.id_columns import CheckedIds, Ids
+from graphtide.protocol.id_columns import CheckedIds, Ids, UntypedIds
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.text_ids import from_rows, own_ids
 from graphtide.protocol.type_names import vertex_type_number
@@ -125,10 +126,10 @@ class DataEndpoints:
             return await requests.while_connected(request, answering)
 
     async def vertex(self, request: Request) -> Response:
-        query, text = requests.query(request, ReadQuery), _id_in_path(request)
+        query, asked = requests.query(request, ReadQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
         schema = await self._schema(request, deadline)
-        ids = _checked(json_ids("id", [text]), query, schema)
+        ids = _checked(asked, query, schema)
         found, _ = await requests.while_connected(request, self._read(_Asked(ids), query, deadline))
         position, stale = str(found.positions[0]), bool(found.stale[0])
         embedding, clocks = found.embeddings[0].tolist(), as_texts(found.clocks) or ()
@@ -137,10 +138,10 @@ class DataEndpoints:
         )
 
     async def edges(self, request: Request) -> Response:
-        query, text = requests.query(request, EdgesQuery), _id_in_path(request)
+        query, named = requests.query(request, EdgesQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
         client, asked = await self._backend.client(deadline.left_s), _vertex_type(query)
-        vertex = _own_id(_checked(json_ids("id", [text]), query, client.schema), client.schema)
+        vertex = _own_id(_checked(named, query, client.schema), client.schema)
         asking = client.edges(
             vertex, asked, query.limit, at_least=query.at_least, timeout=deadline.left_s
         )
@@ -250,11 +251,18 @@ def _own_id(ids: Int64s, schema: Schema) -> Any:
     return own_ids(from_rows(ids, schema), schema).item(0)
 
 
-def _id_in_path(request: Request) -> str:
+def _id_in_path(request: Request) -> UntypedIds:
     try:
-        return unquote_to_bytes(request.path_params["id"].encode("latin-1")).decode()
+        text = unquote_to_bytes(request.path_params["id"].encode("latin-1")).decode()
     except UnicodeError as error:
         raise InvalidInput("the id in the path is not UTF-8") from error
+
+    def as_integer(_needed: object) -> NDArray[np.uint64]:
+        if not (text.isascii() and text.isdigit() and len(text) < 20):
+            raise InvalidInput("an id is a whole number from 0 to 2^63 - 1")
+        return np.array([int(text)], np.uint64)
+
+    return UntypedIds([text], as_integer)
 
 
 def _json_read(body: bytes) -> tuple[Ids, str | None, list[Update] | None]:
