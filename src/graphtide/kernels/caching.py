@@ -13,9 +13,10 @@ import shutil
 import stat
 import sys
 import tempfile
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache, partial
+from functools import cache
 from importlib.metadata import version
 from pathlib import Path
 from typing import Any, ClassVar
@@ -77,7 +78,10 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
         if compiled.library.has_dynamic_globals:  # which are addresses in this process
             return
         path = self._path(signature, compiled.codegen)
-        code = serialize.dumps(compiled._replace(type_annotation="")._reduce())  # slow to print
+        library, *others = compiled._replace(type_annotation="")._reduce()  # slow to print
+        name, kind, (machine_code, ir) = library
+        # Every process keeps the IR of all its kernels, which is twice their size.
+        code = serialize.dumps(((name, kind, (machine_code, zlib.compress(ir, 1))), *others))
         draft = path.with_name(f"{secrets.token_hex(8)}.draft")
         with suppress(OSError):
             try:
@@ -122,7 +126,9 @@ def _rebuilt(context: Any, library: Any, function: Any, *others: Any) -> Any:
     symbols |= {function.llvm_cpython_wrapper_name, function.llvm_cfunc_wrapper_name}
     library = name, kind, (machine_code, empty)
     compiled = compiler.CompileResult._rebuild(context, library, function, *others)
-    compiled.library._get_module_for_linking = cache(partial(llvmlite.binding.parse_bitcode, ir))
+    compiled.library._get_module_for_linking = cache(
+        lambda: llvmlite.binding.parse_bitcode(zlib.decompress(ir))
+    )
     return compiled
 
 
