@@ -45,3 +45,25 @@ Not built: keeping each slice warm on the other half. The half that takes over f
 
 ## Measurements
 
+**The paired rig's target is not shown.** Each line is one run, of `bench steady --rig large --replicas 2 --celebrities 5 --removal`.
+
+| run | marked or stale reads | failed reads | giants acknowledged | other writes, p99 | read p99 |
+|---|---|---|---|---|---|
+| 400 shares, unscaled, reads of all ids | 1,140,374 | 1,060,144 | 19 to 51 s | 3.9 s | 19 s |
+| 16 shares, a core for each copy, `--slowdown 2`, with rounds | 0 | 0 | 2.8 to 2.9 s | 60 ms | 18 ms |
+| the same without rounds, on a busier machine | 5,161 | 0 | 0.05 s | 185 ms | 83 ms |
+
+- The run at size was overloaded from its first second, before any giant: acknowledgements took 2.5 s, and the load ran seconds late. The yardstick took 0.33 s there, so F is 1.3. Every answer that was checked was right.
+  Reading all ids was a wrong guess at the rig, since it caches far more than the large rig does for each core. The rig now reads an eighth of them, and has not been run at size since.
+- At 16 shares a celebrity has 400,000 arcs. So for the run with rounds `GIANT_ARCS` was lowered to 300,000, and the one without is the product as it is. Their worst lags were 1.9 and 4.0 s.
+  Clients stay with the half that is doing the work until it is slow or stale, so with rounds the lag comes close to 2 s by design.
+
+Under `chaos scenario giants` and `giants-sharded`, eight writers send giant batches without a pause, and rows of checked vertices go early with them.
+
+| scenario | faults | rounds | rows read | result |
+|---|---|---|---|---|
+| `giants` | 14 | 168 | 10.9M | every rule was kept. With no fault no read was marked. 26 were when a copy was wiped, 188 in a resize, and 7 in a rollout |
+| `giants-sharded` | 10 | 61 | 4.6M | every promise was kept, but writes once waited 4.7 s, where 4 are allowed. That was after a worker's pause had ended, around an election in every stream of the log. The cause was not established |
+
+Two mistakes were found by reading. A new sequencer makes its first cut before it has read the topology, and so took all replicas for lost and ended the round. And an audit's mark that waited for a round made cuts follow each other without a pause.
+The first scenario ran before both were fixed.
