@@ -163,6 +163,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [one-interface-to-the-log.md](one-interface-to-the-log.md): the log's public modules, and one place for NATS's internals
 - [snapshot-catalogue.md](snapshot-catalogue.md): which snapshot counts
 - [snapshots-beside-the-log.md](snapshots-beside-the-log.md): saving without slowing anything
+- [saves-by-their-cost.md](saves-by-their-cost.md): a fifteenth of the dataflow's time, and less of a save on one thread
 - [around-a-large-worker.md](around-a-large-worker.md): 1.5M updates a second and a snapshot of 1 GB: trimming in steps, congestion, and how often to save
 - [stores-on-every-node.md](stores-on-every-node.md): placing, repairing and pacing snapshots at 250 workers
 - [replacing-replicas.md](replacing-replicas.md): resizing and rolling out a model

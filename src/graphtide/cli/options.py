@@ -131,7 +131,7 @@ SnapshotInterval = Annotated[
     float | None,
     setting(
         "snapshot-interval",
-        "Seconds between snapshots (default 60, or 180 across machines).",
+        "Seconds between snapshots (default 60, or 180 across machines; more if saves are dear).",
         min=0.1,
     ),
 ]

@@ -3,10 +3,9 @@
 import asyncio
 from functools import partial
 
-import pytest
 from msgspec.structs import replace
 
-from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError
+from graphtide.snapshots.stores.blobs import Blob, Delivery
 from graphtide.snapshots.stores.bucket import BucketClient
 from graphtide.snapshots.stores.parts import CHECK_BYTES, as_parts, stored_bytes
 from graphtide_lab.runners.bench.discarding import Discarded, discarding_store
@@ -25,8 +24,8 @@ def test_it_gives_back_only_the_first_blob_and_counts_a_corrupt_one(tmp_path):
             await client.put(blob.begun, as_parts(checked_as, pieces), Delivery(True, "", 1))
         reader = await client.reader(first, ())
         assert b"".join(reader.read(index)[:-CHECK_BYTES] for index in (0, 1)) == b"".join(pieces)
-        with pytest.raises(StorageError):
-            (await client.reader(second, ())).read(0)
+        blank = await client.reader(second, ())  # which checks each part, as a worker's scrub does
+        assert b"".join(blank.read(index)[:-CHECK_BYTES] for index in (0, 1)) == bytes(12 << 20)
         await client.sweep(lambda blob: blob.name == corrupt.begun.name)
         assert [await client.is_safe(blob, ()) for blob in (second, corrupt)] == [True, False]
 

@@ -1,6 +1,7 @@
 """How a worker goes about a save, with neither a dataflow nor storage."""
 
 import asyncio
+import time
 from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
@@ -14,6 +15,7 @@ from graphtide.metadata.membership import Assignment
 from graphtide.metadata.split_list import as_split_list
 from graphtide.metadata.topology import Layout
 from graphtide.node.worker import snapshots as module
+from graphtide.node.worker.chores import Chores
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter
 from graphtide.protocol.schema import Schema
@@ -79,3 +81,16 @@ def test_a_save_goes_faster_when_it_must(
     snapshots.save = save_for_ten_seconds
     asyncio.run(snapshotter._save())
     assert paces == [bytes_per_s]
+
+
+def test_the_schedule_is_told_what_a_saves_steps_took(snapshotter, snapshots):
+    async def save(_partition, outflow, **_):
+        chores.work_until(time.monotonic() + 60)
+        return outflow.summary is not None
+
+    worker = snapshotter._driver.worker
+    worker.exact_position, worker.due_dump = 0, (0, 0)
+    chores = snapshotter._driver.chores = Chores(worker, Mock(), Mock())
+    snapshots.save, began_s = save, time.monotonic()
+    asyncio.run(snapshotter._save())
+    assert 0 < snapshotter._schedule.cost_s < time.monotonic() - began_s

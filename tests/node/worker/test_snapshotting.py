@@ -1,4 +1,5 @@
 from graphtide.metadata.membership import Assignment
+from graphtide.node.worker.config import WorkerConfig
 from graphtide.node.worker.snapshots import REPLAY_RECORDS, TURNS, Pace, Schedule
 
 
@@ -69,3 +70,25 @@ def test_however_much_is_written_saving_takes_only_its_share() -> None:
     assert saves_in_a_minute(3_000_000, size_bytes=10**9) == 3
     assert saves_in_a_minute(30_000_000, size_bytes=10**9) == 3
     assert saves_in_a_minute(3_000_000, size_bytes=10**9, lag_s=5) == 1
+
+
+def saves_in_an_hour(pace: Pace, cost_s: float, records_per_s: int = 0) -> list[int]:
+    """When they began. Each lasts three times what it takes from the dataflow."""
+    schedule, began, now_s = Schedule(pace, Assignment(0, 0), workers=1, now_s=0), [], 0
+    while (now_s := now_s + 1) < 3600:
+        if schedule.is_due(now_s, now_s * records_per_s, lag_s=0):
+            began.append(now_s)
+            now_s, schedule.cost_s = now_s + int(3 * cost_s), cost_s
+            schedule.restart(now_s, now_s * records_per_s, began_s=began[-1])
+    return began
+
+
+def test_a_dear_save_is_rare_but_the_first_is_not_put_off() -> None:
+    assert saves_in_an_hour(Pace(60), cost_s=1) == list(range(60, 3600, 60))
+    assert saves_in_an_hour(Pace(60), cost_s=58) == [60, 960, 1860, 2760]
+    assert saves_in_an_hour(Pace(60), cost_s=61, records_per_s=10**7) == [1, 916, 1831, 2746]
+
+
+def test_an_interval_that_was_set_holds_whatever_a_save_costs() -> None:
+    config = WorkerConfig(node="w", log_urls=[], token="", assignment=None, snapshot_interval_s=300)
+    assert saves_in_an_hour(Pace.of(config), cost_s=58) == list(range(300, 3600, 300))

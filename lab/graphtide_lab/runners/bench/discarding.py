@@ -3,6 +3,9 @@
 It is as much of an S3 bucket as a cluster uses, on loopback. Each part of a blob is decrypted, with
 the key from the cluster's log, and checked as it comes. Only the first blob is kept, and only until
 the worker has started from it. So a worker that restarts can recover only from its own cache.
+
+A worker replaces at once a snapshot of which it cannot read a part, and so would never stop saving.
+So a part that was discarded reads as zeros with a sound check, which no restore takes for a graph.
 """
 
 import asyncio
@@ -34,7 +37,14 @@ from graphtide.snapshots.ownership import Uploads, uploads_key
 from graphtide.snapshots.stores.blobs import Blob
 from graphtide.snapshots.stores.bucket import cipher
 from graphtide.snapshots.stores.intake import drop_from_cache, write_at
-from graphtide.snapshots.stores.parts import PART_BYTES, is_last, is_sound, new_buffer
+from graphtide.snapshots.stores.parts import (
+    CHECK_BYTES,
+    PART_BYTES,
+    is_last,
+    is_sound,
+    new_buffer,
+    new_check,
+)
 from graphtide_lab.runners.bench.children import child, receive
 
 _NAME = "discarded"
@@ -111,6 +121,17 @@ class _Objects:
                 self.found.corrupt += not all(arrival.is_sound.values())
                 self.found.largest_bytes = max(self.found.largest_bytes, arrival.size_bytes)
 
+    def blank(self, key: str, size_bytes: int) -> memoryview:
+        """In place of a part that was discarded."""
+        *_, name, offset = key.split("/")
+        blob, part = Blob.parse(name), memoryview(bytearray(size_bytes))
+        assert blob is not None
+        keyed = self._arrivals[blob].keyed
+        check = new_check(keyed, int(offset) // PART_BYTES)
+        check.update(part[:-CHECK_BYTES])
+        part[-CHECK_BYTES:] = check.digest()
+        return cipher(keyed, int(offset), part, new_buffer(size_bytes))
+
     def size_of(self, key: str) -> int | None:
         return self._sizes.get(key)
 
@@ -173,6 +194,9 @@ class _Handler(BaseHTTPRequestHandler):
                 self._answer(HTTPStatus.OK, size_bytes)
                 self.connection.sendfile(file)
                 drop_from_cache(file, range(size_bytes))
+        elif size_bytes and Blob.parse(["", *self._key.split("/")][-2]):
+            self._answer(HTTPStatus.OK, size_bytes)
+            self.wfile.write(self.objects.blank(self._key, size_bytes))
         else:
             self._answer(HTTPStatus.NOT_FOUND)
 

@@ -64,8 +64,11 @@ class Chores:
         while self._saving and outflow.wants_a_step and time.monotonic() < deadline_s:
             if self._worker.exact_position is None:
                 return
+            began_s, cpu_s = time.monotonic(), time.process_time()
             if save.advance(self._worker.exact_position):
                 self._saving = None
+            # A process that was paused has used no CPU meanwhile.
+            outflow.cost_s += min(time.monotonic() - began_s, time.process_time() - cpu_s)
 
     def _dump_if_agreed(self, deadline_s: float) -> None:
         worker = self._worker

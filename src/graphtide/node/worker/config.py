@@ -23,7 +23,7 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     host: str = "127.0.0.1"  # bound, and advertised to peers and clients
     read_port: int = 0  # 0: any free port, which is then advertised in the registry
     exchange_port: int = 0
-    snapshot_interval_s: float | None = None  # None: by where it runs; sooner if much is written
+    snapshot_interval_s: float | None = None  # None: by where it runs, and what a save costs
     store_folder: str | None = None  # of its node's store, if that runs one
     cache_folder: str | None = None  # where it may keep its partition's snapshot
     memory_limit_bytes: int | None = None  # None: what its machine and its cgroups leave it

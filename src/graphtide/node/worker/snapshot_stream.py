@@ -41,6 +41,7 @@ class Outflow:
         self.began, self.expected_bytes = began, expected_bytes
         self.summary: Summary | None = None  # once all pieces have been put
         self.queued_bytes = self._changed_bytes = 0
+        self.cost_s = 0.0  # the time that its steps have taken from the dataflow
         self.bytes_per_s = bytes_per_s  # any thread may change it
         self._queue_bytes = queue_bytes
         self._most_changed_bytes = most_changed_bytes

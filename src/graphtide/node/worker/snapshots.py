@@ -2,8 +2,9 @@
 
 A snapshot is due after an interval, or sooner once so many records have been applied that
 replaying them would make a recovery slow. The log is trimmed behind the oldest partition's
-snapshot, so this bounds its size too. But records never bring snapshots so close together that
-saving takes more than its share of the disks and cores: beyond that rate, a replay gets longer.
+snapshot, so this bounds its size too. But saves get only a share of the dataflow's time, by what
+the last one cost. That bounds a replay too, which takes less time than its windows did.
+Only an interval that the user has set comes before that share.
 Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
 One is due at once when the log asks for it, since its disks are filling, and is then hurried.
 Any replica's snapshot of a partition counts for all of them. One that has too few copies is
@@ -41,7 +42,8 @@ from graphtide.snapshots.stores.retries import run_in_thread
 TURNS = 8
 FLEET_INTERVAL_S = 600.0
 REPLAY_RECORDS = 1_500_000  # about a second's work for one core
-SAVED_BYTES_PER_S = 8e6  # for each core, on average; three copies of 1 GB take about 4 s of CPU
+SAVING_SHARE = 1 / 15  # of the dataflow's time. See journal/saves-by-their-cost.md
+MADE_BYTES_PER_S = 120e6  # of a snapshot, by each core, until a save has been timed
 URGENT_BYTES_PER_S = 50e6  # at least, of each copy, in place of a snapshot that has too few
 AMPLE_BYTES_PER_S = 250e6  # a faster save takes too much from the windows and the log's disks
 LONGEST_SAVE_S = 180.0  # at that rate; a larger one goes faster
@@ -70,17 +72,17 @@ class Pace(NamedTuple):
     interval_s: float
     least_bytes_per_s: float = 50e6
     cores: int = 1  # of the worker
+    is_fixed: bool = False  # or else the interval is only the shortest
 
     @classmethod
     def of(cls, config: WorkerConfig, workers: int = 1) -> Self:
         """Between machines, sending takes the dataflow's core, and a replica goes at the pace of
         its slowest worker. So there a snapshot is a trickle, and among many workers a rare one."""
-        cores = config.cores
+        cores, fixed_s = config.cores, config.snapshot_interval_s
         if is_loopback(config.host):
-            bytes_per_s = max(50e6, 2 * SAVED_BYTES_PER_S * cores)
-            return cls(config.snapshot_interval_s or 60.0, bytes_per_s, cores)
+            return cls(fixed_s or 60.0, max(50e6, 16e6 * cores), cores, bool(fixed_s))
         interval_s = FLEET_INTERVAL_S if workers > FEW_WORKERS else 180.0
-        return cls(config.snapshot_interval_s or interval_s, 3e6 * cores, cores)
+        return cls(fixed_s or interval_s, 3e6 * cores, cores, bool(fixed_s))
 
     def bytes_per_s(self, size_bytes: int, growth_bytes_per_s: float = 0.0) -> float:
         """Fast enough to be done in a third of the interval, unless it is very large.
@@ -103,6 +105,7 @@ class Schedule:
     def __init__(self, pace: Pace, assignment: Assignment, workers: int, now_s: float) -> None:
         self.pace = pace
         self.size_bytes = 0  # of the partition's last snapshot, once that is known
+        self.cost_s = 0.0  # to the dataflow, of this worker's last save
         self._interval_s = pace.interval_s
         turns = min(workers, TURNS)
         # The next replica's turn is half an interval later, and as a rule finds the work done.
@@ -117,7 +120,7 @@ class Schedule:
         """Whether this worker's turn has come, or it has taken in too much to wait for that."""
         by_time = (now_s - self._due_s) / self._interval_s
         by_volume = (records - self._due_records) / self._replay_records
-        if least_gap_s := self.size_bytes / (SAVED_BYTES_PER_S * self.pace.cores):
+        if least_gap_s := self._least_gap_s:
             by_volume = min(by_volume, (now_s - self._restarted_s) / least_gap_s - self._due_gaps)
         if lag_s > SHORT_OF_TIME_LAG_S:
             by_time -= GRACE_PERIODS_OF_TIME
@@ -126,9 +129,16 @@ class Schedule:
 
     def restart(self, now_s: float, records: int, began_s: float | None = None) -> None:
         """Wait for the next turn that is not very soon, after a save that began then, or now."""
-        self._due_s = self._turn_after(now_s + self._interval_s / 4)
         self._due_records = records + self._replay_records
         self._restarted_s, self._due_gaps = began_s or now_s, 1.0
+        afforded_s = now_s if self.pace.is_fixed else self._restarted_s + self._least_gap_s
+        self._due_s = self._turn_after(max(now_s + self._interval_s / 4, afforded_s))
+
+    @property
+    def _least_gap_s(self) -> float:
+        """From the beginning of one save to that of the next."""
+        guess_s = self.size_bytes / (MADE_BYTES_PER_S * self.pace.cores)
+        return (self.cost_s or guess_s) / SAVING_SHARE
 
     def _turn_after(self, now_s: float) -> float:
         return now_s + self._interval_s - (now_s - self._phase_s) % self._interval_s
@@ -236,8 +246,9 @@ class Snapshotter:
             return
         if is_saved:
             self.saved, self._newest_known, self._pause_s = self.saved + 1, outflow.began, 0.0
-            took_s = time.monotonic() - began_s
-            logger.info("saved a snapshot at position %d in %.1f s", outflow.position, took_s)
+            took_s, self._schedule.cost_s = time.monotonic() - began_s, outflow.cost_s
+            message = "saved a snapshot at position %d in %.1f s, with %.2f s of the dataflow's"
+            logger.info(message, outflow.position, took_s, outflow.cost_s)
 
     @contextmanager
     def _paced(self, least_bytes_per_s: float) -> Iterator[Outflow]:

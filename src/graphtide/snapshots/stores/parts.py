@@ -23,7 +23,7 @@ def as_parts(blob: Blob, pieces: Iterable[memoryview]) -> Iterator[memoryview]:
 
     It is the piece that is hashed, so that a fault in the copy's memory fails the check.
     """
-    index, filled, part, check = 0, 0, np.empty(PART_BYTES, np.uint8), _new_check(blob, 0)
+    index, filled, part, check = 0, 0, np.empty(PART_BYTES, np.uint8), new_check(blob, 0)
     for piece in pieces:
         left = piece
         while left:
@@ -35,13 +35,13 @@ def as_parts(blob: Blob, pieces: Iterable[memoryview]) -> Iterator[memoryview]:
                 part.data[filled:] = check.digest()
                 yield part.data
                 index, filled, part = index + 1, 0, np.empty(PART_BYTES, np.uint8)
-                check = _new_check(blob, index)
+                check = new_check(blob, index)
     part.data[filled : filled + CHECK_BYTES] = check.digest()
     yield part.data[: filled + CHECK_BYTES]
 
 
 def is_sound(blob: Blob, index: int, part: memoryview) -> bool:
-    check = _new_check(blob, index)
+    check = new_check(blob, index)
     check.update(part[:-CHECK_BYTES])
     return check.digest() == part[-CHECK_BYTES:]
 
@@ -88,5 +88,5 @@ class Checker:
         return not is_last(part) or self._whole.intdigest() == blob.checksum
 
 
-def _new_check(blob: Blob, index: int) -> xxhash.xxh3_64:
+def new_check(blob: Blob, index: int) -> xxhash.xxh3_64:
     return xxhash.xxh3_64(f"{blob.seed}{index:016x}".encode())
