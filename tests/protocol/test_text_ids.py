@@ -24,6 +24,8 @@ from graphtide.protocol.updates import (
     vertices_set_or_removed,
 )
 from graphtide.tables.arrow import id_column, updates_from_table
+from graphtide.tables.column_choices import ColumnChoices
+from graphtide.tables.text_layout import layout_of
 from tests.text_ids import ODD, documented_key
 
 PLAIN = Schema(1, text_types=(0,))
@@ -115,6 +117,52 @@ def test_each_row_has_the_ids_of_its_own_type():
         check(Updates(src=["007", "7", "7"], dst=[7, 0, 0], **given), MIXED)
     with pytest.raises(InvalidInput, match="dst must hold integers"):
         check(Updates(Op.ADD_EDGE, ["ann"], ["7"]), MIXED)
+
+
+@pytest.mark.parametrize("other", ["sixteen letters!", b"sixteen letters!", "ann", ONE])
+@pytest.mark.parametrize("form", ["column", "category", "index"])
+def test_text_beside_a_uuid_in_a_frame_stays_what_it_is(form, other):
+    """Arrow takes any 16 bytes below a UUID for another."""
+    frame = pd.DataFrame({"src": [ONE, other], "dst": [other, ONE]})
+    frame = {"column": frame, "category": frame.astype("category"), "index": frame.set_index("src")}
+    text = other.decode() if isinstance(other, bytes) else str(other)
+    batch = check(updates_from_table(frame[form], PLAIN), PLAIN)
+    assert ends(batch) == [str(ONE), text, text, str(ONE)]
+
+
+def test_a_frame_may_mix_integers_and_text_and_each_stays_what_it_is():
+    def written(*rows):
+        frame = pd.concat([pd.DataFrame([each]) for each in rows])
+        return ends(check(updates_from_table(frame, MIXED), MIXED), MIXED)
+
+    users = [{"op": "remove_vertex", "src": each, "type": "user"} for each in (ONE, "7", 7)]
+    item = {"op": "remove_vertex", "src": 2**56 - 1, "type": "item"}
+    assert written(users[0], item, users[1]) == [str(ONE), 0, 2**56 - 1, 0, "7", 0]
+    with pytest.raises(InvalidInput, match=r"row 2: src must be text .* not the integer 7"):
+        written(*users)
+    with pytest.raises(InvalidInput, match="column src"):
+        written(users[0], item, item | {"src": 2.0**55})
+
+
+@pytest.mark.parametrize(
+    ("line", "separator"),
+    [
+        ("auth0|17 sku-1", None),
+        ("auth0|17,auth0|18", None),
+        ("Doe,J|sku-1", None),
+        ("1\t2", "\t"),
+        ('sku-1 "auth0|17"', " "),
+        ('"auth0|17","a ""b"";c"', ","),
+        ("ann  bob", " \t"),
+    ],
+)
+def test_without_a_header_no_letter_of_an_id_is_taken_for_the_separator(line, separator):
+    head, choices = f"{line}\r\n".encode(), ColumnChoices(has_header=False).for_schema(PLAIN)
+    if separator is None:
+        with pytest.raises(InvalidInput, match="what separates"):
+            layout_of(head, choices)
+    else:
+        assert layout_of(head, choices)[:2] == (["1", "2"], separator)
 
 
 def test_names_stay_with_their_updates_however_a_batch_is_cut_or_joined():

@@ -30,7 +30,7 @@ from graphtide.tables.column_refusals import (
     how_to_ignore,
     refuse_types_of_edges,
 )
-from graphtide.tables.frames import as_table, refuse_index_of_times
+from graphtide.tables.frames import MIXED_IDS, as_table, refuse_index_of_times
 from graphtide.tables.recorded_conventions import require_served_tables
 
 _OP_NAMES = [op.name.lower() for op in Op]
@@ -135,8 +135,11 @@ def ids(table: pa.Table, name: str, needed: Bools, schema: Schema) -> Ids:
 
 
 def untyped_ids(table: pa.Table, name: str, needed: Bools) -> Ids:
-    if _column(table, name, needed) is None:
+    if (column := _column(table, name, needed)) is None:
         return np.zeros(len(table), np.int64)
+    if column.type == MIXED_IDS:
+        pairs = zip(*(each.to_pylist() for each in column.flatten()), strict=True)
+        return [number if text is None else text for text, number in pairs]
     return UntypedIds(table.column(name), partial(integers, table, name))
 
 

@@ -4,9 +4,11 @@ Of an index of evenly spaced integers, pandas notes only the ends. Arrow keeps t
 reorders the rows, so it is believed only of a live frame.
 """
 
-from collections.abc import Collection, Mapping, Sized
+from collections.abc import Callable, Collection, Mapping, Sized
 from contextlib import suppress
+from numbers import Integral
 from typing import Any
+from uuid import UUID
 
 import msgspec
 import numpy as np
@@ -18,6 +20,10 @@ from graphtide.tables.casts import is_time
 from graphtide.tables.column_choices import ColumnChoices, is_unnamed_index
 from graphtide.tables.column_refusals import how_to_ignore
 
+# A frame's column of ids that has both. A row's type says which it must have.
+MIXED_IDS = pa.struct([("text", pa.large_binary()), ("integer", pa.int64())])
+
+_IDS = ("id", "src", "dst")
 _UNCONVERTIBLE = (pa.ArrowException, OverflowError, ValueError, TypeError)
 
 
@@ -37,7 +43,7 @@ def as_table(given: Any, choices: ColumnChoices) -> pa.Table:
     """No column's values can stop it, unless that is a field."""
     used = set(choices.fields) - choices.ignored_among(choices.fields)
     try:
-        table = _converted(given, used)
+        table = _converted(given, used, choices.has_text_ids)
     except _UNCONVERTIBLE as error:
         raise InvalidInput(f"this cannot be made an Arrow table: {error}") from error
     if not len(table) and not isinstance(given, Sized):
@@ -145,10 +151,13 @@ def _is_live(given: Any) -> bool:
     return hasattr(given, "isetitem")
 
 
-def _converted(given: Any, used: Collection[str]) -> pa.Table:
+def _converted(given: Any, used: Collection[str], has_text_ids: bool) -> pa.Table:
     if not _is_live(given):
         return pa.table(given)
-    frame = _with_masks_as_nulls(_with_times_as_text(given) if "time" in used else given)
+    frame = _respelled(given, ["time"], _times_as_text) if "time" in used else given
+    if has_text_ids:
+        frame = _respelled(frame, [each for each in _IDS if each in used], _ids_as_given)
+    frame = _with_masks_as_nulls(frame)
     with suppress(*_UNCONVERTIBLE):
         return pa.table(frame)
     frame = frame.copy(deep=False)
@@ -167,21 +176,43 @@ def _with_masks_as_nulls(frame: Any) -> Any:
     return frame
 
 
-def _with_times_as_text(given: Any) -> Any:
-    """Arrow casts Python's objects to the type of the first: a time to a date, or 5 to a time."""
+def _respelled(given: Any, names: Collection[str], respell: Callable[[Any], Any]) -> Any:
+    """Arrow casts Python's objects to the type of the first.
+
+    So it makes a time a date, 5 a time, and any text of 16 bytes a UUID.
+    """
 
     def is_mixed(name: object, cells: Any) -> bool:
         values = getattr(cells.dtype, "categories", cells)
-        return str(name).strip().lower() == "time" and values.dtype == object
+        return str(name).strip().lower() in names and values.dtype == object
 
     frame = given.copy(deep=False)
     for at, (name, cells) in enumerate(given.items()):
         if is_mixed(name, cells):
-            frame.isetitem(at, np.array(list(map(_time_as_text, cells)), object))
+            frame.isetitem(at, respell(cells))
     levels = list(map(given.index.get_level_values, range(given.index.nlevels)))
     if any(is_mixed(each.name, each) for each in levels):
-        return frame.set_index([x.map(_time_as_text) if is_mixed(x.name, x) else x for x in levels])
+        own = [respell(each) if is_mixed(each.name, each) else each for each in levels]
+        return frame.set_index(own).rename_axis(given.index.names)
     return frame
+
+
+def _ids_as_given(column: Any) -> Any:
+    cells = column.to_numpy(object, na_value=None, copy=True)
+    if any(issubclass(each, UUID) for each in {*map(type, cells)}):
+        cells[:] = [str(cell) if isinstance(cell, UUID) else cell for cell in cells]
+    others = {x for x in {*map(type, cells)} if not issubclass(x, str | bytes | None)}
+    has_text = bool(others) and any(isinstance(cell, str | bytes) for cell in cells)
+    if not (has_text and all(issubclass(each, Integral) for each in others)):
+        return cells
+    import pandas as pd
+
+    pairs = [(x, None) if isinstance(x, str | bytes) else (None, x) for x in cells]
+    return pd.Index(pd.arrays.ArrowExtensionArray(pa.array(pairs, MIXED_IDS)))
+
+
+def _times_as_text(cells: Any) -> Any:
+    return np.array(list(map(_time_as_text, cells)), object)
 
 
 def _time_as_text(cell: object) -> str | None:

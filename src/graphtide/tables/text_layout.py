@@ -24,6 +24,7 @@ FAILED_FORMULA = r"^\s*#(N/A|[A-Z/0]+[!?])"  # a spreadsheet's cell, which is no
 
 _LINES_JUDGED = 40
 _SEPARATORS = "\t,;|"
+_QUOTED_CELL = re.compile(r'(?<![^\t,;| ])"(?:[^"]|"")*+"(?![^\t,;| \r\n])')
 _COMMENT = r"^\s*[#%]"
 _NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
 _DECIMAL_COMMA = re.compile(r"\s*[-+]?\d+(,\d+)?\s*")
@@ -117,10 +118,11 @@ def _layout_as_declared(texts: list[str], starts: list[int], choices: ColumnChoi
     is the header, or else the user has said that there is none."""
     if (at := next((at for at, text in enumerate(texts) if not is_empty(text)), None)) is None:
         raise InvalidInput("it has neither a header nor a row: export it again")
-    first = _split(texts, at)
     if choices.has_header is False:
+        first = _split_ids(texts, at)
         names = [str(each + 1) for each in range(len(first.cells))]
         return TextLayout(names, first.separator, starts[at], False, has_text_ids=True)
+    first = _split(texts, at)
     if not (choices.has_header or choices.names_a_key(first.cells)):
         shown = texts[at].strip()[:60]
         raise InvalidInput(f"its first line {shown!r} could be a header or ids. {_HOW_TO_SAY}")
@@ -129,6 +131,18 @@ def _layout_as_declared(texts: list[str], starts: list[int], choices: ColumnChoi
     has_rows = not all(map(is_empty, texts[first.end :])) or starts[-1] == HEAD_BYTES
     named = _filled_in(first.cells), first.separator, starts[first.end]
     return TextLayout(*named, True, has_rows, has_text_ids=True)
+
+
+def _split_ids(texts: list[str], at: int) -> _Line:
+    """By the only separator that the line has, since any of several may be part of an id."""
+    bare = _QUOTED_CELL.sub("", texts[at])
+    separator, *others = [each for each in _SEPARATORS + " " if each in bare] or [","]
+    if others:
+        raise InvalidInput(
+            f"its first line {texts[at].strip()[:60]!r} leaves in doubt what separates its cells, "
+            f"since an id may have {separator!r} or {others[0]!r}. Put a header above it"
+        )
+    return _split_by(texts, at, SPACES if separator == " " and bare == texts[at] else separator)
 
 
 def _filled_in(header: list[str]) -> list[str]:
