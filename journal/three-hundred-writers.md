@@ -1,6 +1,6 @@
 # Three hundred writers
 
-**The problem.** With the log on two cores, acknowledgements' p99 was 1.5 s for 300 writers, at a rate that 9 writers get in 0.11 s. [Packing](#packing-in-the-sequencer) mends most of it.
+**The problem.** With the log on two cores, acknowledgements' p99 was 1.5 s for 300 writers, at a rate that 9 writers get in 0.11 s. [Packing](#packing-in-the-sequencer) mends that on quiet cores.
 
 Figures are from `graphtide_lab.micro.many_writers`: runs of 6 to 8 s on a shared Xeon, with 3,000 batches of 30 edges a second.
 
@@ -54,6 +54,8 @@ These are with the log on two cores of a busy machine. The worker and the four l
 | packs every 20 ms, rates judged over 32 writes, and three tries before a writer stores for itself | 99 / 572, 47 / 650 |
 
 We take the collapse in the third row to be writers that fell behind, looked like streams as they caught up, and went back to records of their own. The last row is meant to prevent that.
+
+**On a quiet EPYC, that last code had p99s of 90, 58 and 67 ms,** and medians of 25 to 30. The log had two cores, and the worker and the load had their own. We did not run the old code there.
 
 ## Losing one of three copies
 

@@ -73,6 +73,20 @@ Acknowledgements were four times our prediction, and reads three to six. The cor
 Timing the machines did little. Its correlation with a worker's own time was 0.46, and with its CPU time 0.24. The replica with the slowest machines took 131 ms of its own for a window, and the other three 82 to 90. So it finds the worst quarter, and does not rank the rest.
 Cuts 40 ms apart saved a log reader 0.01 of a core. That run had the worst hosts, so it says nothing about latency.
 
+## On one quiet machine
+
+`graphtide-lab bench-fleet rehearse --scale 0.2 --seconds 42`, at `304d6940` on 32 cores of an EPYC, after the run above: two replicas of ten workers, TLS and 12 teams. One worker ran for 33 ms in every 100 for 14 s, and was then lost.
+It is one run. Two more were ended by our own time limit before they reported, and **the run of ten minutes has not been made.** Nor did we run the code from before the repairs, so no repair's own gain is known.
+
+| | required | measured |
+|---|---|---|
+| stale or failed reads | none | none |
+| acknowledgements' p99 | 180 ms | 171 |
+| reads' p99 | 70 ms | 53 |
+| a worker's cores outside its dataflow | 0.1 | **0.118 to 0.134** |
+
+In a profile of a smaller rehearsal, following the log was the largest part of that last figure. All ten workers read it here, and 32 of 240 would. The next thing to try is to fetch several cuts' records at once while the dataflow rests.
+
 ## The recipe for 1,000 nodes
 
 **Run it only on quiet hosts.** Start the log's and the load's machines first, and look at what is stolen from them.

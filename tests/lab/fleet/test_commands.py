@@ -15,6 +15,7 @@ from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
 from graphtide.metadata.worker_status import gather_status
+from graphtide.protocol.formats import PEER_FORMAT
 from tests.log.rig import free_ports
 
 WRONG, TOO_SLOW = 1, 3
@@ -81,7 +82,7 @@ async def plant_a_failed_audit(folder):
     """One worker hears two replicas disagree about its partition."""
     async with asyncio.timeout(120), connected(resolve(folder, None)) as log:
         [replica] = (await read_topology(Registry(log))).serving
-        subject = f"workers.digests.{replica.workers}.{replica.model}.2"
+        subject = f"workers.digests.{replica.workers}.{replica.model}-{PEER_FORMAT}.2"
         while not any(each.audit_failures for each in await gather_status(log, 3, 1.0)):
             for number in (8, 9):
                 digest = {"replica": number, "position": 2**60, "digest": number}
