@@ -66,4 +66,4 @@ An earlier pair, on cores that tests were using too, did not hold either: UUIDs 
 - A replica of several workers refuses text, and relays are bypassed.
 - A load resolves every id twice, since it reads edges twice, and holds the names twice until it ends.
 - The hash is weak and has no key: the tests make colliding ids by inverting it. Each new one sorts the table of collisions again, and drops the shortlists' floors.
-- In a text file any cell may be an id, so none of the guesses about titles, comments and nulls is made. A header that is repeated further down is read as an edge.
+- In a text file any cell may be an id, so none of the guesses about titles, comments and nulls is made. A row whose cells are all names of the header is refused.

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from graphtide import InvalidInput, Op, Updates
+from graphtide.gateway import arrow_streams
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
 from graphtide.protocol.text_ids import from_rows, joined_rows, own_ids
@@ -25,6 +26,7 @@ from graphtide.protocol.updates import (
 )
 from graphtide.tables.arrow import id_column, updates_from_table
 from graphtide.tables.column_choices import ColumnChoices
+from graphtide.tables.files import TextTable
 from graphtide.tables.text_layout import layout_of
 from tests.text_ids import ODD, documented_key
 
@@ -163,6 +165,26 @@ def test_without_a_header_no_letter_of_an_id_is_taken_for_the_separator(line, se
             layout_of(head, choices)
     else:
         assert layout_of(head, choices)[:2] == (["1", "2"], separator)
+
+
+@pytest.mark.parametrize("again", ["src,dst", " DST,src", '"src","dst"', '\ufeff"src","dst"'])
+def test_a_header_that_comes_again_is_not_taken_for_an_edge(tmp_path, again):
+    def rows(text, **choices):
+        (path := tmp_path / "joined.csv").write_text(text)
+        file = TextTable(path, ColumnChoices(**choices).for_schema(PLAIN))
+        return sum(map(len, file.read([0])))
+
+    edges = "src,ann\n,\nann,dst\n" + 10_000 * f"{'a' * 250},{'b' * 250}\n"  # of two blocks
+    assert rows(f"src,dst\n{edges}") == 10_002
+    assert rows(f"{edges}{again}\n", has_header=False) == 10_003
+    with pytest.raises(InvalidInput, match="row 10002: it repeats the header"):
+        rows(f"src,dst\n{edges}{again}\nann,bob\n")
+
+
+def test_a_request_in_arrow_may_have_uuids():
+    body = arrow_streams.encode(pa.table({"src": pa.array([ONE.bytes], pa.uuid()), "dst": ["a"]}))
+    updates = updates_from_table(arrow_streams.decode(body, 1), PLAIN)
+    assert ends(check(updates, PLAIN)) == [str(ONE), "a"]
 
 
 def test_names_stay_with_their_updates_however_a_batch_is_cut_or_joined():

@@ -163,6 +163,7 @@ REFUSED = [
     (after(torch.sin), "it applies sin"),
     (after(lambda x: x.long().float()), "rounds rows"),
     (after(lambda x: torch.as_tensor(x, dtype=torch.int64).float()), "rows to integers"),
+    (lambda: Around(lambda m, x, e: m.conv(m.table(x[:, 0].long()), e)), r"an x of\sintegers"),
     (after(lambda x: x.half().float()), r"\(Around\): it rounds to fewer bits"),
     (after(lambda x: x.to(torch.bfloat16)), "rounds to fewer bits"),
     (after(lambda x: x * torch.tensor(0.1).half()), "by a cast"),

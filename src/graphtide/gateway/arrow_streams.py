@@ -34,4 +34,5 @@ def _is_plain(found: pa.DataType) -> bool:
     if isinstance(found, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
         found = found.value_type
     is_number = pa.types.is_integer(found) or pa.types.is_floating(found)
-    return is_number or pa.types.is_temporal(found) or found in (pa.string(), pa.large_string())
+    is_text = found in (pa.string(), pa.large_string(), pa.uuid())
+    return is_number or is_text or pa.types.is_temporal(found)

@@ -177,7 +177,7 @@ class TextTable(TableFile):
 
     def _tables(self, columns: list[str]) -> Iterator[pa.Table]:
         numbers = self._stored("features", "attributes") if self._layout.separator == ";" else []
-        ids = self._stored("src", "dst", "id")
+        ids, first_row = self._stored("src", "dst", "id"), 0
         for table in text_tables.read_text(self._open, self._layout, columns, ids):
             try:
                 used = [table[name].cast(pa.string()) for name in self._used]
@@ -190,7 +190,23 @@ class TextTable(TableFile):
             needed = rows.select(self._needed).columns
             if not self.choices.counts_rows and all(each.null_count for each in needed):
                 rows = rows.filter(reduce(pc.or_, map(pc.is_valid, needed)))
+            if self._layout.has_text_ids and self._layout.has_header:
+                _refuse_repeated_header(rows.select(self._used), self._layout.names, first_row)
             yield rows
+            first_row += len(rows)
+
+
+def _refuse_repeated_header(rows: pa.Table, names: list[str], first_row: int) -> None:
+    """As in files that were joined. Where ids are integers, such a row is invalid anyway."""
+    folded, places = pa.array([x.lower() for x in names if x]), pa.array(np.arange(len(rows)))
+    for cells in rows.columns:
+        bare = pc.utf8_trim(cells.take(places), '\ufeff" ')
+        places = pc.filter(places, pc.is_in(pc.utf8_lower(bare), folded))
+    if len(places) and rows.columns:
+        raise InvalidRow(
+            first_row + places[0].as_py(),
+            "it repeats the header, or has ids like its names. Remove it, or else rename a column",
+        )
 
 
 def _has_text(cells: pa.ChunkedArray) -> bool:

@@ -57,7 +57,10 @@ def _like_result(call: TracedCall, *arguments: object) -> TracedRows:
 def _same(call: TracedCall, input: Symbol, *args: object, **kwargs: object) -> Symbol:
     is_rounded = isinstance(input, TracedRows) and not call.result.is_floating_point()
     if is_rounded and call.function.__name__ in (*CASTS, "as_tensor"):
-        raise Unsupported("it rounds rows to integers; do that before you write the features")
+        raise Unsupported(
+            "it rounds rows to integers; do that before you write the features. A category must "
+            "be in an x of integers, or in a tensor beside x"
+        )
     if isinstance(input, TracedIndex) and call.result.dtype not in (torch.int32, torch.int64):
         raise Unsupported(
             "it casts ids to a type that cannot hold those of a large graph; keep them int64"

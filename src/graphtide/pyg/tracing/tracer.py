@@ -450,7 +450,7 @@ class Tracer(TorchFunctionMode):
             before = (args[0].clone(), *args[1:])
         try:
             result = self._in_float64(function, args, kwargs)
-        except RuntimeError as error:
+        except (RuntimeError, IndexError) as error:
             if refused is None:
                 raise
             raise self.refusal(refused) from error
