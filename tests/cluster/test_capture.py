@@ -10,6 +10,7 @@ import pytest
 
 from graphtide.cluster import capture
 from graphtide.cluster.loading.spill import Spill
+from graphtide.graph.naming import Naming
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.contents import SnapshotEdges
 from graphtide.graph.snapshot.writing import take_image
@@ -73,7 +74,7 @@ def test_rounds_hold_little_of_the_log_and_give_the_same_graph(
             run = dataclasses.replace(Batches.of([(position, batch)]), clocks=clocks)
             spill.write_from_log([run])
         spill.read_in_order, image = read_and_count, take_image(empty(), 0).under(listed)
-        captured = capture.Captured(image, spill, 0, empty, position, tmp_path)
+        captured = capture.Captured(image, spill, 0, empty, position, tmp_path, Naming(schema))
         (at_once, all_records), (in_rounds, most_records) = outcome(1 << 30), outcome(2000)
     assert in_rounds == at_once != Counter()
     assert most_records < all_records / 3 and sum(held) == all_records
