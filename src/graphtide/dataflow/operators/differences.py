@@ -6,6 +6,7 @@ all of it, and the high ones lie apart. An owner sorts its deltas by receiver, s
 fetches one narrow row, and a receiver's sums are fetched once for all its deltas.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -99,12 +100,17 @@ class Differences:
         self._pool, self._low = pool, Column(np.int32, reserved=Reservation(0))
         self._high = Column(np.int32, reserved=Reservation(0, is_dense=False))
         self._have_high, self._tallies = Column(np.bool_), Column(np.int32)
-        self._sorting = np.empty((pool.cores, 3, max(RUN, SORTED_AT_ONCE) + _DELTAS_AHEAD), int)
+        self._sorting_shape = pool.cores, 3, max(RUN, SORTED_AT_ONCE) + _DELTAS_AHEAD
         self._spaces: dict[int, PerThread] = {}  # by the width of the sums
+
+    @cached_property
+    def _sorting(self) -> Int64s:
+        """Only a model of sums needs it."""
+        return np.empty(self._sorting_shape, np.int64)
 
     def size_bytes(self, deltas: int, low_bytes: int) -> int:
         """What it takes for so many, if their differences' low halves take so much."""
-        of_sorting = 3 * 8 * min(deltas, self._sorting.shape[2]) * self._pool.cores
+        of_sorting = 3 * 8 * min(deltas, self._sorting_shape[2]) * self._pool.cores
         return 2 * low_bytes + low_bytes // 4 + of_sorting  # the quarter for senders and tallies
 
     def of(self, receivers: Receivers, senders: Int64s) -> DifferenceRows:
