@@ -27,6 +27,7 @@ from graphtide.protocol.updates import (
 from graphtide.tables.arrow import id_column, updates_from_table
 from graphtide.tables.column_choices import ColumnChoices
 from graphtide.tables.files import TextTable
+from graphtide.tables.graph_files import find_pieces, read_piece
 from graphtide.tables.text_layout import layout_of
 from tests.text_ids import ODD, documented_key
 
@@ -185,6 +186,16 @@ def test_a_request_in_arrow_may_have_uuids():
     body = arrow_streams.encode(pa.table({"src": pa.array([ONE.bytes], pa.uuid()), "dst": ["a"]}))
     updates = updates_from_table(arrow_streams.decode(body, 1), PLAIN)
     assert ends(check(updates, PLAIN)) == [str(ONE), "a"]
+
+
+@pytest.mark.parametrize("ids", [["#tag", "%20", "ann"], ["ann", "null", "\\N"]])
+@pytest.mark.parametrize("separator", ", ")
+def test_no_vertex_of_a_graphs_text_file_is_a_comment_or_null(tmp_path, separator, ids):
+    (tmp_path / "vertices").mkdir()
+    lines = ["id,features", *(f"{each},1" for each in ids), ""]
+    (tmp_path / "vertices/0.txt").write_text("\n".join(lines).replace(",", separator))
+    [piece] = find_pieces(tmp_path, PLAIN)
+    assert [x for batch in read_piece(piece, PLAIN) for x in ends(batch)[::2]] == ids
 
 
 def test_names_stay_with_their_updates_however_a_batch_is_cut_or_joined():

@@ -90,7 +90,7 @@ def replay(
         print_graph_uses(graph, loaded.schema)
     printer = UsePrinter()
     for path in filter(Path.is_file, events):
-        with open_input(path, choices._replace(has_text_ids=bool(schema.text_types))) as source:
+        with open_input(path, choices.for_ids(schema)) as source:
             printer.show(source.name, source.use())
     typer.echo(f"Wrote {count:,} embeddings to {target} in {time.monotonic() - began_s:.1f} s.")
 

@@ -72,8 +72,11 @@ class ColumnChoices(NamedTuple):
         """Raises `InvalidInput` if a column was chosen for times that the model has no use for."""
         if "time" in self.sources and not schema.has_times:
             raise InvalidInput(NO_KEEP)
-        own = self._replace(has_times=schema.has_times, has_types=schema.is_typed)
-        return own._replace(has_text_ids=bool(schema.text_types))
+        return self.for_ids(schema)._replace(has_times=schema.has_times)
+
+    def for_ids(self, schema: Schema) -> "ColumnChoices":
+        """Likewise, for rows whose `time` does not depend on the model."""
+        return self._replace(has_types=schema.is_typed, has_text_ids=bool(schema.text_types))
 
     @property
     def counts_rows(self) -> bool:

@@ -114,8 +114,8 @@ def column_choices(folder: Path, schema: Schema) -> Callable[[str], ColumnChoice
     def choices_for(name: str) -> ColumnChoices:
         table = name.partition("/")[0]
         choices = found.get(name.rpartition("/")[0], found.get(table, NO_CHOICES))
-        choices = choices.for_schema(schema) if table == "edges" else choices
-        return choices._replace(table=table, syntax="toml", has_types=schema.is_typed)
+        choices = choices.for_schema(schema) if table == "edges" else choices.for_ids(schema)
+        return choices._replace(table=table, syntax="toml")
 
     return choices_for
 

@@ -83,11 +83,7 @@ def _replay(model: Model, inputs: ReplayInputs, target: Path, pool: Pool, report
         start, clock = starting_graph(inputs.graph, naming, partial(report, "loading the graph"))
     queries = read_queries(inputs.queries, naming, clock)
     widths_of(queries.ids, schema, model.output_width)
-    choices = settled_choices(
-        inputs.events,
-        schema,
-        inputs.choices._replace(has_types=schema.is_typed, has_text_ids=bool(schema.text_types)),
-    )
+    choices = settled_choices(inputs.events, schema, inputs.choices.for_ids(schema))
     extents = _judged_extents(inputs, schema, choices)
     events = merged(inputs.events, schema, choices, inputs.is_listed_once, extents)
     order = queries.times.argsort(kind="stable")
