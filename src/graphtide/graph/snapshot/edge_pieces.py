@@ -38,7 +38,7 @@ from graphtide.kernels.lanes import address_of
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
 
-STRETCHES_FOR_A_THREAD = 4
+STRETCHES_FOR_A_THREAD = 16  # with fewer, threads wait long for the last
 
 _WORDS_IN_A_PIECE = 1 << 18
 _AHEAD = 16

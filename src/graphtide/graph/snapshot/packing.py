@@ -103,6 +103,28 @@ def unpack_column(words: Int64s, at: int, values: Int64s, shift: int, mask: int)
 
 
 @kernel
+def pack_numbers(numbers: Int64s, gaps: Int64s, words: Int64s, at: int) -> int:
+    """Their count, the first, and a column of the gaps. Returns where that ends."""
+    words[at], words[at + 1] = len(numbers), numbers[0]
+    for i in range(len(numbers) - 1):
+        gaps[np.uint64(i)] = numbers[np.uint64(i + 1)] - numbers[np.uint64(i)]
+    return pack_column(gaps[: len(numbers) - 1], 0, _NUMBER_MASK, words, at + 2)
+
+
+@kernel
+def unpack_numbers(words: Int64s, numbers: Int64s) -> int:
+    """Returns where they end, or `MALFORMED` unless they rise."""
+    numbers[:] = 0
+    at = unpack_column(words, 2, numbers[1:], 0, _NUMBER_MASK)
+    number = numbers[0] = words[1]
+    rises = 0 <= number <= _NUMBER_MASK
+    for i in range(1, len(numbers)):
+        rises &= numbers[np.uint64(i)] > 0
+        number = numbers[np.uint64(i)] = number + numbers[np.uint64(i)]
+    return at if rises else MALFORMED
+
+
+@kernel
 def pack_chunk(chunk: PackingSpace, runs: int, edges: int, words: Int64s, at: int) -> int:
     """Returns where it ends. Without edges it writes nothing."""
     if edges == 0:

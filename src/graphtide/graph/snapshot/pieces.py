@@ -32,9 +32,9 @@ from graphtide.graph.snapshot.packing import (
     MALFORMED,
     PackingSpace,
     pack_arcs,
-    pack_column,
+    pack_numbers,
     unpack_arcs,
-    unpack_column,
+    unpack_numbers,
     words_for_edges,
 )
 from graphtide.graph.widths import Widths
@@ -137,7 +137,9 @@ def _require_equal(read: Iterable[NDArray[Any]], written: Iterable[NDArray[Any]]
 
 def names_piece(numbers: Int64s, ids: Int64s) -> memoryview:
     """For some numbers, in order."""
-    piece = seal(PieceKind.NAMES, _pack_numbers(numbers), ids)
+    room, at = _room_after(numbers, len(ids))
+    room[at:] = ids
+    piece = seal_in_place(PieceKind.NAMES, room)
     _require_equal(names_in(words_of(piece)), (numbers, ids))
     return piece
 
@@ -171,12 +173,9 @@ def features_piece(kind: PieceKind, numbers: Int64s, features: Float32s) -> memo
 
 def room_for_features(numbers: Int64s, rows: int, unit: int) -> tuple[Int64s, Float32s]:
     """For `seal_in_place`, and the part of it that is to be filled first."""
-    before = np.concatenate(
-        [np.zeros(HEADER_WORDS, np.int64), _pack_numbers(numbers), [rows * unit]]
-    )
-    room = np.empty(len(before) + (rows * unit + 1) // 2, np.int64)
-    room[-1], room[: len(before)] = 0, before
-    return room, room[len(before) :].view(np.float32)[: rows * unit].reshape(rows, unit)
+    room, at = _room_after(numbers, 1 + (rows * unit + 1) // 2)
+    room[-1], room[at] = 0, rows * unit
+    return room, room[at + 1 :].view(np.float32)[: rows * unit].reshape(rows, unit)
 
 
 def features_in(words: Int64s, unit: int) -> tuple[Int64s, Float32s]:
@@ -213,17 +212,17 @@ def _checksum(piece: memoryview) -> int:
     return xxhash.xxh3_64_intdigest(piece[_CHECKED_FROM:])
 
 
-def _pack_numbers(numbers: Int64s) -> Int64s:
-    words = np.empty(len(numbers) // 2 + 5, np.int64)
-    words[:2] = len(numbers), numbers[0]
-    return words[: pack_column(np.diff(numbers), 0, _MOST_NUMBERS - 1, words, 2)]
+def _room_after(numbers: Int64s, words: int) -> tuple[Int64s, int]:
+    """For a piece of these numbers and so many more words, and where those begin."""
+    room = np.empty(HEADER_WORDS + len(numbers) // 2 + 5 + words, np.int64)
+    numbers = np.require(numbers, np.int64, ["C", "W"])
+    at = pack_numbers(numbers, np.empty_like(numbers), room, HEADER_WORDS)
+    return room[: at + words], at
 
 
 def _unpack_numbers(words: Int64s) -> tuple[Int64s, Int64s]:
     """Returns the words that follow them too. Vertices without features may take no bits at all."""
     require_sound(len(words) > 2 and 0 < words[0] <= max(2 * len(words), FEATURES_IN_A_PIECE + 1))
-    numbers = np.zeros(words[0], np.int64)
-    at = unpack_column(words, 2, numbers[1:], 0, _MOST_NUMBERS - 1)
-    require_sound(at != MALFORMED and 0 <= words[1] < _MOST_NUMBERS and numbers[1:].all())
-    numbers[0] = words[1]
-    return numbers.cumsum(), words[at:]
+    at = unpack_numbers(words, numbers := np.empty(words[0], np.int64))
+    require_sound(at != MALFORMED)
+    return numbers, words[at:]

@@ -16,6 +16,8 @@ a piece before its own checksum was taken, is found before the snapshot can coun
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -81,6 +83,11 @@ def _reading_back() -> Iterator[None]:
         raise Spoiled(_IS_UNREADABLE) from error
 
 
+class _Made(NamedTuple):
+    pieces: list[memoryview]
+    of_features: int = 0  # what they add to that checksum
+
+
 class Save:
     """Call `advance` between changes until it gives the summary, or else `close`.
 
@@ -108,9 +115,8 @@ class Save:
         stop, cells = self._plan()
         named_to = stop + -stop % NUMBERS_IN_A_RUN
         self._is_named.extend_to(named_to)
-        unnamed = range(self._named_to, min(named_to, len(graph.ids)))
-        for some in self._by_piece(len(unnamed)):
-            self._vertices(unnamed[some])
+        if unnamed := range(self._named_to, min(named_to, len(graph.ids))):
+            self._vertices(unnamed)
         _require_intact(self._of_features % 2**64 == graph.raw_features.checksums.total(named_to))
         stretch = 1 + self._cells // STRETCHES_FOR_A_THREAD
         pieces, total = pack_lists(graph.adjacency, range(first, stop), cells, stretch, graph.pool)
@@ -160,7 +166,7 @@ class Save:
         self._name(unnamed[graph.raw_features.are_set(unnamed)])
         numbers = numbers[self.holds(numbers)] if len(unnamed) else numbers
         for some in self._by_piece(len(numbers)):
-            self._write_features(PieceKind.CHANGED_FEATURES, numbers[some])
+            self._write(self._make_features(PieceKind.CHANGED_FEATURES, numbers[some]))
 
     def holds(self, numbers: Int64s) -> Bools:
         """Which of these have been named."""
@@ -195,31 +201,41 @@ class Save:
         Ids and flags need no checksum, since there is something else to compare them with.
         """
         graph, first, some = self._graph, numbers.start, slice(numbers.start, numbers.stop)
-        ids, is_named, is_owned = (
-            graph.ids[some],
-            self._is_named.array[some],
-            graph.ids[some] != FREE,
-        )
+        ids, is_named = graph.ids[some], self._is_named.array[some]
+        is_owned = np.ones(len(ids), np.bool_)
         if graph.workers > 1:
-            is_owned &= graph.partitioner.owners(ids, graph.workers) == graph.worker
-        is_featured = is_owned & graph.raw_features.are_set(np.arange(first, numbers.stop))
+            is_owned = graph.partitioner.owners(ids, graph.workers) == graph.worker
+        is_featured = graph.raw_features.are_set(np.arange(first, numbers.stop))
         found = (first, ids, graph.numbers_of(ids), is_owned, graph.vertices)
-        _require_intact(all(graph.pool.share(len(ids), _VERTICES_FOR_A_THREAD, _agree, *found)))
-        is_named[:] = (graph.adjacency.heads[some] != 0) | is_featured
-        if len(named := first + np.flatnonzero(is_named)):
-            self._write_names(named, ids if is_named.all() else ids[is_named])
-        if len(featured := first + np.flatnonzero(is_featured)):
-            self._write_features(PieceKind.FEATURES, featured)
+        marks = (graph.adjacency.heads[some], is_featured, is_named)
+        agreed = graph.pool.share(len(ids), _VERTICES_FOR_A_THREAD, _survey, *found, *marks)
+        _require_intact(all(agreed))
+        named, their_ids, featured = lists = np.empty((3, len(ids)), np.int64)
+        names, features = _list_marked(first, ids, is_named, is_featured, lists)
+        makers = [
+            partial(self._make_names, named[:names][some], their_ids[:names][some])
+            for some in self._by_piece(names)
+        ] + [
+            partial(self._make_features, PieceKind.FEATURES, featured[:features][some])
+            for some in self._by_piece(features)
+        ]
+        # Much of a piece's making cannot be shared, so each has a thread.
+        for made in graph.pool.map(len(makers), 1, lambda one: makers[one.start]()):
+            self._write(made)
 
-    def _write_features(self, kind: PieceKind, numbers: Int64s) -> None:
+    def _write(self, made: _Made) -> None:
+        self._of_features += made.of_features
+        for piece in made.pieces:
+            self._emit(piece)
+
+    def _make_features(self, kind: PieceKind, numbers: Int64s) -> _Made:
         rows, unit = self._rows_for(numbers), self._graph.widths.unit
         room, features = room_for_features(numbers, rows, unit)
         self._graph.raw_features.read(numbers, features)
         piece = seal_in_place(kind, room)
         sealed, features = features_in(words_of(piece), unit)
         _require_intact(np.array_equal(sealed, numbers) and len(features) == rows)
-        self._of_features += self._sum_of_features(numbers, features)
-        self._emit(piece)
+        return _Made([piece], self._sum_of_features(numbers, features))
 
     def _sum_of_features(self, numbers: Int64s, features: Float32s) -> int:
         widths, pool = self._graph.widths, self._graph.pool
@@ -238,22 +254,23 @@ class Save:
     def _name(self, numbers: Int64s) -> None:
         if len(numbers := distinct(numbers)):
             self._is_named.array[numbers] = True
-            self._write_names(numbers, self._graph.ids.take(numbers))
+            self._write(self._make_names(numbers, self._graph.ids.take(numbers)))
 
-    def _write_names(self, numbers: Int64s, ids: Int64s) -> None:
-        self._emit(names_piece(numbers, ids))
+    def _make_names(self, numbers: Int64s, ids: Int64s) -> _Made:
+        pieces = [names_piece(numbers, ids)]
         if self._graph.schema.text_types:
             piece = text_piece(NamedIds(ids, self._graph.names.words_of(numbers, ids)))
             _require_intact(self._graph.names.are_intact(text_in(words_of(piece))))
-            self._emit(piece)
+            pieces.append(piece)
+        return _Made(pieces)
 
     def _end(self, position: int) -> Summary:
         graph, listed = self._graph, self._graph.split_list
         numbers = len(graph.ids) + self._add_gathered()
         is_owned = graph.partitioner.owners(listed.ids, graph.workers) == graph.worker
         widths = replace(graph.widths, of_kinds=())
-        partial = listed.partial(is_owned)
-        summary = Summary(position, numbers, widths, listed.version, partial, graph.clock)
+        in_part = listed.partial(is_owned)
+        summary = Summary(position, numbers, widths, listed.version, in_part, graph.clock)
         self._emit(summary.piece())
         self.close()
         return summary
@@ -343,10 +360,21 @@ def _lists_within(heads: Int64s, of_vertex: int, budget: int) -> tuple[int, int]
 
 
 @kernel
-def _agree(
-    work: Work, first: int, ids: Int64s, found: Int64s, is_owned: Bools, vertices: Vertices
+def _survey(
+    work: Work,
+    first: int,
+    ids: Int64s,
+    found: Int64s,
+    is_owned: Bools,
+    vertices: Vertices,
+    heads: Int64s,
+    is_featured: Bools,
+    is_named: Bools,
 ) -> bool:
-    """Whether the ids from number `first` on are `found` there, and have the flags they should."""
+    """Whether the ids from number `first` on are `found` there, and have the flags they should.
+
+    It leaves `is_featured` only for those that are owned, and sets `is_named`.
+    """
     agrees = True
     for some in claims(work):
         for i in some:
@@ -355,7 +383,22 @@ def _agree(
                 vertices.flags[first + i] & OWNED + SPLIT == flags
             )
             agrees &= is_right | (ids[i] == FREE)
+            is_featured[i] &= is_owned[i] & (ids[i] != FREE)
+            is_named[i] = is_featured[i] | (heads[i] != 0)
     return agrees
+
+
+@kernel
+def _list_marked(
+    first: int, ids: Int64s, is_named: Bools, is_featured: Bools, lists: Int64s
+) -> tuple[int, int]:
+    """The numbers of the named, their ids, and the numbers of the featured. Returns both counts."""
+    names = features = 0
+    for i in range(len(ids)):
+        lists[0, np.uint64(names)] = lists[2, np.uint64(features)] = first + i
+        lists[1, np.uint64(names)] = ids[np.uint64(i)]
+        names, features = names + is_named[np.uint64(i)], features + is_featured[np.uint64(i)]
+    return names, features
 
 
 @kernel
