@@ -24,12 +24,13 @@ from graphtide.protocol.updates import (
     take,
     vertices_set_or_removed,
 )
+from graphtide.tables import undirected
 from graphtide.tables.arrow import id_column, updates_from_table
 from graphtide.tables.column_choices import ColumnChoices
 from graphtide.tables.files import TextTable
 from graphtide.tables.graph_files import find_pieces, read_piece
 from graphtide.tables.text_layout import layout_of
-from tests.text_ids import ODD, documented_key
+from tests.text_ids import ODD, colliding, documented_key
 
 PLAIN = Schema(1, text_types=(0,))
 TYPES = (VertexType("user", 1, 1), VertexType("item", 1, 1))
@@ -196,6 +197,18 @@ def test_no_vertex_of_a_graphs_text_file_is_a_comment_or_null(tmp_path, separato
     (tmp_path / "vertices/0.txt").write_text("\n".join(lines).replace(",", separator))
     [piece] = find_pieces(tmp_path, PLAIN)
     assert [x for batch in read_piece(piece, PLAIN) for x in ends(batch)[::2]] == ids
+
+
+@pytest.mark.parametrize(
+    ("src", "dst", "is_mirrored"),
+    [("ax", "xb", False), ("ax", "xa", True), ("ab", "ba", True), ("ab", "bc", False)],
+)
+def test_whether_edges_are_listed_both_ways_goes_by_ids_and_not_by_hashes(src, dst, is_mirrored):
+    schema, ids = PLAIN._replace(undirected_kinds=(0,)), {"x": "another"}
+    ids |= zip("abc", colliding(3), strict=True)
+    rows = (Updates(Op.ADD_EDGE, [ids[a]], [ids[b]]) for a, b in zip(src, dst, strict=True))
+    balances = undirected.total(*(undirected.balances_of(check(x, schema), schema) for x in rows))
+    assert undirected.mirrored(balances) == [0] * is_mirrored
 
 
 def test_names_stay_with_their_updates_however_a_batch_is_cut_or_joined():

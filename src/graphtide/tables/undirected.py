@@ -18,8 +18,9 @@ from numpy.typing import NDArray
 from graphtide.protocol import conventions as words
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.schema import KINDS, Schema
+from graphtide.protocol.text_ids import places_of, word_counts
 from graphtide.protocol.type_names import joined_name, triple
-from graphtide.protocol.updates import Batch, Op, attribute_widths, concatenated, take
+from graphtide.protocol.updates import Batch, Op, attribute_widths, concatenated, ends_of, take
 
 _MODULUS = 1 << 64
 _SAMPLED_PAIRS = 256
@@ -46,11 +47,12 @@ def balances_of(batch: Batch, schema: Schema) -> Balances:
     """Of the additions to each undirected relation. All kinds of a plain graph are one relation."""
     found: Balances = {}
     for relation in schema.undirected_kinds[: None if schema.is_typed else 1]:
-        is_counted = (batch.op == Op.ADD_EDGE) & (batch.src != batch.dst)
+        src, dst = _told_apart(batch, schema)
+        is_counted = (batch.op == Op.ADD_EDGE) & (src != dst)
         if schema.is_typed:
             is_counted &= batch.kind == relation
         if is_counted.any():
-            src, dst = batch.src[is_counted], batch.dst[is_counted]
+            src, dst = src[is_counted], dst[is_counted]
             ends = _mixed(_mixed(np.minimum(src, dst)) + np.maximum(src, dst).view(np.uint64))
             pairs, signs = ends + batch.kind[is_counted], np.where(src < dst, 1, -1)
             hashes = _mixed(pairs + _copy_hashes(batch, schema)[is_counted])
@@ -138,6 +140,16 @@ def halved(loops: list[Batch], relations: Collection[int], schema: Schema) -> li
     return [take(edges, places.repeat(copies), schema)]
 
 
+def _told_apart(batch: Batch, schema: Schema) -> tuple[Int64s, Int64s]:
+    """Its src and dst. Ids that are text may share a key, so their words count too."""
+    if not len(batch.names):
+        return batch.src, batch.dst
+    widths = word_counts(keys := ends_of(batch).ids, schema)
+    hashes = _mixed(_mixed(_columns(widths)) + batch.names.view(np.uint64))
+    ends = keys + _sums(hashes, widths).view(np.int64)
+    return ends[::2], ends[1::2]
+
+
 def _kinds_of(relations: Collection[int], schema: Schema) -> Bools:
     return np.isin(np.arange(KINDS) * schema.is_typed, list(relations))
 
@@ -160,10 +172,18 @@ def _attribute_hashes(batch: Batch, schema: Schema) -> NDArray[np.uint64]:
     if not len(batch.attributes):
         return np.zeros(len(batch.op), np.uint64)
     widths = attribute_widths(batch, schema)
-    ends = np.cumsum(widths)
-    columns = np.arange(ends[-1]) - np.repeat(ends - widths, widths)
     bits = (batch.attributes + np.float32(0)).view(np.uint32).astype(np.int64)
-    sums = np.concatenate([np.zeros(1, np.uint64), _mixed(columns + 1 << 32 | bits).cumsum()])
+    return _sums(_mixed(_columns(widths) + 1 << 32 | bits), widths)
+
+
+def _columns(widths: Int64s) -> Int64s:
+    """Of each number in rows of these widths."""
+    return places_of(np.zeros_like(widths), widths)
+
+
+def _sums(hashes: NDArray[np.uint64], widths: Int64s) -> NDArray[np.uint64]:
+    """Of each such row."""
+    sums, ends = np.concatenate([np.zeros(1, np.uint64), hashes.cumsum()]), np.cumsum(widths)
     return np.asarray(sums[ends] - sums[ends - widths])
 
 
