@@ -11,7 +11,7 @@ The references were PyG in float64 and plain Python. The ids were 50 odd texts (
 | The same on two replicas, through Python, Arrow, HTTP, and Parquet, JSON lines and CSV files. Three kills of one worker, one of both, `down` and `up`, four dumps, a backup and its restore | 80 steps: 17,800 rows, 82 batches of `assuming` | nothing |
 | `replay` of those events, with queries in three formats | 5,280 rows each | the cluster's bits |
 | `x` alone beside whole rows, with two categories (one with padding, one with an offset), unknown categories, a table by identity, removals and `assuming`, in `serve` and `replay` | 22,048 updates, 12,500 rows | nothing |
-| Rollouts of tables for a category and for identity, of 4,000 vertices, while Python, HTTP, a pipe and PostgreSQL wrote `x` alone. Once with text on two replicas, and once with integers on two and then three workers. All workers were killed once, and one command with a worker. Then a backup was restored, written to and rolled out | 10 rollouts, 35,000 rounds of four writes, 2,645 reads of all vertices | nothing. With both runs on four crowded cores, the slowest write took 5.3 s, against 0.3 s in an earlier run of one |
+| Rollouts of tables for a category and for identity, of 4,000 vertices, while Python, HTTP, a pipe and PostgreSQL wrote `x` alone. Once with text on two replicas, and once with integers on two and then three workers. All workers were killed once, and one command with a worker. Then a backup was restored, written to and rolled out | 10 rollouts, 35,000 rounds of four writes, 2,645 reads of all vertices | nothing. Both ran on four crowded cores: two writes got `Overloaded` before the first rollout, and the slowest took 5.3 s. In an earlier run by itself it took 0.3 s |
 | PostgreSQL with `uuid` beside `text`, `varchar`, LATIN1 and a collation that ignores case; changed keys, cascades and a killed connector | 5 databases, 2,200 statements each | nothing. `char(n)` keeps its padding, which the manual now says |
 | Forms of a column | 31 of text, 11 of UUIDs, 17 bad or empty ones | 1, 6 and 7 below |
 | Text files, undirected lists, `--set`, `ingest` killed twice | 21 small files, 4 graphs, 60,000 rows | 2 to 5 below |
