@@ -23,6 +23,8 @@ from graphtide.protocol.schema import Schema
 from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, on_loop, until
 from tests.keys import PARTITIONER
 
+NO_EDGES_BYTES = 24
+
 
 def answer_with(worker, position, mark=0, size_bytes=4 * WIDTH):
     """Returns the list to which its questions will be added."""
@@ -44,7 +46,7 @@ def assume(cluster, timeout_s=20.0):
 
 
 async def look(cluster, topic, timeout_s=20.0):
-    """The position of `edges` or `features`. Sixteen zero bytes are a reply to either."""
+    """The position of `edges` or `features`. Zeros are a reply to either."""
     questions, deadline = cluster.readers[-1].questions, time.monotonic() + timeout_s
     if topic == "edges":
         return (await questions.edges(np.array([1]), 10, Schema(WIDTH), 0, deadline)).position
@@ -85,10 +87,11 @@ async def test_edges_and_features_are_fresh_or_fail(topic, mark, relays):
     async with fake_cluster(1, relays=relays) as cluster:
         cluster.recent_positions = [9] * 20
         await cluster.add_reader()
-        answer_with(cluster[0, 0], 5, mark)
+        size_bytes = NO_EDGES_BYTES if topic == "edges" else 4 * WIDTH
+        answer_with(cluster[0, 0], 5, mark, size_bytes)
         with pytest.raises(Unavailable, match="timed out"):
             await look(cluster, topic, 0.2)
-        asyncio.get_running_loop().call_later(0.1, answer_with, cluster[0, 0], 9)
+        asyncio.get_running_loop().call_later(0.1, answer_with, cluster[0, 0], 9, 0, size_bytes)
         assert await look(cluster, topic) == 9
 
 

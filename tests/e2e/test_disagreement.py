@@ -24,6 +24,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.formats import PEER_FORMAT
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, PATIENCE_S, WIDTH, Rig, open_rig
 
@@ -32,7 +33,9 @@ async def announce(folder: Path, **digest: int) -> None:
     access = resolve(folder, None)
     log = await connect(access.urls, access.token)
     [replica] = (await read_topology(Registry(log))).serving
-    log.publish(f"workers.digests.1.{replica.model}.0", msgspec.msgpack.encode(digest))
+    log.publish(
+        f"workers.digests.1.{replica.model}-{PEER_FORMAT}.0", msgspec.msgpack.encode(digest)
+    )
     await read_topology(Registry(log))  # so it has been sent
     await log.close()
 

@@ -5,19 +5,20 @@ Python code takes and releases it. Whoever needs it next then waits for ever. No
 """
 
 import _thread
-import os
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Generic, NoReturn, TypeVar
 
+from graphtide.system.forks import Process, this_process
+
 Result = TypeVar("Result")
 
 _POLL_S = 0.02
 _Inbox = SimpleQueue[Callable[[], None]]
-_idle: list[_Inbox] = []
-os.register_at_fork(after_in_child=_idle.clear)  # no thread survives a fork
+_idle: defaultdict[Process, list[_Inbox]] = defaultdict(list)  # no thread survives a fork
 
 
 class ThreadOutcome(Generic[Result]):
@@ -52,7 +53,7 @@ def shielded(
     """
     outcome = ThreadOutcome[Result]()
     try:
-        inbox = _idle.pop()
+        inbox = _idle[this_process()].pop()
     except IndexError:  # `Thread.start` would wait on an `Event`
         _thread.start_new_thread(_take_calls, (inbox := _Inbox(),))
     inbox.put(partial(outcome.settle, call))
@@ -68,4 +69,4 @@ def shielded(
 def _take_calls(inbox: _Inbox) -> NoReturn:
     while True:
         inbox.get()()
-        _idle.append(inbox)
+        _idle[this_process()].append(inbox)

@@ -170,10 +170,11 @@ def _answer_leading_reads(worker: Worker, data: bytes) -> tuple[list[bytes], byt
     answers = []
     while len(data) >= reads.REQUEST.size:
         count, _, _, deadline_s = reads.REQUEST.unpack_from(data)
-        size = reads.REQUEST.size + count * reads.ID_BYTES
-        if count > reads.MAX_IDS or size > len(data):
+        step = 1 + data[5]  # the words of a text follow each id, and this graph has none
+        size = reads.REQUEST.size + count * step * reads.ID_BYTES
+        if count * step > reads.MAX_IDS or size > len(data):
             break
-        ids = np.frombuffer(data[reads.REQUEST.size : size], np.int64)
+        ids = np.frombuffer(data[reads.REQUEST.size : size], np.int64)[::step].copy()
         if count and deadline_s < boot_time_s():
             answers.append(b"")
         elif count and (ids.min() < 0 or UNKEYED.owners(ids, 2).any()):
