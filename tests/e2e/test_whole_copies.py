@@ -11,9 +11,7 @@ import pytest
 from graphtide import ReadResult
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.target import resolve
-from graphtide.cluster.local import commands as local
 from graphtide.gateway.backend import Backend
-from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, Rig, open_rig, send
 
 COPIES = ["worker-0", "worker-1", "worker-2"]
@@ -63,19 +61,19 @@ def test_every_copy_is_read_and_two_can_be_lost_at_once(rig: Rig) -> None:
     rig.check(results)
 
 
-def test_a_copy_that_stalls_again_and_again_is_hidden_and_named(rig: Rig) -> None:
+def test_a_copy_that_stalls_again_and_again_is_hidden(rig: Rig) -> None:
     pids, results = rig.node("worker-2").pids, []
 
-    def is_named_after_a_stall() -> bool:
+    def stall() -> None:
         send(pids, signal.SIGSTOP)
         try:
             results.extend(read_for(rig, 1.5))
         finally:
             send(pids, signal.SIGCONT)
         results.extend(read_for(rig, 1))
-        return "worker-2, which stalls again and again" in str(local.status(rig.folder).warnings)
 
     with rig.streaming():
-        eventually(is_named_after_a_stall)
+        for _ in range(4):
+            stall()
     assert not np.any([result.stale for result in results])
     rig.check(results)

@@ -26,6 +26,7 @@ from tests.pyg.graphs import Form
 pytestmark = pytest.mark.slow
 
 MODEL, GRAPH = Path("model"), Path("graph")
+ANY_MANIFEST = backups.BackupManifest(position=0, model="", feature_limit=1e4).encoded()
 PAIRS, LOOP = [(0, 1), (1, 0), (1, 2), (2, 1)], [(2, 2)]
 
 
@@ -133,7 +134,7 @@ def test_the_table_of_another_training_is_refused_by_rollout_and_by_a_restore():
     assert rolled_out(MODEL.read_bytes(), cluster) == "new"
     shutil.rmtree(GRAPH)
     (GRAPH / "edges").mkdir(parents=True)
-    (GRAPH / backups.MANIFEST).touch()
+    (GRAPH / backups.MANIFEST).write_bytes(ANY_MANIFEST)
     (GRAPH / backups.MODEL).write_bytes(first)
     up(GRAPH / backups.MODEL)
     with pytest.raises(graphtide.InvalidInput, match=r"tables as those .* is a backup"):
@@ -195,7 +196,7 @@ def test_the_untrained_model_takes_any_graph_and_makes_way_for_the_one_trained_o
 def test_where_a_cluster_or_a_backup_records_nothing_its_model_has_the_say():
     first = exported(sage(), example(PAIRS))
     (GRAPH / "edges").mkdir(parents=True)
-    (GRAPH / backups.MANIFEST).touch()
+    (GRAPH / backups.MANIFEST).write_bytes(ANY_MANIFEST)
     MODEL.rename(GRAPH / backups.MODEL)
     cluster = as_read_by(first, first._replace(conventions=()))
     with pytest.raises(graphtide.InvalidInput, match="edges as directed"):
