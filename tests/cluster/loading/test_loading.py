@@ -717,9 +717,9 @@ def test_a_real_clock_drops_old_edges_stamps_those_without_a_time_and_refuses_fa
 def test_builders_ask_many_loaders_in_different_orders_and_the_last_row_still_wins(
     cluster, tmp_path, monkeypatch
 ):
-    def noted_fetch(self, graph, request, part):
+    def noted_fetch(self, graph, naming, request, part):
         asked.setdefault(request.table, {}).setdefault(graph.worker, []).append(part)
-        return fetch(self, graph, request, part)
+        return fetch(self, graph, naming, request, part)
 
     log, _, load = cluster
     asked, fetch, features, arcs = {}, builder.PartitionBuilder._fetch, {}, Counter()
