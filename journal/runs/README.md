@@ -20,3 +20,4 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [The first check of 0.2.0's](promises-of-0.2.0.md) | Its faults, what was slow, and what the merged checker lost. |
 | [The check of 0.3.0's](promises-of-0.3.0.md) | Its faults, paced and giant batches, a rule that was wrong, and the tests that the rewrite had changed. |
 | [The check of 0.4.0's](promises-of-0.4.0.md) | Copies, links and times under faults, how the checker learns the clock, and two bugs. |
+| [Trying the wide models](trying-wide-models.md) | Their errors and bits on every path, and weights that reach 0.9 of the tolerance. |
