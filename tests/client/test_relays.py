@@ -340,9 +340,12 @@ async def test_a_relay_asks_only_its_home_replica_while_that_is_well(home, monke
         relay = cluster.relays[0].server
         relay.set_workers([cluster.replica_set], cluster.addresses, lambda _: home)
         await relay._desks[0].route.meet_workers()
-        await cluster.read(EVERYWHERE)
+        for (replica, _), worker in cluster.items():
+            worker.publish(5 if replica == home else 9)  # however far ahead the others are
+        for _ in range(2):
+            assert ((await cluster.read(EVERYWHERE)).positions == 5).all()
         assert asked() == {(home, partition) for partition in range(4)}
-        assert {len(cluster[key].calls) for key in asked()} == {1}
+        assert {len(cluster[key].calls) for key in asked()} == {2}
         cluster[home, 2].kill()
         assert not (await cluster.read(EVERYWHERE)).stale.any()
         assert [partition for replica, partition in asked() if replica != home] == [2]

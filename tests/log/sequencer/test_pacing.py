@@ -243,7 +243,7 @@ def test_a_new_sequencer_goes_on_at_the_same_pace():
 
 def test_an_outage_keeps_an_overloads_pace_for_10_s():
     found = run(lambda _: 4e6, Replica(linear(1e6)), is_away=lambda at_s: at_s > 30)
-    assert 0.7e6 < found.rate(32, 40) < 1.1e6 and found.rate(43) > 3.9e6
+    assert 1e6 < found.rate(32, 40) < 1.1e6 and found.rate(41) > 3.9e6
 
 
 def test_an_outage_slows_no_burst_that_begins_with_it():
@@ -272,7 +272,7 @@ def test_a_burst_does_not_wait_for_workers_that_have_long_caught_up_after_a_paus
 
 def test_a_lull_does_not_end_the_pacing_of_busy_workers():
     found = run(lambda at_s: 0 if 20 < at_s < 21 else 2e7, Replica(linear(5e6)))
-    assert found.fresh(6) > 0.99 and found.rate(21, 24) < 6e6
+    assert found.fresh(6) > 0.99 and 5e6 < found.rate(21, 24) < 6e6
 
 
 @pytest.mark.parametrize("rate", [2e3, 2e5, 2e7])
