@@ -18,6 +18,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [fixing-0.4.0.md](fixing-0.4.0.md), [fixing-0.6.0.md](fixing-0.6.0.md), [fixing-0.7.0.md](fixing-0.7.0.md) and [fixing-0.8.0.md](fixing-0.8.0.md): what the fixes cost, who checked each changed fault test, and the leads
 - [three-hundred-writers.md](three-hundred-writers.md): why they miss 250 ms on two cores, and holds that grow with the queue
 - [declaring-0.10.0.md](declaring-0.10.0.md): what testers found in the declared rules, the changed tests, and our doubts
+- [growing-0.10.0.md](growing-0.10.0.md): the tests that changed while 0.10.0 grew, and whether each is as strict
 
 **One machine holds the whole graph**
 
