@@ -23,3 +23,4 @@ The tests that 0.10.0 changed or deleted since `2a830614` were read by somebody 
 | `lab/bench/test_discarding.py` | Changed on purpose: the lab's store gives zeros for a discarded blob, not an error. |
 | `e2e/test_whole_copies.py`: a copy that stalls again and again | The naming is gone on purpose. The rest is as strict: the stalls are as long, and there are four, where naming ended the test from the third. |
 | `test_disagreement.py`, `test_conventions.py`, `test_capture.py`, `lab/fleet/test_commands.py` | As strict. Only their inputs changed: a subject, a valid manifest, an argument. |
+| `client/test_questions.py`, and the fuzzer's oracle for a worker's port | As strict. The fake reply has the new size for `edges`, and the oracle reads the byte that now counts a text's words. |
