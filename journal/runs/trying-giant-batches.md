@@ -2,7 +2,7 @@
 
 ## Promises 1 to 6, while half of the replicas go first
 
-At `9d2b40a3`, on four cores of a crowded machine, so no time was judged. No fault was found.
+At `9d2b40a3` (the last run at `c3209dc2`), on four cores of a crowded machine, so no time was judged. No fault was found.
 
 The graph had 5,000 vertices: two giants of 1.08M arcs, a smaller hub, and 1,500 other pairs. Three writers sent giant batches, which mixed new features and removals
 of those three with other updates, and two more changed the same vertices' edges and the hub's features. Timeouts were as short as 0.3 s, and were followed by repeats.
@@ -18,10 +18,11 @@ Most faults were set off by the start of a [round](../giants-go-first.md). Snaps
 | 2 × 1 | `latest=5`, text ids, 40 more writers | the sequencer killed twice and paused, everything killed, SIGTERM to the serving copy | 11,258 | 28 |
 | 2 × 3, with two log readers | `latest=3` | a serving worker paused, a first one killed | 1,932 | 6 |
 | 2 × 1 | stand-in | both workers killed, the serving one paused, a resize to one copy | 2,282 | 25 |
+| 3 × 2 | stand-in | a worker of each half paused and killed, the sequencer killed. The machine was quieter, and no row was marked | 1,859 | 54 |
 
-Of 35,338 batches, 909 named a giant in op 2 or 3, and 51 removed one. 781,223 rows were checked, with 10 dumps and 21 backups. 9,904 answers were at a position inside a round.
+Of 37,197 batches, 988 named a giant in op 2 or 3, and 59 removed one. 856,669 rows were checked, with 12 dumps and 24 backups. 10,881 answers were at a position inside a round.
 The worst error was 2.1e-6. In the fifth run, 1,580 cuts held packed batches. No batch that got `Overloaded` was applied.
-20 audits passed. Two more timed out after 40 s, while a killed worker was away or recovering.
+24 audits passed. Two more timed out after 40 s, while a killed worker was away or recovering.
 
 As a control, workers were patched never to know that they are ahead. The same check then found wrong reads, features and `assuming` in its first short run.
 
@@ -36,5 +37,5 @@ These cases held a batch announced, by pausing a worker:
 | `down` and `up` | Applied once, before any repeat. |
 | a backup, and a restore | The backup was one position before it, and had none of it. The repeat was applied once there. |
 
-**Not tried:** types, attributes, embedding tables, `within`, attention, relays, connectors, network cuts, lost disks, three sharded replicas, and giants of over 5,000 distinct neighbours.
-An eighth run was given up unjudged, since a mistake in the script had started four more clusters on its cores.
+**Not tried:** types, attributes, embedding tables, `within`, attention, relays, connectors, network cuts, lost disks, and giants of over 5,000 distinct neighbours.
+One more run was given up unjudged, since a mistake in the script had started four more clusters on its cores.
