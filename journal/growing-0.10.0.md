@@ -24,3 +24,30 @@ The tests that 0.10.0 changed or deleted since `2a830614` were read by somebody 
 | `e2e/test_whole_copies.py`: a copy that stalls again and again | The naming is gone on purpose. The rest is as strict: the stalls are as long, and there are four, where naming ended the test from the third. |
 | `test_disagreement.py`, `test_conventions.py`, `test_capture.py`, `lab/fleet/test_commands.py` | As strict. Only their inputs changed: a subject, a valid manifest, an argument. |
 | `client/test_questions.py`, and the fuzzer's oracle for a worker's port | As strict. The fake reply has the new size for `edges`, and the oracle reads the byte that now counts a text's words. |
+| `loading/test_loading.py`: builders that ask many loaders | Its mock takes one more argument. Only its changer has looked at this one. |
+
+## What a run of all tests found
+
+We ran them once on a crowded machine, after the features had been merged: 27 of 7,030 failed.
+
+| | |
+|---|---|
+| The client could not be imported on Windows | A new pool of threads registered a handler for forks. It now goes by the process's identity. |
+| An idle worker took 264 MiB, and 237 before, so an emptied one stayed above 85% of its limit | Room for sorting deltas is now taken only by a model that needs it (10 MiB). The kernels' IR is kept compressed (6 MiB). Collecting garbage before freezing gained nothing. It takes 254 MiB. |
+| The new test of a nearly full worker never got its larger room, at a load of 150 | That room follows the stream's rate, which was starved. We changed nothing, and it passed on a quieter machine. |
+| The others | Tests and one link that had not followed a new format, argument or message. |
+
+Of the tests that need quiet cores, two then failed beside other work: a lost worker on Ray took 20.1 s (limit 20), and a refusal took 8.8 s (limit 7). We changed neither test, and compared on idle cores with the engine from before these changes.
+The replacement took 14.5 s against 12.5, once each. The slowest refusal took 4.1, 6.0, 5.7 and 5.6 s against 3.6, 5.6, 6.9 and 6.2. So we saw no loss in the second, and cannot rule out 2 s in the first. Both have little margin.
+
+## Doubts
+
+- Eight faults in text ids were found and mended by one tester, and nobody has tried those mends since. Kafka and Feast with text ids have only their authors' tests.
+- Nobody but its author has tried to break the admission of writes, or the room that a nearly full worker lends. A stream that turns dear in the same window as the dearest removals may get that worker killed. It would lose nothing.
+- Weights whose rounding errors align take GraphSAGE to 0.90 of the tolerance. Try any change of precision on those first.
+- If the replicas that serve are lost while the others apply a giant batch early, reads wait. The contract says that any one copy can be lost without a failed read.
+- In a sharded run of faults with giants, one write waited 4.7 s near an election of the log, where the limit is 4. The cause is not known.
+- An upgrade from a running 0.9.0 with two replicas has only a unit test for the change of bits.
+- With mixed types, `replay` may take a JSON query's integer for a type whose ids are text. That is from reading the source.
+- `plan` counts neither the names of text ids, nor the larger entries of a wide model's cache.
+- `src/` has 109,658 lines, and is to end at 104,000. A search for unused code found one small function, so only merging or dropping features can get there.

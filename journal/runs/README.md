@@ -22,3 +22,5 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [The check of 0.4.0's](promises-of-0.4.0.md) | Copies, links and times under faults, how the checker learns the clock, and two bugs. |
 | [Trying the wide models](trying-wide-models.md) | Their errors and bits on every path, and weights that reach 0.9 of the tolerance. |
 | [Trying giant batches](trying-giant-batches.md) | Promises 1 to 6 under faults, while half of the replicas go first. |
+| [Trying text ids and writes of `x` alone](trying-text-ids-and-x-alone.md) | Eight faults in files and frames, and rollouts under writers. |
+| [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The large rig beside its limit, with each phase's long tail. |
