@@ -240,7 +240,7 @@ def queue_pushes(
             if not is_used and len(walk.also.bits):
                 exclude(walk.also, senders[place])
         reached = some.stop
-        if _is_full(outbox) or count >= outbox.limit:
+        if _is_full(outbox) or count * len(outbox.arcs) >= outbox.limit:  # each has its part
             break
     _send_pushes(outbox, work.thread, count)
     return reached
