@@ -117,7 +117,14 @@ def test_the_page_shows_a_running_cluster_and_looks_up_a_hub(
         page.shows("#phases tr", r"distribute(\s+[\d,]+){4}")
         page.shows("#hubs tr", rf"{HUB}\s+5,000")
         page.shows("#log", "orders the writes")
-        page.shows("#edges strong", r"5(\.\d+)?K")
+    edges = rig.edges_at(rig.position)
+
+    def shows_the_edges() -> bool:
+        """Copies of an edge may count once, and the page rounds to hundreds."""
+        shown = 1000 * float(page.texts("#edges strong")[0].removesuffix("K"))
+        return len(edges) - 50 <= shown <= edges.total() + 50
+
+    eventually(shows_the_edges)
 
     def look_up_the_hub() -> bool:
         page.browser.execute_script("document.querySelector('#hubs button')?.click()")
