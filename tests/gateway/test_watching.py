@@ -120,9 +120,9 @@ def test_the_page_shows_a_running_cluster_and_looks_up_a_hub(
     edges = rig.edges_at(rig.position)
 
     def shows_the_edges() -> bool:
-        """Copies of an edge may count once, and the page rounds to hundreds."""
+        """Copies of an edge may count once, and the page rounds to tens."""
         shown = 1000 * float(page.texts("#edges strong")[0].removesuffix("K"))
-        return len(edges) - 50 <= shown <= edges.total() + 50
+        return len(edges) - 6 <= shown <= edges.total() + 6
 
     eventually(shows_the_edges)
 
