@@ -1,0 +1,75 @@
+# 0.10.0 by turns with 0.9.0: the stand-in, text ids and the five models
+
+**None of these figures is a rated load.** That takes ten minutes, and these runs lasted 30 s or less.
+
+The machine was a virtual one with 32 AMD EPYC CPUs (family 25, model 1, so Zen 3, **without AVX-512**) and 128 GiB. It was a fresh one for each section, and ran nothing else.
+Its host has other tenants. *Stolen* is the CPU time that the host took during a pair of runs, of about 2,200 s.
+
+Two rigs ran at once, under `taskset -c 0-15` and `taskset -c 16-31`, and changed sides in the second round. TLS was off. Old and new took turns, with the same seed in each round.
+**To save time the oracle was left out, unless a row says otherwise.** So *met* means that a run met every other condition. Misses are in bold.
+
+## The stand-in
+
+`graphtide-lab bench steady --seconds 30 --rate R --seed S`. Latencies are in ms.
+
+### With the disk to one rig
+
+0.9.0 (`61a93650`) against `1608454f`. The rig at 1.2M had the disk. The one at 1.5M had `TMPDIR=/dev/shm`, so its log was in memory, and **it is not the standard rig.**
+Every run saved all that was offered, and no write was refused and no read failed.
+
+| rate | seed | build | ack p99 | read p99 | visible p50 / max | stale reads | worker's cores | peak MiB | stolen, s | met |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1.2M | 104 | 0.9.0 | **254** | 13.9 | 994 / 1,909 | **1,430** | 5.81 | 2,007 | 42 | no |
+| | | new | 164 | 14.8 | 865 / 1,691 | 0 | 6.03 | 1,941 | 28 | yes |
+| | 105 | 0.9.0 | 178 | 13.8 | 865 / 1,742 | 0 | 6.06 | 1,932 | 36 | yes |
+| | | new | 124 | 13.0 | 674 / 1,352 | 0 | 6.28 | 2,068 | 1 | yes |
+| | 106 | 0.9.0 | 159 | 12.3 | 695 / 1,339 | 0 | 6.48 | 1,900 | 1 | yes |
+| | | new | **1,014** | 12.5 | 790 / 2,558 | 0 | 6.17 | 1,982 | 5 | no |
+| 1.5M | 104 | 0.9.0 | **955** | 13.1 | 1,380 / 3,191 | **16,069** | 5.48 | 2,172 | 42 | no |
+| | | new | **1,602** | 13.0 | 1,201 / 3,853 | **5,839** | 5.79 | 2,231 | 28 | no |
+| | 105 | 0.9.0 | 106 | 12.2 | 1,131 / 2,434 | **6,768** | 5.81 | 2,055 | 36 | no |
+| | | new | 85 | 11.4 | 814 / 1,467 | 0 | 6.29 | 2,048 | 1 | yes |
+| | 106 | 0.9.0 | 107 | 10.5 | 847 / 1,556 | 0 | 6.40 | 1,950 | 1 | yes |
+| | | new | 89 | 11.6 | 865 / 1,750 | 0 | 6.31 | 2,037 | 5 | yes |
+
+**These show no loss, and no gain.** The new build met the limits in four of six runs, and 0.9.0 in three, but the host took more from 0.9.0. The new build's slow acknowledgements with seed 106 were all in the first three measured seconds. We did not find out why.
+
+### With two rigs on one disk
+
+This came first: 0.9.0 against `67d6840f`. **No run met the limits, and the new build saved less in five of six pairs.**
+
+| rate | seed | build | saved/s | refused | ack p99 | read p99 | stale reads | worker's cores | stolen, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 1.2M | 101 | 0.9.0 | 1,200,000 | 0 | 2,742 | 14.9 | 1,086 | 5.69 | 117 |
+| | | new | 828,600 | 4,194 | 2,882 | 33.4 | 2,518 | 5.03 | 281 |
+| | 102 | 0.9.0 | 1,114,300 | 857 | 5,394 | 18.9 | 0 | 4.98 | 100 |
+| | | new | 1,199,400 | 6 | 1,752 | 19.7 | 0 | 5.70 | 93 |
+| | 103 | 0.9.0 | 1,200,000 | 0 | 3,808 | 15.5 | 0 | 6.12 | 20 |
+| | | new | 1,023,600 | 1,764 | 5,341 | 14.5 | 1,127 | 5.35 | 10 |
+| 1.5M | 101 | 0.9.0 | 1,496,750 | 26 | 4,042 | 13.8 | 21,311 | 5.40 | 117 |
+| | | new | 792,000 | 5,932 | 2,583 | 39.2 | 1,024 | 5.03 | 281 |
+| | 102 | 0.9.0 | 1,350,750 | 1,194 | 3,770 | 16.0 | 31,738 | 4.92 | 100 |
+| | | new | 1,170,875 | 2,633 | 2,715 | 18.6 | 5,794 | 5.59 | 93 |
+| | 103 | 0.9.0 | 1,384,500 | 924 | 5,081 | 17.7 | 4,990 | 6.03 | 20 |
+| | | new | 1,261,250 | 1,910 | 5,783 | 14.2 | 6,247 | 5.03 | 10 |
+
+The disk is the likely limit, since the stalls all but went when only one rig had it. That run also had another machine and a later commit, and we did not measure the disk.
+The new build [refuses sooner](../room-at-the-measured-price.md), which may be why it saved less. **Whether it does worse than 0.9.0 on a slow disk is open.**
+
+## Text ids, and the stand-in at width 128
+
+The same builds as the last table, with `steady --seconds 30`. There was time for only two rounds. Each text run was beside a new run at width 128, and each run with integers beside an old one.
+
+| options | seed | build | saved/s | refused | ack p99 | read p99 | stale and failed reads | cores of worker, and log | loading, s | stolen, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `--text-ids --rate 600k` | 101 | new | 600,000 | 0 | **2,225** | **40.0** | 0, 0 | 5.24, 2.26 | 61 | 6 |
+| | 102 | new | 600,000 | 0 | **371** | **20.9** | 0, 0 | 5.34, 2.23 | 54 | 1 |
+| `--rate 600k` | 101 | new | 600,000 | 0 | **320** | **21.1** | 0, 0 | 5.25, 1.48 | 18 | 121 |
+| | 102 | new | 600,000 | 0 | 129 | 15.7 | 0, 0 | 5.71, 1.53 | 23 | 29 |
+| `--width 128 --latest 20 --rate 200k` | 101 | 0.9.0 | 102,800 | **5,832** | **2,635** | **80.2** | **96,847**, 0 | 6.14, 1.20 | 38 | 121 |
+| | | new | 192,350 | **459** | **2,362** | **147.1** | **1,331, 83** | 6.75, 1.46 | 34 | 6 |
+| | 102 | 0.9.0 | 141,583 | **3,505** | **2,661** | **77.8** | **60,114, 13** | 6.80, 1.15 | 32 | 29 |
+| | | new | 200,000 | 0 | 121 | **77.0** | 0, 0 | 6.85, 1.39 | 34 | 1 |
+
+With UUIDs, half of the integers' 1.2M was saved and stayed fresh, but **both p99s were missed.** The load on its six cores was late itself, by 16 and 8 ms at p99 for reads, and the disk was shared.
+At width 128 the new build saves more than 0.9.0, and still **misses the limit on reads** by a factor of four or more.
