@@ -72,4 +72,21 @@ The same builds as the last table, with `steady --seconds 30`. There was time fo
 | | | new | 200,000 | 0 | 121 | **77.0** | 0, 0 | 6.85, 1.39 | 34 | 1 |
 
 With UUIDs, half of the integers' 1.2M was saved and stayed fresh, but **both p99s were missed.** The load on its six cores was late itself, by 16 and 8 ms at p99 for reads, and the disk was shared.
-At width 128 the new build saves more than 0.9.0, and still **misses the limit on reads** by a factor of four or more.
+At width 128 the new build saves more than 0.9.0, and still **misses the limit on reads** by nearly four times at best.
+
+## The CPU of a window and its reads
+
+`9f430565`, which has 0.9.0's kernels and a lab that can run these models, against `dcd87d70`. The models were exported once, with seed 1. All six cases ran at once, on five cores each, so they shared the memory. The host took 1 to 27 s in a run.
+
+`graphtide-lab windows --model FILE --rate R --seed 1 --warm-up 8 --windows 5 --no-check`. That is 2.5 s of the stream after 4 s of warm-up, where the default is 50 s, so **the caches had not settled** in either build. Times are ms of CPU.
+
+| model | rate | before | after | ratio of the medians | target | of that, reads: before, after | peak MiB a share: before, after |
+|---|---|---|---|---|---|---|---|
+| `sage-128` | 250k | 10,805; 8,614; 8,691 | 3,891; 3,950; 3,720 | **0.45** | 0.33 | 1,128; 645 | 578; 912 |
+| tripled | | 11,484; 9,271; 10,027 | 3,887; 4,179; 3,879 | **0.39** | 0.33 | 1,405; 768 | 786; 1,124 |
+| `sage-128-latest` | 400k | 7,830; 7,081; 7,077 | 2,759; 2,699; 2,590 | 0.38 | 0.4 | 811; 530 | 727; 977 |
+| tripled | | 8,236; 7,164; 7,223 | 3,294; 2,972; 3,081 | **0.43** | 0.4 | 905; 632 | 929; 1,199 |
+| `gcn-64` | 60k | 15,400; 11,452; 13,173 | 5,038; 4,839; 4,455 | **0.37** | 0.33 | 1,431; 973 | 706; 864 |
+| tripled | | 14,803; 11,273; 12,283 | 5,068; 4,966; 4,454 | **0.40** | 0.33 | 1,320; 1,106 | 708; 863 |
+
+The last two columns are medians. **The work is 2.2 to 2.7 times cheaper, and only one of the six cases meets its target.** The two GATs were not repeated: [their runs](../attention-in-two-words.md#against-090s-engine), on such a machine, gave 0.58 and 0.53 with `latest`, and 0.43 and 0.42 without, which also miss.
