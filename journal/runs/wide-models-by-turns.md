@@ -90,3 +90,40 @@ At width 128 the new build saves more than 0.9.0, and still **misses the limit o
 | tripled | | 14,803; 11,273; 12,283 | 5,068; 4,966; 4,454 | **0.40** | 0.33 | 1,320; 1,106 | 708; 863 |
 
 The last two columns are medians. **The work is 2.2 to 2.7 times cheaper, and only one of the six cases meets its target.** The two GATs were not repeated: [their runs](../attention-in-two-words.md#against-090s-engine), on such a machine, gave 0.58 and 0.53 with `latest`, and 0.43 and 0.42 without, which also miss.
+
+## The five models' rates
+
+`dcd87d70` alone: `graphtide-lab bench WORKLOAD --model FILE --rate R --seconds 30 --seed S`, with two rigs on one disk. **Each row is one run.** Each model began at its target, and its next run followed from how that went.
+The targets are for a machine with AVX-512, which this is not. The host took 41 s from seeds 201 and 202, and at most 18 s from any other pair. Reads were sent at most 6 ms late, at p99.
+
+| model | run | seed | saved/s | refused | ack p99 | read p99 | visible p50 / max | stale reads | failed reads | fresh | worker's cores | peak MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `sage-128` | 250k | 201 | 149,854 | **5,598** | **1,602** | **37.6** | 1,770 / 2,910 | **15,310** | 0 | 91.3% | 6.35 | 7,098 |
+| | 105k | 206 | 104,799 | 0 | 100 | **21.3** | 592 / 1,091 | 0 | 0 | all | 5.62 | 6,868 |
+| | 105k, tripled | 211 | 102,661 | **568** | **1,287** | **25.8** | 623 / 2,731 | **11,494** | 0 | 93.4% | 6.12 | 8,491 |
+| | 72k, tripled: met | 216 | 72,004 | 0 | 96 | 18.0 | 495 / 957 | 0 | 0 | all | 4.83 | 8,144 |
+| | the same, `flash-sale`: met | 221 | 72,001 | 0 | 198 | 17.0 | 495 / 1,051 | 0 | 0 | all | 4.76 | 8,100 |
+| `sage-128-latest` | 400k | 202 | 315,367 | **2,571** | **2,715** | **51.7** | 1,701 / 4,443 | **824** | 0 | 99.5% | 5.76 | 8,221 |
+| | 221k: met | 207 | 220,799 | 0 | 237 | 15.2 | 542 / 1,262 | 0 | 0 | all | 4.85 | 7,788 |
+| | 221k, tripled | 212 | 220,801 | 0 | 108 | **26.8** | 564 / 909 | 0 | 0 | all | 5.45 | 8,963 |
+| | the same, `flash-sale` | 217 | 220,802 | 0 | 109 | **21.8** | 581 / 1,201 | 0 | 0 | all | 5.18 | 9,123 |
+| | 287k, tripled | 222 | 287,200 | 0 | **292** | **20.7** | 695 / 1,398 | 0 | 0 | all | 5.98 | 9,346 |
+| `gat-128-latest` | 150k | 203 | 149,012 | **79** | **2,138** | **65.0** | 1,974 / 3,642 | **2,743** | 0 | 98.4% | 6.87 | 8,537 |
+| | 104k | 208 | 103,998 | 0 | 202 | **38.4** | 598 / 1,328 | 0 | 0 | all | 6.30 | 8,108 |
+| | 104k, tripled | 213 | 104,001 | 0 | 137 | **46.4** | 616 / 1,441 | 0 | 0 | all | 6.48 | 8,154 |
+| | the same, `flash-sale` | 218 | 103,999 | 0 | 111 | **60.7** | 667 / 1,479 | 0 | **142** | 99.9% | 6.45 | 8,438 |
+| `gcn-64` | 60k | 204 | 59,155 | **169** | **2,433** | **75.5** | 4,082 / 7,296 | **165,399** | 0 | 6.1% | 7.38 | 7,379 |
+| | 30k | 209 | 30,000 | 0 | **1,313** | **515** | 1,634 / 4,233 | **16,179** | **54,796** | 59.0% | 7.42 | 6,845 |
+| | 15k | 214 | 15,200 | 0 | 93 | **467** | 1,436 / 2,165 | **6,953** | **35,380** | 75.6% | 7.39 | 6,671 |
+| | 8k | 219 | 7,998 | 0 | **1,109** | **444** | 1,450 / 3,174 | **4,942** | **36,324** | 76.1% | 7.40 | 6,644 |
+| `gat-64` | 60k | 205 | 55,610 | **878** | **2,409** | **783** | 2,797 / 6,033 | **82,570** | **35,572** | 32.5% | 7.28 | 4,786 |
+| | 28k | 210 | 12,468 | **6,669** | **2,661** | **200** | 1,805 / 4,272 | **5,760** | **1,213** | 96.0% | 7.42 | 4,487 |
+| | 9k | 215 | 8,798 | 0 | 95 | **74.0** | 936 / 1,567 | 0 | 0 | all | 7.38 | 4,438 |
+| | 9k, tripled | 220 | 8,801 | 0 | 91 | **149** | 1,034 / 1,672 | 0 | **5** | over 99.9% | 7.42 | 4,429 |
+
+**No model holds its target on this machine.** `sage-128` met the limits at 72,000 with tripled weights, and `sage-128-latest` at 221,000 with new ones. The steps are coarse, so these are not their highest rates.
+The other three met them at no rate that we tried. For `gat-128-latest` at 104,000 the miss is in its reads.
+
+- **`gcn-64` fails a fifth or more of its reads at 8,000 to 30,000 updates a second, and none at 60,000.** Its worker is equally busy at every rate. We did not find the cause.
+- The stale reads of `sage-128` at 105,000, tripled, were all in seconds 1 to 4, so just after a cold start.
+- Offered 28,000, `gat-64` saved 12,468, though offered 60,000 it saved 55,610. It was much fresher for that.
