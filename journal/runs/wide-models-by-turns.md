@@ -127,3 +127,14 @@ The other three met them at no rate that we tried. For `gat-128-latest` at 104,0
 - **`gcn-64` fails a fifth or more of its reads at 8,000 to 30,000 updates a second, and none at 60,000.** Its worker is equally busy at every rate. We did not find the cause.
 - The stale reads of `sage-128` at 105,000, tripled, were all in seconds 1 to 4, so just after a cold start.
 - Offered 28,000, `gat-64` saved 12,468, though offered 60,000 it saved 55,610. It was much fresher for that.
+
+### `gcn-64` against 0.9.0's kernels
+
+One more pair, side by side, at 8,000 updates a second with seed 219. The host took 136 s, and reads were sent 9 ms late at p99.
+
+| build | saved/s | refused | ids read/s | read p99 | visible p50 | stale reads | failed reads | fresh |
+|---|---|---|---|---|---|---|---|---|
+| `9f430565` | 7,866 | 247 | 318,322 | 105 | 5,183 | 154,669 | 0 | 12.0% |
+| `dcd87d70` | 7,998 | 0 | 248,627 | 536 | 2,075 | 74,317 | 35,124 | 37.5% |
+
+Neither is of use. The new build is fresher, but **the old one answered every read, and the new one failed a fifth of them.**
