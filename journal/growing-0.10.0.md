@@ -25,6 +25,7 @@ The tests that 0.10.0 changed or deleted since `2a830614` were read by somebody 
 | `test_disagreement.py`, `test_conventions.py`, `test_capture.py`, `lab/fleet/test_commands.py` | As strict. Only their inputs changed: a subject, a valid manifest, an argument. |
 | `client/test_questions.py`, and the fuzzer's oracle for a worker's port | As strict. The fake reply has the new size for `edges`, and the oracle reads the byte that now counts a text's words. |
 | `loading/test_loading.py`: builders that ask many loaders | Its mock takes one more argument. Only its changer has looked at this one. |
+| `gateway/test_watching.py`: the page's count of edges | It expected 5.x thousand, which the stream passes after about 100 batches. It now compares with the stream's own count. Only its changer has looked at it. |
 
 ## What a run of all tests found
 
@@ -40,8 +41,13 @@ We ran them once on a crowded machine, after the features had been merged: 27 of
 Of the tests that need quiet cores, two then failed beside other work: a lost worker on Ray took 20.1 s (limit 20), and a refusal took 8.8 s (limit 7). We changed neither test, and compared on idle cores with the engine from before these changes.
 The replacement took 14.5 s against 12.5, once each. The slowest refusal took 4.1, 6.0, 5.7 and 5.6 s against 3.6, 5.6, 6.9 and 6.2. So we saw no loss in the second, and cannot rule out 2 s in the first. Both have little margin.
 
+A second run, at `dcd87d70` on a quiet machine, failed 2 of 7,072. One was the page's count, above. In the other, each of three threads could fill the whole of a tiny queue, which passed the test's bound in 2 of 183 tries.
+Each thread now stops at its part, and 179 tries passed. After those two mends we ran the tests of the dataflow, the compiler and that page, and all that need quiet cores, but not every test again. The whole takes about 27 minutes.
+
 ## Doubts
 
+- **`gcn-64` now fails reads** at rates where it used to mark them ([the runs](runs/wide-models-by-turns.md)). Its reads cost more than before, so their share of the CPU is the first place to look.
+- With two rigs on one disk the new build saved less than 0.9.0 in five of six pairs. A slow disk has not been tried by itself.
 - Eight faults in text ids were found and mended by one tester, and nobody has tried those mends since. Kafka and Feast with text ids have only their authors' tests.
 - Nobody but its author has tried to break the admission of writes, or the room that a nearly full worker lends. A stream that turns dear in the same window as the dearest removals may get that worker killed. It would lose nothing.
 - Weights whose rounding errors align take GraphSAGE to 0.90 of the tolerance. Try any change of precision on those first.
