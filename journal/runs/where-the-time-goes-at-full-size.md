@@ -78,3 +78,26 @@ There the last thread had more work, or had waited for its core behind a thread 
 5. Loading kept 66% of the cores busy. Its tasks run outside the calls that the timeline records, so it has no table yet.
 
 The tail is the smallest of these.
+
+## After the wide models, giants, text ids and the new admission
+
+One run, at `7cb1ee12`, with the same command, seed and machine. None of those changes was aimed at this model's windows. **It still does not hold.**
+The means of the 24 readings, one in every 5 s, were 637,000 updates and 4.8M ids a second, where the first run's were 637,000 and 3.3M. So the stream would take about **3.2 times the limit.** The yardstick was not run again.
+
+Seconds 30 to 120 had 89 windows. The median took 799 ms, and the slowest 1% took 3.4 s. The host stole 29 s of CPU, and 10 s in the first run.
+
+| phase | half done, ms | 90% done | last done | in kernels | of which waiting for a core | waking | behind one thread | out of work |
+|---|---|---|---|---|---|---|---|---|
+| rest | 23.7 | 23.7 | 23.7 | 0% | 0% | 0% | 100% | 0% |
+| route | 44.3 | 44.9 | 47.1 | 25% | 6% | 3% | 69% | 3% |
+| apply | 95.9 | 114.8 | 132.0 | 53% | 12% | 4% | 25% | 18% |
+| layer 1 | 61.5 | 64.8 | 75.1 | 61% | 24% | 12% | 13% | 14% |
+| layer 2 | 550.9 | 567.1 | 606.0 | 83% | 27% | 7% | 4% | 6% |
+| publish | 23.2 | 27.5 | 31.1 | 39% | 12% | 5% | 38% | 17% |
+| audit | 43.1 | 46.7 | 50.1 | 29% | 5% | 6% | 42% | 24% |
+| snapshot | 35.1 | 39.5 | 44.7 | 62% | 19% | 5% | 17% | 17% |
+| statistics | 5.1 | 5.1 | 5.2 | 0% | 0% | 0% | 98% | 2% |
+
+Saving fell from 99 ms of a window to 45, and the tail is 8%. More reads were answered, and the threads waited for a core for 21% of the time, against 13%. Admission still swings, between 28,000 and 1.2M a second.
+
+**What stands in the way** is the same: the first layer's refolds (279 ms, with no tail), the deltas' queues (229 ms, with a third of the threads' time lost), audits, and a load that is too dear.
