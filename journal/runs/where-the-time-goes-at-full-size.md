@@ -82,7 +82,7 @@ The tail is the smallest of these.
 ## After the wide models, giants, text ids and the new admission
 
 One run, at `7cb1ee12`, with the same command, seed and machine. None of those changes was aimed at this model's windows. **It still does not hold.**
-The means of the 24 readings, one in every 5 s, were 637,000 updates and 4.8M ids a second, where the first run's were 637,000 and 3.3M. So the stream would take about **3.2 times the limit.** The yardstick was not run again.
+The means of the 24 readings, one in every 5 s, were 637,000 updates and 4.8M ids a second, where the first run's were 637,000 and 3.3M. **So it takes no more updates than before.** (These readings include the warm-up, and differ from the report's mean.) The yardstick was not run again.
 
 Seconds 30 to 120 had 89 windows. The median took 799 ms, and the slowest 1% took 3.4 s. The host stole 29 s of CPU, and 10 s in the first run.
 
