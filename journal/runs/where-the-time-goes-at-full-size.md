@@ -82,7 +82,8 @@ The tail is the smallest of these.
 ## After the wide models, giants, text ids and the new admission
 
 One run, at `7cb1ee12`, with the same command, seed and machine. None of those changes was aimed at this model's windows. **It still does not hold.**
-The means of the 24 readings, one in every 5 s, were 637,000 updates and 4.8M ids a second, where the first run's were 637,000 and 3.3M. **So it takes no more updates than before.** (These readings include the warm-up, and differ from the report's mean.) The yardstick was not run again.
+It took 677,000 updates a second, against 590,000, so the stream would take **3.0 times the limit.** With the warm-up, both runs took 637,000, so we claim no gain. The yardstick was not run again.
+Only 67% of reads had no stale row, against 81%. Acknowledgements took 0.7 s, and the slowest 1% took 4.6. All 30,045 rows that were checked were right.
 
 Seconds 30 to 120 had 89 windows. The median took 799 ms, and the slowest 1% took 3.4 s. The host stole 29 s of CPU, and 10 s in the first run.
 
