@@ -19,6 +19,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [three-hundred-writers.md](three-hundred-writers.md): why they miss 250 ms on two cores, and holds that grow with the queue
 - [declaring-0.10.0.md](declaring-0.10.0.md): what testers found in the declared rules, the changed tests, and our doubts
 - [growing-0.10.0.md](growing-0.10.0.md): the tests that changed while 0.10.0 grew, and whether each is as strict
+- [rewriting-the-manual.md](rewriting-the-manual.md): what was cut from the manual, with [each release's fixes](fixed-in-each-release.md) and [the old list of promises](promises-of-0.9.0.md)
 
 **One machine holds the whole graph**
 

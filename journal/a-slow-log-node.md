@@ -65,7 +65,7 @@ The longest time without an acknowledged write, in seconds, and the reads that w
 | 300 ms | a shard | 0.2, and 48 | 0.1, and 0 |
 | 20% lost | everything | 1.2, and 0, at 47 writes a second | 0.2, and 0, at 79 |
 
-[Guarantees](../docs/guarantees.md#what-one-bad-log-node-costs) has all 24 faults of that run, in which every promise was kept and no worker was replaced.
+[Guarantees](../docs/guarantees.md) has all 24 faults of that run, in which every promise was kept and no worker was replaced.
 It lacked only the last change in the table above. A run before the last two changes also had losses of 4% (0.3 s) and 50% (2.7 s, with marks),
 20% for 70 s (0.2 s), a delay of 1 s (1.1 s, with marks), and one of 130 ms. That is under the threshold, so it halved the writes, and marked nothing.
 

@@ -31,7 +31,7 @@ None of these has been seen to lose data or give a wrong answer within [what is 
 |---|---|
 | A second lost disk, damage to every copy of a snapshot, or an old disk in someone else's NATS server | They are beyond the loss of one machine, or beyond our control. |
 | A window's checksum does not cover everything, and one wrong mirror in 65,536 passes an audit | Both look for bugs of our own. No promise rests on them. |
-| `status` can miss a copy for 0.2 s; a log node just under 150 ms away, or short of CPU, goes on leading | They are [listed](../docs/guarantees.md#what-is-known-to-be-broken). A sharper rule would blame sound nodes. |
+| `status` can miss a copy for 0.2 s; a log node just under 150 ms away, or short of CPU, goes on leading | They are [listed](../docs/known-issues.md). A sharper rule would blame sound nodes. |
 | A dump among many workers may begin again; a killed `resize` keeps the log until it is run again; an old `ingest` waits through an upgrade | Each is documented with its remedy. We have not tried to fix them. |
 | On Ray a log node is never moved; leaders are not spread out again | Those would be features. |
 | A fork while the caller's own thread holds a lock of OpenSSL or the resolver | Only our own threads' locks can be guarded. |

@@ -30,7 +30,7 @@ The poisoned kernel's loss is tried alone, through carriers, with split vertices
 On a real cluster of two workers with that loss planted, each refused the window 21 times in about 7 s. All rows read as of the old
 position, marked stale. The first read after the bug was switched off had all 200 rows, and took 0.03 s.
 
-[Guarantees](../docs/guarantees.md#the-checksum-of-each-window) says what it does not cover.
+[Guarantees](../docs/guarantees.md#how-the-cluster-checks-itself) says what it does not cover.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # The fault runs and checks up to `4293658`
 
-These runs missed about a hundred bugs that a review then found. [The list of promises](../checks/PROMISES.md) has the later checks.
+These runs missed about a hundred bugs that a review then found. [The list of promises](promises-of-0.9.0.md) has the later checks.
 
 The graph in these runs is small, so that every row read can be checked: 1,000 judged vertices, two more
 for each batch, and 40,000 that only add load. [Another entry](judging-histories.md) says why.

@@ -80,7 +80,7 @@ The ranges overlap, and the worker's median is 2% higher. That commit has the en
 - Workers that crowd each other may keep each other at normal priority.
 - CI needs root, and a niceness of at most 9.
 
-The manual now says less than P32, P53, P73, P76, P111, P146, P167, P189 and P253. [Their rows](../checks/PROMISES.md) stand, and count as broken.
+The manual now says less than P32, P53, P73, P76, P111, P146, P167, P189 and P253. [Their rows](promises-of-0.9.0.md) stand, and count as broken.
 
 ## Changed fault tests
 

@@ -61,7 +61,7 @@ messages are flushed, which would break that rule. We did not try it. The two me
 
 ## Measured
 
-[The docs](../docs/connectors.md#speed) have the figures. One thread decodes while another sends the last batch, so the limit is Python's time for each record.
+[The docs](../docs/connectors.md) have the figures. One thread decodes while another sends the last batch, so the limit is Python's time for each record.
 
 The first version made four named tuples for each record, to remember where a batch could end. With plain tuples, one mark for each record, and a quicker check of ids, the connector's CPU for
 an update fell from 6.0 to 4.7 µs for JSON, and from 8.7 to 6.5 for Debezium. Those are single runs, whose rows we did not keep. Other jobs were using the same cores then, and the new code

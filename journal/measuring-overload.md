@@ -1,7 +1,7 @@
 # Measuring overload, and saying what is short
 
 `bench overload` ran only warm, at twice a rate that had to be known, and judged neither goodput nor freshness. Each collapse had a script of its own.
-And an overloaded cluster called itself healthy. [`graphtide-lab overload`](../docs/benchmark.md#overload) and [`status`](../docs/operations.md#what-is-short) now cover both.
+And an overloaded cluster called itself healthy. [`graphtide-lab overload`](../lab/benchmark.md#overload) and [`status`](../docs/operations.md#what-is-short) now cover both.
 
 ## Choices in the benchmark
 

@@ -26,7 +26,7 @@ With `latest`, removing an arc that counts uncovers an older one. At first that 
 | the same | additions | 39,000 | 38,000 |
 | Hubs from 32 arcs (not kept) | removals and features | 21,000 | 17,000 |
 
-These are queries a second, in single runs of 80,000 events, with 8 threads at the lowest priority on a busy machine. [Performance](../docs/performance.md#assuming-and-replay) has the final figures.
+These are queries a second, in single runs of 80,000 events, with 8 threads at the lowest priority on a busy machine. [Performance](runs/figures-of-earlier-releases.md#assuming-and-replay) has the final figures.
 
 ## What is left
 

@@ -4,7 +4,7 @@
 
 The benchmark ran for at most ten minutes, with at most one fault. The fault tests ran on a graph of
 40,000 vertices. Neither could show what grows slowly, or what each recovery leaves behind.
-[The soak](../docs/soak.md) is the benchmark with a list of faults, more gauges and another judge.
+[The soak](../lab/soak.md) is the benchmark with a list of faults, more gauges and another judge.
 
 ## Choices
 

@@ -1,6 +1,6 @@
 # The bugs
 
-Each file says how a bug showed, who found it, its cause, its fix, its test and what the fix cost. [The README](../../README.md#known-issues) says what is left of those that are open.
+Each file says how a bug showed, who found it, its cause, its fix, its test and what the fix cost. [The known issues](../../docs/known-issues.md) page says what is left of those that are open.
 
 ## Open, wholly or in part
 

@@ -1,7 +1,7 @@
 # A lost copy's snapshot moved to a log node, which stopped writes
 
 **How it showed.** Two whole copies had a snapshot of 8.7 GB, so its third copy was on a log node. Every disk had 24 GiB free at first. A worker's machine was destroyed, and its copy was made again on a second log node.
-Both then had less free than [twice their largest snapshot](../../docs/log.md#limits), and all writes were held back. `status` said why.
+Both then had less free than [twice their largest snapshot](../../docs/limits.md), and all writes were held back. `status` said why.
 
 **Found by.** [The rehearsal for whole copies](../runs/whole-copies.md).
 

@@ -21,7 +21,7 @@ Ids are compared with the index's.
 
 **What is left** is the assumption that memory corrects its errors. The checksums miss a fault in something on its way:
 
-- an update, between [the checksum of its window](../../docs/guarantees.md#the-checksum-of-each-window) and being stored;
+- an update, between [the checksum of its window](../../docs/guarantees.md#how-the-cluster-checks-itself) and being stored;
 - the copy for a snapshot, between its check and getting its own checksum, or between being loaded and being stored. If only the copy is spoiled, a replica that has not loaded it disagrees with one that has, and an audit finds that;
 - the pieces that a resize or a backup merges, and any snapshot that an earlier release saved.
 

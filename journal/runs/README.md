@@ -25,3 +25,4 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [Trying giant batches](trying-giant-batches.md) | Promises 1 to 6 under faults, while half of the replicas go first. |
 | [Trying text ids and writes of `x` alone](trying-text-ids-and-x-alone.md) | Eight faults in files and frames, and rollouts under writers. |
 | [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The large rig beside its limit, with each phase's long tail. |
+| [The figures of 0.1.0 to 0.4.0](figures-of-earlier-releases.md) | What the manual said of performance until 0.10.0. |

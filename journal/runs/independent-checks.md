@@ -44,7 +44,7 @@ That killed a writer in mid-call, and 127 rows differed until its batch was give
 - Power losses that drop unsynced writes. A killed process keeps its page cache.
 - Models other than GraphSAGE, export, the HTTP API, `ingest`, the connectors, Feast, S3 and Ray.
 - Moved clocks, damaged or slow disks, grids of more than 18 workers, and hundreds of clients. Neither pass ran `no-room`.
-- The bounds in [What can grow](../../docs/operations.md#what-can-grow), other than those on lag, memory and disk.
+- The bounds in [What can grow](../../docs/limits.md), other than those on lag, memory and disk.
 
 ## `checks/typed`
 

@@ -3,7 +3,7 @@
 Every series of runs up to `7adf3aaf`, the last commit of 0.1.0, the newest first. [Scaling](../../docs/scaling.md) says what follows from them for a cluster of your own.
 
 A **share** is 300,000 vertices, 6M edges, 1,500 updates/s and 40,000 ids read/s.
-[The benchmark's page](../../docs/benchmark.md#on-many-machines) says when a run holds.
+[The benchmark's page](../../lab/benchmark.md#on-many-machines) says when a run holds.
 
 ## Kestrelmart
 
@@ -235,7 +235,7 @@ memory, page cache included.
 - **Reads that touch 200 of 931 machines** missed 100 ms at 5M ids a second, and met it at 186,000. We
   tried nothing in between.
 - **Memory** ends the graph at about one share each: the fullest machine reached 3,818 of 3,983 MiB.
-  Workers have since begun to [keep a reserve](../../docs/operations.md#memory), so that run would now need larger machines.
+  Workers have since begun to [keep a reserve](../../docs/memory.md), so that run would now need larger machines.
 
 [The journal](../on-real-machines.md) has what we tried.
 

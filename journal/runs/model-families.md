@@ -3,7 +3,7 @@
 These runs are of 0.1.0. [Models](../../docs/models.md#what-each-costs) has the figures that a user needs.
 
 These are single runs of untrained two-layer models from `python -m graphtide_lab.workloads.model_families`, at `21ccca4` on an AMD EPYC. The graph is that of
-[the standard rig](../../docs/benchmark.md#size-and-cores): 2.4 million vertices and 48 million edges, on one worker of 8 cores.
+[the standard rig](../../lab/benchmark.md#size-and-cores): 2.4 million vertices and 48 million edges, on one worker of 8 cores.
 
 **At 60,000 updates/s, only the typed GraphSAGE keeps up, and only just.** We have not searched for any family's rated load, nor run one for ten minutes.
 The rated loads elsewhere in these docs are the stand-in's. With `graphtide-lab bench WORKLOAD --rate 60k --model FILE`, for 60 s:

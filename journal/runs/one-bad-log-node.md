@@ -1,6 +1,6 @@
 # What one bad log node cost
 
-These runs are of 0.1.0. [Guarantees](../../docs/guarantees.md#what-one-bad-log-node-costs) sums them up.
+These runs are of 0.1.0. [Guarantees](../../docs/guarantees.md) sums them up.
 
 The longest time without an acknowledged write, in seconds, by what the node led. Each fault was made once, for 9 s, on seven
 virtual machines of two to four cores at about 100,000 updates a second. **Bold** means that some reads were marked.

@@ -324,7 +324,7 @@ Recomputing with PyG takes less memory than Graphtide, and on a graph of one sha
 
 ### Where the time goes
 
-This section is from the Xeon, by `benchmarks/dataflow.py` of `7adf3aaf`, whose place [`graphtide-lab windows`](../../docs/benchmark.md#windows-alone) has taken.
+This section is from the Xeon, by `benchmarks/dataflow.py` of `7adf3aaf`, whose place [`graphtide-lab windows`](../../lab/benchmark.md#windows-alone) has taken.
 With `--workload WORKLOAD --rate 400000 --window 0.6` it has no log and no reads, and gives the CPU for each worker and window. Differences of a third mean little.
 
 | ms | `steady` | `celebrity` | `flash-sale` | `purge` |

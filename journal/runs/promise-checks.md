@@ -1,6 +1,6 @@
 # The eight checks of 0.1.0's promises
 
-This is [the list of promises](../../checks/PROMISES.md) as it stood at `7adf3aaf`, with each check's result and runs. Its scripts are in `checks/` at that commit.
+This is [the list of promises](../promises-of-0.9.0.md) as it stood at `7adf3aaf`, with each check's result and runs. Its scripts are in `checks/` at that commit.
 Its `performance.md` and `soak.md` are now [One machine](one-machine.md) and [Soaks](soaks.md).
 
 Every promise of the customer's brief, the contract, README.md, CHANGELOG.md, `docs/` and `--help`, as they stood at commit `4293658`.

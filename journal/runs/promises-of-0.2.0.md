@@ -1,6 +1,6 @@
 # The first check of 0.2.0's promises
 
-The runs against [the list of promises](../../checks/PROMISES.md), what they did, and what went less well.
+The runs against [the list of promises](../promises-of-0.9.0.md), what they did, and what went less well.
 
 ## The runs
 
@@ -49,7 +49,7 @@ The run was not repeated. No errors were planted in either typed record.
 No rule was broken by any of these.
 
 - **In `typed`, each fault of a worker stopped writes for 10 to 17 s.** They were refused for memory, though the workers were at 46 to 63% of their limits. A worker reports how many more additions it can take at worst,
-  which was 41,000 to 77,000, and the log accepts no more until the next report. The limit was under 2.2 GiB, since 9 to 13 workers of several clusters shared one cgroup. [Operations](../../docs/operations.md#memory) describes the allowance,
+  which was 41,000 to 77,000, and the log accepts no more until the next report. The limit was under 2.2 GiB, since 9 to 13 workers of several clusters shared one cgroup. [Operations](../../docs/memory.md) describes the allowance,
   but the guarantees say only that writes go on "up to a bounded backlog". Later in that run the workers were simply behind, and writes were refused for up to 7 s at a time.
 - **In `connectors`, `up` took 55 s after everything was killed.** The workers took their assignments 31 s after the kill, and published 18 s later. Three other loads had just started on the same seven cores.
   In `disks`, the same with an empty disk took 14 s. The rule counts from the end of `up`, so it did not judge this.

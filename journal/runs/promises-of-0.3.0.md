@@ -1,6 +1,6 @@
 # The check of 0.3.0's promises
 
-[The list of promises](../../checks/PROMISES.md#the-runs) has the runs' sizes and each result. This page has what they did, and what went less well.
+[The list of promises](../promises-of-0.9.0.md#the-runs) has the runs' sizes and each result. This page has what they did, and what went less well.
 Up to `disks`, the test suite ran on the same machine, whose load average was 35 to 180 on 32 cores. The last two ran beside the full-size graph.
 
 ## The faults

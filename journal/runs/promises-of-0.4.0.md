@@ -1,6 +1,6 @@
 # The check of 0.4.0's promises
 
-[The list of promises](../../checks/PROMISES.md#the-runs) has the runs' sizes and each result. This page has what they did, and what went less well.
+[The list of promises](../promises-of-0.9.0.md#the-runs) has the runs' sizes and each result. This page has what they did, and what went less well.
 Up to `power`, the test suite ran on the same machine, whose load average reached 300 on 32 cores. The main runs were then repeated on the later code, on seven cores each, which were 45 to 90% busy.
 
 ## The faults

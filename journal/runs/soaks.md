@@ -1,6 +1,6 @@
 # Soaks
 
-Every hour of `graphtide-lab soak` up to `7adf3aaf`, the last commit of 0.1.0, and [two half hours of 0.9.0](#whole-copies). [The manual](../../docs/soak.md) describes the faults and the limits.
+Every hour of `graphtide-lab soak` up to `7adf3aaf`, the last commit of 0.1.0, and [two half hours of 0.9.0](#whole-copies). [The manual](../../lab/soak.md) describes the faults and the limits.
 
 The first two sections are about `86ecb11` and earlier, whose rated load was 200,000 updates a second. The threaded worker has had [four runs](#the-threaded-worker). None gave a wrong answer, and none met every condition.
 
@@ -67,7 +67,7 @@ The same command ran again at `3266c08`, beside other tests as before. [It made 
 - One minute ended before `status` was healthy. In it, the soak's own copying of a log node's disk took 39 s, on a disk that the other tests shared. The cluster was healthy 10 s after that node came back.
 - No row was wrong, of 1.20M live and 2.97M at the end. None was stale and unmarked, and no position went backwards. Nothing grew beyond its limit.
 - Reads were fresh again within 17.2 s of each fault. After a worker's restart that took 10 to 17 s.
-- While a worker was away, writes were refused for up to 22 s. That fits [the room that it had last reported](../../docs/operations.md#memory) running out, since each worker on a machine
+- While a worker was away, writes were refused for up to 22 s. That fits [the room that it had last reported](../../docs/memory.md) running out, since each worker on a machine
   gets an equal share of its free memory. The soak did not then record why a write was refused. It does now.
 
 At `9fb99d84` it ran beside other tests again, but in a namespace that hid their workers from its own. [It made all 60 faults](../../benchmarks/results/soak/threaded-latest.csv), and missed two conditions, so **it did not hold.**
@@ -100,3 +100,24 @@ Two runs of `graphtide-lab soak --shares 2 --workers 1 --replicas 2 --cores 1 --
 | disk nearest to its limit, MiB | from 59 to 64, of 112 | from 82 to 86, of 133 |
 
 **The stores' memory did grow,** within the rule. From the first minute to the last, log-0's went from 122 to 195 MiB in one run, and from 130 to 204 in the other. It rose mostly in steps of 8 MiB, which is a snapshot's part, and ever more seldom. We suspect that glibc keeps such parts for each thread, which would end. Half an hour does not show that it does.
+
+## Half an hour with 0.9.0
+
+**Two whole copies held for half an hour, with a fault every minute.** That was 0.9.0 at a small size, on six cores of an AMD EPYC, with the cluster's folder in memory and no TLS:
+
+```
+graphtide-lab soak --shares 2 --scale 0.5 --workers 1 --replicas 2 --cores 1 --rate 20k --read-rate 20k --faults 30 --seed 3487681917
+```
+
+| | |
+|---|---|
+| wrong rows, live and at the end | 0 of 35,576, and 0 of 388,938 |
+| failed or stale reads, refused writes, and positions going backwards | 0 |
+| longest wait for an acknowledgement | 1.4 s |
+| memory, disks, descriptors and threads | within their limits. But the store of the log node that was never restarted grew from 130 to 204 MiB, ever more slowly. Whether that ends is not known |
+
+The full hour has been run only with builds of 0.1.0. No answer was wrong in the eight runs above, but only one met every limit. Each shared its machine and its disk with other work.
+
+- **Where machines are shared, plan for half of what holds on a quiet one.** An early build of 0.1.0 held 200,000 updates a second for ten minutes on the EPYC.
+  On the Xeon it failed the soak at that rate three times of three, with stale reads. We halved the soak's rate after the first of those failures.
+- **Plan for more memory than a short run shows.** In the hour of 0.1.0 that held, a worker grew by a sixth [during its first recoveries](../memory-over-hours.md), and after that more slowly than the graph.

@@ -62,7 +62,7 @@ The load was as late in this run. Its slowest write, 4.0 s, came before the firs
 | 112 | Its replacement starts, with an empty disk. | Fresh after **188 s**: 69 to compile and fetch, 68 to restore, 35 to replay and 12 to rebuild. |
 | 113 | The log machine that led every stream and had the sequencer is destroyed. | The slowest write took **2.2 s.** No read was marked. |
 | 190 | Its replacement starts. | It had every stream after 9 s. |
-| 231 | Another worker is killed, so that four are left. | Fresh after 146 s. It had no snapshot on its own disk, and fetched one. We did not establish why; [the cache](../../docs/snapshots.md#transfers) wants 19 GB free of these disks' 24. |
+| 231 | Another worker is killed, so that four are left. | Fresh after 146 s. It had no snapshot on its own disk, and fetched one. We did not establish why; [the cache](../../docs/snapshots.md) wants 19 GB free of these disks' 24. |
 
 ### Other times
 

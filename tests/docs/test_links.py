@@ -9,7 +9,7 @@ from urllib.parse import unquote, urlsplit
 from tests.docs.pages import prose
 
 ROOT = Path(__file__).parents[2]
-FOLDERS = ["checks", "deploy", "docs", "examples", "journal", "lab"]
+FOLDERS = ["deploy", "docs", "examples", "journal", "lab"]
 
 _CODE = re.compile(r"`[^`\n]*`")
 _LINK = re.compile(r"\]\(([^)\s]+)[^)]*\)")

@@ -194,7 +194,7 @@ def load(
     graph: Annotated[str, setting("graph", "A folder, or s3://BUCKET/PREFIX for a whole graph.")],
     # Lets all loaders read one folder, so nobody has to divide the files; the time saved was not
     # measured. Off because machines need not share a disk, and a loader must then take all of its
-    # own files. Turn it on if every loader sees the whole graph. See docs/snapshots.md, and
+    # own files. Turn it on if every loader sees the whole graph. See docs/deployment.md, and
     # journal/bugs/loaders_with_overlapping_files_double_edges.md.
     is_shared: Annotated[
         bool, setting("shared", "The folder has the whole graph, not only this part's files.")

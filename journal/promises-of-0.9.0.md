@@ -152,7 +152,7 @@ Nor was any graph large, any replica of over 32 workers, or any load near a rate
 | P60 | A log node that waits for a missing one starts once given `trust-this-disk`, which holds for one start. | log.md: When a log node does not start | On 0.8.0: [held in part](../journal/runs/promises-of-0.8.0.md). Third record, of 0.6.0: held. Earlier: Not checked on 0.4.0. At `bcf28313`: held (`two-faults`). **Changed in 0.8.0:** it may first wait 315 s. |  |
 | P61 | One log node's full disk is as if the node were lost; with two or three nearly full, writes get `Overloaded` with the reason, reads go on, and writes resume by themselves when there is room. | guarantees.md: What happens in each fault; log.md: When a disk is full | Third record, of 0.6.0: held. Earlier: **Broken on 0.4.0; fixed only in part,** and not checked again from outside: [refused writes fill the logs disks for good](../journal/bugs/refused_writes_fill_the_logs_disks_for_good.md). | On 0.3.0: held (`disks`), for one nearly full disk and for two. |
 | P63 | The cluster is whole again within 60 s of the end of each fault, with no operator, and no read is stale or fails, and no write is refused, more than 30 s after it. | soak.md: When it holds; the 60 s is now only in `checks/PROMISES.md` | Last record, of 0.9.0: [held in part](../journal/runs/promises-of-0.9.0.md). On 0.8.0: [broken](../journal/runs/promises-of-0.8.0.md). Fourth record, of 0.7.0: held, [in part](../journal/runs/promises-of-0.7.0.md). Second record: held, but for two runs on starved cores that were not healthy after 100 s, and were not judged. First record: healthy within 60 s of every fault, but once 114 s after a dump on starved cores, which was not judged. | Held (the runs after `power`). |
-| P122 | Unless two log nodes have 96 MiB free, plus twice their largest snapshot until the next has claimed its room, writes get `Overloaded` with the reason. | log.md: Limits | Third record, of 0.6.0: held. Earlier: Not checked on 0.4.0. From `821b3bc3` on: partly (`disks`): held for free room; not the 16 GiB. The room that is needed has [grown since 0.4.0](../docs/log.md#limits). |  |
+| P122 | Unless two log nodes have 96 MiB free, plus twice their largest snapshot until the next has claimed its room, writes get `Overloaded` with the reason. | log.md: Limits | Third record, of 0.6.0: held. Earlier: Not checked on 0.4.0. From `821b3bc3` on: partly (`disks`): held for free room; not the 16 GiB. The room that is needed has [grown since 0.4.0](../docs/limits.md). |  |
 | P129 | The log runs only on Graphtide's own log nodes, and any other NATS cluster is refused. | deployment.md: Leaving your own NATS servers | Not checked. |  |
 | P157 | Once the log has a third of its room, and 256 MiB, workers save snapshots without waiting for their turn. | log.md: Limits | Broken on 0.4.0; fixed since, and not checked again from outside: [save falls behind a growing graph and writes stop](../journal/bugs/save_falls_behind_a_growing_graph_and_writes_stop.md). |  |
 | P165 | A routine audit covers at most about 4M of a worker's arcs. | guarantees.md: What is promised | Not checked. |  |

@@ -1,0 +1,24 @@
+# Rewriting the manual
+
+## The problem
+
+At `d4c60629` the README had 2,138 words, of which over half listed bugs. `docs/` had 64,180 and the changelog 16,463. The caps were 1,200, 45,000 and 3,000.
+A reviewer had found sentences that only their author could decode, and most figures were from 0.1.0 or 0.4.0. The pages had grown by one sentence for each bug that was fixed.
+
+## Options
+
+| | |
+|---|---|
+| Take the manual of `cb3d18e0` as it is | It reads well, but has 62,921 words in `docs/`, and describes an engine from before five releases of fixes. |
+| Shorten each sentence | That is how the riddles came about. |
+| **Take its structure, and write each page again from today's facts** | Chosen. Its tutorial and picture are used as they were, and its glossary nearly so. |
+
+## What was cut, and where it went
+
+We kept what a user can act on: what to type, what is refused and why, what a fault costs, and every limit that a user can meet. We dropped how the engine gets there, which the source and the journal have.
+
+- Each release's list of fixes is in [a page of its own](fixed-in-each-release.md), and [the old figures](runs/figures-of-earlier-releases.md) likewise.
+- The upgrade steps and notices of harm are in `docs/upgrading.md`, sorted by release. A step that a later release undid was left out, since one upgrades straight to the newest.
+- The options of the benchmark and the soak, 5,900 words, are beside the lab's own README. That is a move, and not a cut, but `docs/` would be within its cap with them too.
+- Bounds that only the engine meets, such as the number of registry keys, are no longer listed. `docs/operations.md` at `d4c60629` has all of them, and each still has its test.
+- [The list of promises](promises-of-0.9.0.md) treated every sentence of the old manual as a promise. It is now a record. The guarantees' page is what we promise.
