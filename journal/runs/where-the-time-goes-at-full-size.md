@@ -102,3 +102,22 @@ Seconds 30 to 120 had 89 windows. The median took 799 ms, and the slowest 1% too
 Saving fell from 99 ms of a window to 45, and the tail is 8%. More reads were answered, and the threads waited for a core for 21% of the time, against 13%. Admission still swings, between 28,000 and 1.2M a second.
 
 **What stands in the way** is the same: the first layer's refolds (279 ms, with no tail), the deltas' queues (229 ms, with a third of the threads' time lost), audits, and a load that is too dear.
+
+## `flash-sale`, before the next round of tuning
+
+One run, at `d4c60629`, of `graphtide-lab bench flash-sale --rig large --load-cores 8 --seconds 120`, with seed 3227256616, on the same Zen 5. A profiler ran for 8 s of it. **It does not hold, and is far worse than `steady`.**
+It took 809,000 updates a second, and only 30% of reads had no stale row. A write showed after 5.5 s, and the slowest 1% after 18 s. All 28,852 rows that were checked were right, and no stale row was unmarked.
+Loading took 432 s. The load used 8.5 cores, and was up to 23 s late, so the latencies say little. About a quarter of the refused writes were refused for memory.
+
+| phase, in seconds 30 to 120 | half done, ms | 90% done | last done | in kernels | of which waiting for a core | waking | behind one thread | out of work |
+|---|---|---|---|---|---|---|---|---|
+| route | 77.0 | 78.0 | 81.0 | 31% | 7% | 2% | 64% | 2% |
+| apply | 124.2 | 149.7 | 174.3 | 50% | 12% | 4% | 26% | 20% |
+| layer 1 | 73.1 | 83.0 | 108.3 | 62% | 23% | 11% | 10% | 18% |
+| layer 2 | 782.0 | 805.0 | 859.7 | 83% | 27% | 7% | 3% | 7% |
+| publish | 25.6 | 29.5 | 32.9 | 46% | 13% | 5% | 36% | 13% |
+| audit | 49.6 | 53.8 | 57.8 | 29% | 7% | 6% | 41% | 24% |
+| snapshot | 32.3 | 35.4 | 39.6 | 60% | 18% | 5% | 19% | 16% |
+
+The refolds took 408 ms of a mean window of 1,378, and the deltas' queues 333. The worker used only 15.2 of its 21 cores, while its threads waited for a core for 22% of their time.
+Admission swung between 0 and 2.6M updates a second, and the lag reached 19 s. While it computed its first window, `status` called the worker hung.

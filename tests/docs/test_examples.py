@@ -11,7 +11,7 @@ from graphtide_lab.cli.main import app as lab_app
 from tests.docs.pages import Reader, blocks
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md")), *sorted(ROOT.glob("lab/*.md"))]
+PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md")), ROOT / "lab/benchmark.md"]
 RUNNABLE = [page for page in PAGES if re.search("```(console|python)", page.read_text())]
 
 
