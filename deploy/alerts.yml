@@ -12,6 +12,15 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No sequencer answers, so nothing can be written."}
+      - alert: GraphtideSourceStopped
+        expr: graphtide_source_stopped == 1
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No connector follows {{ $labels.source }}."}
+      - alert: GraphtideSourceBehind
+        expr: graphtide_source_lag_seconds > 30
+        labels: {severity: page}
+        annotations: {summary: "The graph may lack over 30 s of {{ $labels.source }}."}
       - alert: GraphtideSequencerMoving
         expr: count(max by (node) (count_over_time(graphtide_sequencer_active[10m]))) > 2
         labels: {severity: warning}

@@ -187,7 +187,7 @@ class FakeCluster(dict):
 
     async def ask_log(self, _is_awaited):
         await self.log_is_up.wait()
-        return self.recent_positions, int(1000 * (time.monotonic() - self.log_lost_s))
+        return self.recent_positions, int(1000 * (time.monotonic() - self.log_lost_s)), 0.0
 
     async def add_reader(self):
         recent = RecentPositions(self.ask_log)

@@ -109,7 +109,7 @@ async def test_a_relay_vouches_only_for_clocks_that_were_seen_to_run(frozen, mon
 @on_loop
 async def test_one_answer_of_the_log_covers_the_reads_of_two_seconds(monkeypatch):
     async def ask(_is_awaited):
-        return list(range(100, 80, -1)), 0
+        return list(range(100, 80, -1)), 0, 0.0
 
     recent, asked_s = RecentPositions(ask), time.monotonic()
     monkeypatch.setattr(time, "monotonic", lambda: asked_s)

@@ -73,7 +73,7 @@ async def test_what_counts_as_fresh_has_all_that_is_really_2_s_old(lost_s, monke
     now_s, clock_ms = 100.0, 0
 
     async def ask(_is_awaited):
-        return [clock_ms // 100 - step for step in range(20)], clock_ms
+        return [clock_ms // 100 - step for step in range(20)], clock_ms, 0.0
 
     monkeypatch.setattr(time, "monotonic", lambda: now_s)
     recent = RecentPositions(ask)

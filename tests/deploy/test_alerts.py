@@ -21,7 +21,7 @@ from graphtide.cluster.config import load_config
 from graphtide.gateway.metrics import ReplicaTotals, cluster_metrics, connection_metrics
 from graphtide.gateway.monitor import Sample
 from graphtide.log.health import DiskSpace, HealthReport
-from graphtide.log.messages import SequencerUsage
+from graphtide.log.messages import SequencerUsage, SourceLag
 from graphtide.metadata.worker_faults import Fault
 from graphtide.metadata.worker_status import WorkerStatus
 from graphtide.metadata.worker_totals import Connections
@@ -117,6 +117,7 @@ def troubled() -> Sample:
     sample.workers.append(WorkerStatus(node="spare", pid=1, incarnation="spare", host="other"))
     sequencer = change(sample.sequencer, node="log-2", position=2**61, room=5)
     sequencer = change(sequencer, usage=SequencerUsage(names=90_000), crash_looping=("worker-0-0",))
+    sequencer = change(sequencer, source_lags={"postgres/shop": SourceLag(31.0, True)})
     return replace(
         sample,
         sequencer=change(sequencer, clock_errors_ms={"log-0": 5000}),

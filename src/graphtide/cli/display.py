@@ -16,7 +16,7 @@ from rich.text import Text
 
 from graphtide.cluster.status import ClusterStatus, NodeStatus
 from graphtide.metadata.summary import ModelSummary
-from graphtide.metadata.worker_status import WorkerStatus, refusal_of
+from graphtide.metadata.worker_status import WorkerStatus, failing_sources, refusal_of
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.snapshots.copies import oldest_age_s
 from graphtide.system.progress import Report
@@ -63,6 +63,9 @@ def print_status(status: ClusterStatus) -> None:
     if (age_s := oldest_age_s(status.snapshots)) is not None:
         size = decimal(sum(each.size_bytes for each in status.snapshots if each))
         console.print(f"snapshots: {size}, the oldest saved {age_s:,.0f} s ago")
+    for name, lag in (status.sequencer.source_lags if status.sequencer else {}).items():
+        if name not in failing_sources(status.sequencer):
+            console.print(Text(f"source {name}: at most {lag.lag_s:.1f} s ahead"), soft_wrap=True)
     if status.missed_removals:
         console.print(f"removals that found no such edge: {status.missed_removals:,}")
     if status.clock:
@@ -105,7 +108,7 @@ def _headline(status: ClusterStatus) -> str:
         troubles.append(f"[yellow]{refusal}[/]")
     if status.audit_failures:
         troubles.insert(0, "[red]degraded[/]; run `graphtide verify`")
-    elif status.amiss and status.skipped:
+    elif status.amiss and (status.skipped or failing_sources(status.sequencer)):
         troubles.insert(0, "[red]degraded[/]")
     health = "; ".join(troubles) or "[green]healthy[/]"
     if short := ", ".join(each.resource for each in status.short):

@@ -1,4 +1,4 @@
-"""The commands that list and forget the names of writers."""
+"""The commands that list and forget the names of writers, and forget sources."""
 
 import asyncio
 import math
@@ -11,6 +11,7 @@ from graphtide.cli import options as shared
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import (
     forget_aliases,
+    forget_source,
     forget_writers,
     forgotten_among,
     keeping_sources,
@@ -24,6 +25,7 @@ from graphtide.protocol.tokens import Role
 T = TypeVar("T")
 
 app = typer.Typer(help="List and forget the names of writers.", no_args_is_help=True)
+sources = typer.Typer(help="Forget sources that are no longer followed.", no_args_is_help=True)
 
 Names = Annotated[list[str] | None, typer.Argument(help="The writers to forget.")]
 IdleHours = Annotated[
@@ -100,6 +102,23 @@ def forget(
 
     count = _run(shared.access(folder, log, token), forget_chosen, timeout)
     typer.echo(f"Forgot {count:,} {'name' if count == 1 else 'names'}.")
+
+
+@sources.command("forget")
+def forget_followed(
+    name: Annotated[str, typer.Argument(help="As `status` gives it, such as postgres/SLOT.")],
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    timeout: Timeout = 120,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Stop counting a source in `source_lag` and `status`, until its connector runs again.
+
+    Its edges stay, and so does its place.
+    """
+    _run(shared.access(folder, log, token), lambda each: forget_source(each, name), timeout)
+    typer.echo(f"Forgot {name}.")
 
 
 def _run(cluster: Access, action: Callable[[Log], Awaitable[T]], timeout_s: float) -> T:

@@ -184,7 +184,8 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         """The embeddings of `ids`, none older than `at_least` or than this client has seen.
 
         Pass a write's position as `at_least` to see that write. In a graph with types, `type` names
-        that of the ids. The `ReadResult` has `embeddings`, `positions`, `stale` and `clocks`.
+        that of the ids. The `ReadResult` has `embeddings`, `positions`, `stale`, `clocks`
+        and `source_lag`.
 
         With `assuming`, the rows are as if those updates came right after their position. Nothing
         is saved. They are up to 1,000, and each adds an edge or sets features. `tables` is as in

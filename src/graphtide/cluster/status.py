@@ -33,6 +33,7 @@ from graphtide.metadata.summary import ModelSummary, summarise_model
 from graphtide.metadata.topology import Topology, current_topology, read_topology
 from graphtide.metadata.worker_status import (
     WorkerStatus,
+    failing_sources,
     gather_status,
     replica_total,
     shared_machines,
@@ -257,7 +258,7 @@ def _amiss_in_graph(answers: Answers) -> str | None:
     if answers.sequencer and answers.sequencer.clock_leap_ms:
         return "an operator to set the machine's clock right, or to run `graphtide accept-clock`"
     if not answers.skipped:
-        return None
+        return next((f"the source {each}" for each in failing_sources(answers.sequencer)), None)
     return f"an operator to dismiss the batch that was skipped at position {answers.skipped[0]}"
 
 

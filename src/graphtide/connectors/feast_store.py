@@ -33,6 +33,7 @@ FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {
     "position": lambda rows: [Value(int64_val=each) for each in rows.positions.tolist()],
     "stale": lambda rows: [Value(bool_val=each) for each in rows.stale.tolist()],
     "model": lambda rows: [Value(string_val=rows.model)] * len(rows.stale),
+    "source_lag": lambda rows: [Value(double_val=rows.source_lag)] * len(rows.stale),
 }
 
 _LEAST_S = 0.001  # a timeout must be positive
@@ -64,7 +65,7 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         entity_keys: list[EntityKey],
         requested_features: list[str] | None = None,
     ) -> list[Row]:
-        """Rows are dated by when they were asked for. Only `stale` says whether they lag."""
+        """Rows are dated by when they were asked for. `stale` and `source_lag` say if they lag."""
         names = requested_features or [each.name for each in table.features]
         _check_features(table, names)
         ids, settings = list(map(_vertex, entity_keys)), config.online_store

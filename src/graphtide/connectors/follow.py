@@ -5,6 +5,7 @@ import logging
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import (
     AbstractAsyncContextManager,
     AsyncExitStack,
@@ -112,10 +113,15 @@ def open_destination(
     with ExitStack() as stack:
         path = options.dead_letters
         file = stack.enter_context(closing(DeadLetters(path))) if path else None
+        chores: list[Future[object]] = []
         threading.Thread(target=loop.run_forever, name="cluster", daemon=True).start()
         try:
-            yield asyncio.run_coroutine_threadsafe(connect(file), loop).result()
+            destination = asyncio.run_coroutine_threadsafe(connect(file), loop).result()
+            chores = destination.chores
+            yield destination
         finally:
+            for chore in chores:
+                chore.cancel()
             asyncio.run_coroutine_threadsafe(connected.aclose(), loop).result()
             loop.call_soon_threadsafe(loop.stop)
 

@@ -15,7 +15,7 @@ import asyncio
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
 
 import msgspec
@@ -105,6 +105,7 @@ class Destination:
     check_model: Callable[[], None] = lambda: None  # before each batch. It raises `Overtaken`.
     updates: int = 0
     bad_records: int = 0
+    chores: list[Future[Any]] = field(default_factory=list)  # cancelled when it is closed
 
     def submit(self, work: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(work, self.loop)

@@ -68,6 +68,7 @@ from graphtide.tables.json_updates import (
 )
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
+LAG_KEY = b"graphtide.source_lag"  # likewise
 ASSUMING_KEY = b"graphtide.assuming"  # likewise, with a list of updates as JSON
 _UNKNOWN_FIELD = re.compile(r"unknown field `(.*)` - at `\$\.updates\[")
 _UPDATES_KEY = re.compile(rb'"updates"\s*:')
@@ -133,9 +134,8 @@ class DataEndpoints:
         found, _ = await requests.while_connected(request, self._read(_Asked(ids), query, deadline))
         position, stale = str(found.positions[0]), bool(found.stale[0])
         embedding, clocks = found.embeddings[0].tolist(), as_texts(found.clocks) or ()
-        return json_response(
-            Vertex(str(_own_id(ids, schema)), position, stale, embedding, found.model, *clocks)
-        )
+        about = position, stale, embedding, found.model, found.source_lag
+        return json_response(Vertex(str(_own_id(ids, schema)), *about, *clocks))
 
     async def edges(self, request: Request) -> Response:
         query, named = requests.query(request, EdgesQuery), _id_in_path(request)
@@ -290,7 +290,7 @@ def _arrow_rows(ids: Int64s, found: ReadResult, seen: str, schema: Schema) -> Re
     }
     if not np.isnat(found.clocks).all():
         columns["clock"] = pa.array(found.clocks, pa.timestamp("ms", "UTC"))
-    about = {SEEN_KEY: seen, MODEL_KEY: found.model}
+    about = {SEEN_KEY: seen, MODEL_KEY: found.model, LAG_KEY: str(found.source_lag)}
     batch = pa.RecordBatch.from_arrays(list(columns.values()), list(columns), metadata=about)
     return Response(arrow_streams.encode(batch), media_type=ARROW)
 

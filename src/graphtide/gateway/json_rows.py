@@ -43,7 +43,7 @@ class JsonRows:
 
 def _encode(found: ReadResult, embeddings: Any, seen: str) -> bytes:
     positions = list(map(str, found.positions.tolist()))
-    about = found.model, seen, as_texts(found.clocks)
+    about = found.model, seen, found.source_lag, as_texts(found.clocks)
     return msgspec.json.encode(Rows(positions, found.stale.tolist(), embeddings, *about))
 
 

@@ -36,6 +36,7 @@ Timeout = Annotated[float, msgspec.Meta(ge=0, le=MAX_TIMEOUT_S), _about("In seco
 Seen = Annotated[str, _about("Pass it to the next read, at any gateway, never to go backwards.")]
 Clock = Annotated[JsonTime, _about("The clock at the position, if the model has `keep`.")]
 Model = Annotated[str, _about("The name of the model that every row came from.")]
+Lag = Annotated[float, _about("In seconds, a bound on how far any followed source is ahead.")]
 Tables = Annotated[
     str,
     msgspec.Meta(pattern=NAME_PATTERN, max_length=NAME_LENGTH),
@@ -118,6 +119,7 @@ class Rows(msgspec.Struct, omit_defaults=True):
     embeddings: list[list[float]]
     model: Model
     seen: Seen
+    source_lag: Lag
     clocks: list[Clock] | None = None
 
 
@@ -129,6 +131,7 @@ class Vertex(msgspec.Struct, omit_defaults=True):
     stale: bool
     embedding: list[float]
     model: Model
+    source_lag: Lag
     clock: Clock | None = None
 
 

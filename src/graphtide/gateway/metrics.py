@@ -24,6 +24,7 @@ from prometheus_client.registry import Collector
 from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, WorkerState, overview
+from graphtide.log.messages import SourceLag
 from graphtide.log.stream_replicas import REGISTRY_NAME
 from graphtide.metadata.shortages import Resource
 from graphtide.metadata.worker_faults import Cause
@@ -98,6 +99,10 @@ _OF_SEQUENCER = (
 _OPEN_CONNECTIONS = (
     _Measure("clients", "clients", "The most connections with a token that any process has."),
     _Measure("strangers", "strangers", "The most that have yet to show one."),
+)
+_OF_SOURCES = (
+    _Measure("source_lag_seconds", "lag_s", "How far a followed source may be ahead of the log."),
+    _Measure("source_stopped", "is_stopped", "1 while no connector reports on it."),
 )
 _ENDED_CONNECTIONS = (
     _Measure("refused_clients", "refused_clients", "For want of room, by running processes."),
@@ -242,6 +247,10 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
         yield _gauge("wrong_clocks", about, len(sequencer.clock_errors_ms))
         about = "1 while a leap of the machine's clock awaits `graphtide accept-clock`."
         yield _gauge("clock_held", about, bool(sequencer.clock_leap_ms))
+        sources = (sequencer.source_lags or {"": SourceLag(0.0, False)}).items()
+        for name, path, about in _OF_SOURCES:
+            values = [((source,), getattr(lag, path)) for source, lag in sources]
+            yield _family(GaugeMetricFamily, name, about, ("source",), values)
     if sequencer and sequencer.time_ms is not None:
         yield _gauge("clock_seconds", "By which edges expire, since 1970.", sequencer.time_ms / 1e3)
     if sequencer and sequencer.usage:

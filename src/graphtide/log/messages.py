@@ -29,6 +29,8 @@ MAX_WRITER_LENGTH = 200
 MAX_SOURCE_LENGTH = MAX_WRITER_LENGTH - 10  # leaves room for a prefix, or a partition's number
 MAX_BOOKMARK_BYTES = 278
 MAX_SOURCES = 1000  # of edges. Their names fit in one request, and in one answer.
+MAX_PARTITIONS = 50_000  # of one source
+MAX_STAMPED_NODES = 3
 MAX_SEQUENCE = 2**63 - 1
 ANY_ROOM = 2**62  # additions, while no worker has said how many it can take
 
@@ -167,6 +169,7 @@ class Forget(msgspec.Struct, frozen=True, array_like=True, tag=5):
 
     writer: WriterName
     erase: bool  # leave no tombstone
+    keeps_place: bool = False  # for a source's record: forget only that it is being followed
 
 
 class MoveBookmark(msgspec.Struct, frozen=True, array_like=True, tag=6):
@@ -215,9 +218,35 @@ class AcceptClock(msgspec.Struct, frozen=True, array_like=True, tag=24):
     held_ms: int  # so that a late copy of the request accepts no later leap
 
 
+class NodeTime(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One log node's clocks. The monotonic one counts from the `boot`."""
+
+    boot: WriterName
+    monotonic_ms: int
+    wall_ms: int
+
+
+Stamp = dict[str, NodeTime]  # by node. See `graphtide.log.sequencer.source_lag`.
+_Partition = Annotated[int, msgspec.Meta(ge=0, le=MAX_PARTITIONS)]
+
+
+class SourceReport(msgspec.Struct, frozen=True, array_like=True, tag=40):
+    """A connector follows this source. The log has all that some partitions had at the stamp."""
+
+    source: SourceName
+    stamp: Annotated[dict[WriterName, NodeTime], msgspec.Meta(max_length=MAX_STAMPED_NODES)] = {}
+    partitions: _Partition = 0  # that it had then
+    reached: Annotated[list[_Partition], msgspec.Meta(max_length=MAX_PARTITIONS)] = []
+
+
+class SourceLag(msgspec.Struct, frozen=True):
+    lag_s: float  # the log has all that the source had so long ago
+    is_stopped: bool  # no connector reports on it
+
+
 Request = (
     Commit | Withdraw | AdmissionQuery | Probe | RecentPositionsQuery | Mark | Forget | MoveBookmark
-    | AddSources | Inherit | Advance | FenceTables | AcceptClock | InlineCommit
+    | AddSources | Inherit | Advance | FenceTables | AcceptClock | InlineCommit | SourceReport
 )  # fmt: skip
 
 
@@ -286,6 +315,9 @@ class SequencerAnswer(msgspec.Struct, frozen=True, array_like=True):
     spare_bytes: int = 0  # a record batch of up to this size need not wait, though others must
     clock_leap_ms: int = 0  # how far the only machine's clock is ahead, if that holds the log's
     batch_bytes: int = ANY_ROOM  # a larger batch is more work than leaves the rows fresh
+    source_lag_s: float = 0.0  # the greatest, for an enquiry or a recap
+    source_lags: dict[str, SourceLag] = {}  # for an enquiry
+    stamp: Stamp = {}  # for a `SourceReport`
 
 
 class SequenceRun(msgspec.Struct, array_like=True, gc=False):
@@ -363,6 +395,7 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     edge_price: EdgePrice = EdgePrice()  # that goes with `room`
     announced: list[AnnouncedBatch] = []  # all that have no position after this cut, oldest first
     early_round: EarlyRound | None = None  # in every cut from its start to its end
+    source_reports: list[SourceReport] = []  # before the bookmarks
 
     @property
     def first_batch(self) -> int:

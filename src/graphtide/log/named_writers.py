@@ -209,6 +209,14 @@ async def keeping_sources(log: Log, forgotten: Collection[str]) -> AsyncIterator
         await ask_until_answered(log, records)
 
 
+async def forget_source(log: Log, source: str) -> None:
+    """It no longer counts for `source_lag`. It keeps its place, and counts again if it goes on."""
+    if source not in (followed := (await current_state(log)).followed):
+        known = ", ".join(sorted(followed)) or "none"
+        raise InvalidInput(f"no source named {source!r} is followed. There are: {known:.500}")
+    await ask_until_answered(log, Forget(SOURCE_PREFIX + source, erase=False, keeps_place=True))
+
+
 async def forget_writers(log: Log, names: Sequence[str], *, erase: bool = False) -> None:
     """Make room for new names. Raises `Overloaded` if there is no room for their tombstones."""
     for first in range(0, len(names), _FORGOTTEN_AT_ONCE):

@@ -21,6 +21,7 @@ from graphtide.log.messages import (
     Request,
     SequencerAnswer,
     SequencerUsage,
+    SourceLag,
     Verdict,
     decode_answer,
     encode_request,
@@ -76,13 +77,13 @@ async def newest_position(log: Log) -> int:
             logger.debug("probing again: %s", error)
 
 
-async def recent_positions(log: Log, is_awaited: bool) -> tuple[list[int], int]:
+async def recent_positions(log: Log, is_awaited: bool) -> tuple[list[int], int, float]:
     """The newest position at a moment during this call, and at each `RECENT_STEP_S` before that.
 
-    With them comes what the log's clock showed at that moment. Raises `NoAnswer`.
+    With them come the log's clock and the sources' lag at that moment. Raises `NoAnswer`.
     """
     answer = await ask(log, RecentPositionsQuery(is_awaited))
-    return [each.position for each in answer.outcomes], answer.clock_ms
+    return [each.position for each in answer.outcomes], answer.clock_ms, answer.source_lag_s
 
 
 class SequencerStatus(msgspec.Struct, frozen=True):
@@ -101,6 +102,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     time_ms: int | None = None  # the clock by which edges expire, if the model has `keep`
     clock_leap_ms: int = 0  # as in `SequencerAnswer`, like the next
     is_full: bool = False
+    source_lags: dict[str, SourceLag] = {}  # the worst first
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -122,6 +124,7 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         None if answer.time_ms == NO_TIME else answer.time_ms,
         answer.clock_leap_ms,
         answer.is_full,
+        answer.source_lags,
     )
 
 

@@ -22,16 +22,16 @@ _LAST_PATIENCE_S = 0.05  # and then for the third
 
 
 def telling_the_time(
-    log: Log, node: str, machine: str, keeper: Timekeeper
+    log: Log, read_own: Callable[[], Reading], keeper: Timekeeper
 ) -> contextlib.AbstractContextManager[None]:
     """Answer for this log node, for as long as the block runs."""
+    return answering(log, _SUBJECT, lambda: msgspec.msgpack.encode(keeper.with_count(read_own())))
+
+
+def own_clocks(node: str, machine: str) -> Callable[[], Reading]:
+    """For one run of a sequencer."""
     incarnation = secrets.token_hex(8)
-
-    def tell() -> bytes:
-        own = msgspec.structs.replace(_read_own(node, incarnation), machine=machine)
-        return msgspec.msgpack.encode(keeper.with_count(own))
-
-    return answering(log, _SUBJECT, tell)
+    return lambda: msgspec.structs.replace(_read_own(node, incarnation), machine=machine)
 
 
 def _read_own(node: str, incarnation: str) -> Reading:

@@ -29,6 +29,8 @@ from graphtide.protocol.access import is_loopback
 from graphtide.protocol.histogram import Histogram
 
 STATUS_SUBJECT = "workers.status"
+MOST_SOURCE_LAG_S = 30
+_UNKNOWN_LAG_S = 1e9  # since one that is unknown counts from 1970
 MOST_NAMED = 8
 WARNING_AHEAD = 0.1  # of a limit: how far before `refusing_at` it begins
 SETTLING_S = 3.0  # in which a worker that has caught up gives back the memory that this took
@@ -179,6 +181,21 @@ def refusal_of(sequencer: SequencerStatus | None) -> str | None:
     return "writes that grow the graph are refused" if sequencer and sequencer.room == 0 else None
 
 
+def failing_sources(sequencer: SequencerStatus | None) -> dict[str, str]:
+    """Those that have stopped or are far behind, the worst first, each with a warning."""
+    found = {}
+    for name, lag in (sequencer.source_lags if sequencer else {}).items():
+        span = "an unknown time" if lag.lag_s > _UNKNOWN_LAG_S else f"up to {lag.lag_s:,.0f} s"
+        if lag.is_stopped:
+            found[name] = (
+                f"the connector of {name} has stopped, and is {span} behind. Start it, or run "
+                f"`graphtide sources forget {name}`"
+            )
+        elif lag.lag_s > MOST_SOURCE_LAG_S:
+            found[name] = f"the connector of {name} is {span} behind"
+    return found
+
+
 def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatus]) -> list[str]:
     """What keeps writes out, or soon will, or casts doubt on a worker. The gravest first."""
     found = []
@@ -195,6 +212,7 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
             f"the clock of {node} is {abs(by_ms) / 1000:,.0f} s {'fast' if by_ms > 0 else 'slow'}"
             for node, by_ms in sorted(sequencer.clock_errors_ms.items())
         ]
+    found += list(failing_sources(sequencer).values())[:MOST_NAMED]
     found += [
         f"{each.node} cannot save snapshots, so the log goes on growing: {each.save_failure}"
         for each in workers

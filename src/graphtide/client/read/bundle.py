@@ -32,6 +32,7 @@ class ReadResult(NamedTuple):
     stale        bool [n]: the row may lack a batch acknowledged over 2 s before the read began
     model        the name of the one model that all the rows came from
     clocks       datetime64[ms] [n]: the clock at each row's position; NaT without `keep`
+    source_lag   seconds: the log has all that the followed sources had so long ago; 0 without any
     """
 
     embeddings: Float32s
@@ -39,6 +40,7 @@ class ReadResult(NamedTuple):
     stale: Bools
     model: str
     clocks: NDArray[np.datetime64] = np.zeros(0, TIME)
+    source_lag: float = 0.0
 
 
 def result_at(
@@ -121,7 +123,7 @@ class Bundle:
             own = slice(start := self._reads.pop(read), start + len(read.ids))
             if not read.result.done():  # or else its caller was cancelled
                 columns = take_rows(rows[own], 0), positions[own], stale[own], model, clocks[own]
-                result = tuple.__new__(ReadResult, columns)
+                result = tuple.__new__(ReadResult, (*columns, 0.0))
                 if may_be_unproven and (is_unproven := marks[own] == UNPROVEN).any():
                     self._on_unproven(read, result, is_unproven)
                 else:

@@ -85,7 +85,9 @@ class ReplicaSetFollower:
         assuming: bytes | None = None,
     ) -> ReadResult:
         """Read checked ids, int64 [n]. `width_of` says how many of a model's columns they have."""
-        deadline = time.monotonic() + timeout_s
+        deadline, recent = time.monotonic() + timeout_s, self._directory.recent
+        if not recent.has_had_read:
+            await recent.prepare_first_read(deadline)
 
         while True:  # as `call` does, which would cost each read two more coroutines
             reader = self.reader
@@ -97,6 +99,8 @@ class ReplicaSetFollower:
                     result = await reader.read(ids, at_least, deadline)
             except _HandedOver:
                 continue
+            if (complete_s := recent.complete_s) is not None:
+                result = tuple.__new__(ReadResult, (*result[:-1], time.monotonic() - complete_s))
             if width is None:
                 return result
             return result._replace(embeddings=np.ascontiguousarray(result.embeddings[:, :width]))

@@ -4,6 +4,8 @@ The sequencer says which position was the newest at each of the last 2 s, by the
 may have stood still too, but it never runs faster than ours. So an earlier answer bounds what it
 showed 2 s before a read, and the position of that moment is fresh. With no earlier answer, only
 the newest position is. If the log does not answer, nothing is proven, and the rows are marked.
+
+The same answers bound the lag of the followed sources, which grows by our clock between them.
 """
 
 import asyncio
@@ -25,6 +27,8 @@ SHARE_OF_TIMEOUT = 0.9  # that a read waits for proof, so that its marked rows s
 
 _RENEWAL_S = 1.5  # once there have been reads, so that none waits for the log after a silence
 _FIRST_RENEWAL_S = 10.0  # until then. Drift can hide a pause of 2% of this from the first read
+_FOLLOWING_RENEWAL_S = 0.5  # instead of the first of these, while a source is followed
+_NEWS_PATIENCE_S = 0.25
 _ANSWERS_KEPT = 8
 _WITHIN_S = PROMISE_S * (1 - 2 * CLOCK_RATE_SLACK)  # both our clock and the log's may be off
 
@@ -54,7 +58,10 @@ class _Answer(NamedTuple):
 class RecentPositions:
     """Goes on asking once it has begun. `ask` is as `sequencer_client.recent_positions`."""
 
-    def __init__(self, ask: Callable[[bool], Awaitable[tuple[list[int], int]]]) -> None:
+    def __init__(self, ask: Callable[[bool], Awaitable[tuple[list[int], int, float]]]) -> None:
+        self.has_had_read = False
+        # The log has all that the sources had then, at first in 1970. None if it follows none.
+        self.complete_s: float | None = time.monotonic() - time.time()
         self._ask = ask
         self._answers: deque[_Answer] = deque(maxlen=_ANSWERS_KEPT)
         self._asking: asyncio.Task[None] | None = None
@@ -79,6 +86,7 @@ class RecentPositions:
     def inherit(self, parents: "RecentPositions") -> None:
         """In a forked child, which has its parent's clock. Or it would have to wait for workers."""
         self._answers.extend(parents._answers)
+        self.complete_s = parents.complete_s
         self._renew()
 
     def expect_reads(self) -> None:
@@ -86,6 +94,16 @@ class RecentPositions:
         if self._renewal_s != _RENEWAL_S:
             self._renewal_s = _RENEWAL_S
             self._renew(is_awaited=True)
+
+    async def prepare_first_read(self, deadline: float) -> None:
+        """The last answer may be too old to know of a source, or to show that it keeps up."""
+        now_s = time.monotonic()
+        is_old = not self._answers or now_s - self._answers[-1].asked_s > _RENEWAL_S
+        self.expect_reads()
+        if is_old and self._asking:
+            patience_s = min(_NEWS_PATIENCE_S, (deadline - now_s) / 4)
+            await asyncio.wait([self._asking], timeout=patience_s)
+        self.has_had_read = True
 
     async def learn(self, began_s: float, deadline: float) -> FreshnessBounds:
         """`bounds`, after waiting a little for the log if need be."""
@@ -115,7 +133,7 @@ class RecentPositions:
         while True:
             asked_s = time.monotonic()
             try:
-                positions, clock_ms = await self._ask(is_awaited)
+                positions, clock_ms, source_lag_s = await self._ask(is_awaited)
             except NoAnswer as error:
                 logger.debug("asking for the recent positions again: %s", error)
             except Error as error:  # the client's other calls raise it too
@@ -125,6 +143,8 @@ class RecentPositions:
                 (clock := LogClock()).note(clock_ms, asked_s, time.monotonic())
                 self._answers.append(_Answer(asked_s, positions, clock))
                 self._patient_until_s = math.inf
-                loop = asyncio.get_running_loop()
-                self._timer = loop.call_later(self._renewal_s, self._renew)
+                self.complete_s = asked_s - source_lag_s if source_lag_s else None
+                is_following = source_lag_s and self._renewal_s == _RENEWAL_S
+                pause_s = _FOLLOWING_RENEWAL_S if is_following else self._renewal_s
+                self._timer = asyncio.get_running_loop().call_later(pause_s, self._renew)
                 return

@@ -14,7 +14,8 @@ while one has no leader, it joins again with that one set aside, and once more w
 import logging
 import threading
 import time
-from collections import deque
+from collections import defaultdict, deque
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -40,8 +41,10 @@ from graphtide.connectors.kafka.partition import KafkaPartition
 from graphtide.connectors.kafka.state_copy import StateCopy
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
+from graphtide.connectors.progress import ProgressReporter, SourceEnds
 from graphtide.connectors.sources import admit
 from graphtide.connectors.streams import Destination, SourceError
+from graphtide.log.messages import Stamp
 from graphtide.protocol.errors import InvalidInput
 
 POLL_S = 0.05
@@ -98,6 +101,8 @@ class KafkaSource:
         self._keep_alive_due_s = self._watch_due_s = 0.0
         self._refusal: KafkaError | None = None
         self._has_logged_in = False
+        self._progress, self._surveyor = ProgressReporter(destination), ThreadPoolExecutor(1)
+        self._survey: Future[dict[str, SourceEnds]] | None = None
         try:
             self._topics = Topics(self._config(), list(mapping.sources), self._raise_refusal)
         except KafkaException as error:
@@ -129,6 +134,7 @@ class KafkaSource:
         group = self._group
         sources = {group.sources[topic]: has_edges(each) for topic, each in self._entries.items()}
         admit(group.destination, sources, self._beside)
+        self._progress.begin(sources)
         self._consumer = consumer = Consumer(self._config())
         try:
             consumer.subscribe(list(self._entries), self._on_assign, self._on_revoke)
@@ -138,6 +144,7 @@ class KafkaSource:
                     self._read_some(consumer)
                 for partition in self._partitions.values():
                     partition.stream.flush()
+                self._note_progress()
                 if time.monotonic() >= commit_due_s:
                     commit_due_s = time.monotonic() + COMMIT_S
                     self._commit(consumer)
@@ -172,6 +179,27 @@ class KafkaSource:
             for key, end in ends.items()
             if key in known or end > applied[key]
         }
+
+    def _note_progress(self) -> None:
+        names, progress = self._group.sources, self._progress
+        if self._survey and self._survey.done():
+            survey, self._survey = self._survey, None
+            for topic, ends in survey.result().items():
+                progress.expect(names[topic], ends)
+        if not self._survey and self._partitions and (stamp := progress.take_stamp()):
+            self._survey = self._surveyor.submit(self._find_ends, stamp, list(self._partitions))
+        applied = defaultdict[str, dict[int, int]](dict)
+        for (topic, number), partition in self._partitions.items():
+            applied[topic][number] = partition.stream.applied[0]
+        for topic, offsets in applied.items():
+            progress.note_applied(names[topic], offsets)
+
+    def _find_ends(self, stamp: Stamp, keys: list[Key]) -> dict[str, SourceEnds]:
+        try:
+            return {x: SourceEnds(stamp, *found) for x, found in self._topics.survey(keys).items()}
+        except KafkaException as error:
+            logger.debug("the topics' ends are unknown, so their lag grows: %s", _described(error))
+            return {}
 
     def _config(self) -> dict[str, Any]:
         return self._settings | {"error_cb": self._on_error}

@@ -98,17 +98,31 @@ class Topics:
     def end(self, key: Key) -> int:
         return int(self._offset(key, OffsetSpec.latest()).offset)  # type: ignore[no-untyped-call]
 
-    def ends(self, keys: Iterable[Key]) -> dict[Key, int]:
-        """Of committed records. It raises `KafkaException` instead of waiting, in any thread.
+    def ends(self, keys: Iterable[Key], of_committed: bool = True) -> dict[Key, int]:
+        """It raises `KafkaException` instead of waiting, in any thread.
 
         It leaves out a partition for which the library gives neither an offset nor an error.
         """
         asked = {TopicPartition(*key): OffsetSpec.latest() for key in keys}  # type: ignore[no-untyped-call]
+        level = IsolationLevel.READ_COMMITTED if of_committed else IsolationLevel.READ_UNCOMMITTED
         answers = self._admin.list_offsets(
-            asked, isolation_level=IsolationLevel.READ_COMMITTED, request_timeout=REQUEST_S / 4
+            asked, isolation_level=level, request_timeout=REQUEST_S / 4
         )
         ends = {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
         return {key: end for key, end in ends.items() if end >= 0}
+
+    def survey(self, keys: list[Key]) -> dict[str, tuple[int, dict[int, int]]]:
+        """By topic, how many partitions it has, and where these of them end. It is as `ends`.
+
+        An open transaction counts, since committed records may be waiting behind it.
+        """
+        ends = self.ends(keys, of_committed=False)
+        found = {}
+        for topic, answer in self._describe(list({topic for topic, _ in keys})).items():
+            self._require_same(topic, answer.result())
+            own = {number: end for (name, number), end in ends.items() if name == topic}
+            found[topic] = len(answer.result().partitions), own
+        return found
 
     def tombstones(self, topic: str) -> TombstoneWatch:
         if topic not in self._tombstones:

@@ -38,6 +38,7 @@ from graphtide.connectors.postgres.tables import (
     read_rows,
     reading,
 )
+from graphtide.connectors.progress import ProgressReporter
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.sources import NotAdmitted, admit, list_sources, require_beside
 from graphtide.connectors.streams import (
@@ -73,12 +74,13 @@ class FirstCopy:
         stream: Stream,
         destination: Destination,
         beside: Collection[str],
+        progress: ProgressReporter,
     ) -> None:
         self._catalogue, self._database = catalogue, catalogue.database
         self._slot = slot
         self._stream = stream
         self._destination = destination
-        self._beside = beside
+        self._beside, self._progress = beside, progress
         self._has_edges = any(has_edges(table.mapper.entries) for table in catalogue.tables)
         self._table = OwnTable(self._database, f"{slot.name}_copy", _CLAIMED, may_lack_comment=True)
 
@@ -109,6 +111,7 @@ class FirstCopy:
 
     def _admit(self, has_edges: bool) -> None:
         admit(self._destination, {self._stream.writer: has_edges}, self._beside)
+        self._progress.begin([self._stream.writer])
 
     def _claim(self) -> None:
         """Move the bookmark, which stops any process that still holds an earlier copy."""

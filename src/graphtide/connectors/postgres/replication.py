@@ -36,6 +36,7 @@ from graphtide.connectors.postgres.tables import (
     find_tables,
     require_ids_of_their_types,
 )
+from graphtide.connectors.progress import ProgressReporter, SourceEnds
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
 from graphtide.log.registry import Registry
@@ -65,7 +66,7 @@ class PostgresSource:
         self._accepted = mapping.settings.get("accept_difference")
         self._is_old_slot_accepted = mapping.settings.get("accept_old_slot") == self._slot
         self._sources, self._beside = mapping.sources, mapping.beside
-        self._destination = destination
+        self._destination, self._progress = destination, ProgressReporter(destination)
         self._has_connected = False
         self._has_streamed = False
         self._is_standing_by = False
@@ -129,7 +130,9 @@ class PostgresSource:
             catalogue.require_old_rows(shape)
         [(system, _, log_end, name)] = replication.execute("IDENTIFY_SYSTEM")
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
-            FirstCopy(catalogue, slot, stream, self._destination, self._beside).complete()
+            FirstCopy(
+                catalogue, slot, stream, self._destination, self._beside, self._progress
+            ).complete()
             require_same_history(slot, tables, stream, lsn_number(log_end))
             slot.enable_failover()
             splits = split_transactions(stream)  # before a comparison renews the memo's shape
@@ -236,6 +239,10 @@ class PostgresSource:
                 elif message[0] == KEEPALIVE:
                     follower.note_sent(int.from_bytes(message[1:9]))
             stream.flush()
+            if stamp := self._progress.take_stamp():
+                end_lsn = slot.end_of_log(stream.applied[0])
+                self._progress.expect(stream.writer, SourceEnds(stamp, 1, {0: end_lsn}))
+            self._progress.note_applied(stream.writer, {0: stream.applied[0]})
 
 
 def _entries(tables: list[MappedTable]) -> list[list[str]]:

@@ -22,6 +22,7 @@ DATA_HEADER_BYTES = 25
 
 _STATUS = struct.Struct(">cQQQQ?")  # received, saved and applied LSNs, time, whether to answer
 _POSTGRES_EPOCH_S = 946_684_800
+_PAGE_BYTES = 8192  # of the log
 _HAS_FAILOVER = 170_000  # the first version whose standbys can keep a copy of a slot
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,13 @@ class Slot:
         query = "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = %s"
         found = self._database.execute(query, [self.name]).fetchone()
         return lsn_number(found[0] or "0/0") if found else None
+
+    def end_of_log(self, applied_lsn: int) -> int:
+        """All that is on disk. That may end within a record, which no slot can send as it is."""
+        [(text,)] = self._database.execute("SELECT pg_current_wal_flush_lsn()::text")
+        if applied_lsn < (lsn := lsn_number(text)) and lsn % _PAGE_BYTES == 0:
+            self._database.execute("SELECT txid_current()")  # whose commit has the rest written
+        return lsn
 
     def oldest_xid(self) -> int | None:
         """Older transactions ended before any that it will send. None if the slot is lost."""

@@ -9,6 +9,7 @@ from graphtide.log.messages import (
     Identity,
     Inherit,
     SequenceRun,
+    SourceReport,
 )
 
 
@@ -24,6 +25,7 @@ class CutDraft:
     announced: list[AnnouncedBatch]  # likewise
     has_mark: bool
     additions: int = 0
+    is_lag_asked: bool = False
     positions: dict[Identity, int] = field(default_factory=dict)
     writers: set[str] = field(default_factory=set)  # of the runs
     runs: list[SequenceRun] = field(default_factory=list)
@@ -35,6 +37,7 @@ class CutDraft:
     forgotten: list[Forget] = field(default_factory=list)
     inherited: Inherit | None = None
     sources: set[str] | None = None  # of edges, once a request has needed them
+    source_reports: list[SourceReport] = field(default_factory=list)
 
     def place(self, identities: list[Identity]) -> range:
         """Give the next positions to writes of one writer, whose sequences follow each other."""

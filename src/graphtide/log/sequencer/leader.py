@@ -50,6 +50,8 @@ from graphtide.log.messages import (
     Request,
     SequencerAnswer,
     SequencerUsage,
+    SourceReport,
+    Stamp,
     Verdict,
     Withdraw,
 )
@@ -57,6 +59,7 @@ from graphtide.log.sequencer.admission import BEHIND, Admission
 from graphtide.log.sequencer.draft import CutDraft
 from graphtide.log.sequencer.early_rounds import EarlyRounds, announce
 from graphtide.log.sequencer.recent import Recent
+from graphtide.log.sequencer.source_lag import SourceClock, worst_of
 from graphtide.log.sequencer.state import SequencerState, decode_state
 from graphtide.log.sequencer.stored import ShardBacklog, UncommittedRecord
 from graphtide.log.sequencer.tables import TableGuard
@@ -72,6 +75,7 @@ MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
 
 _ROOM_FOR_A_LIST = 2 * MAX_SOURCES  # of sources or of inherited writers, in outcomes
+_ROOM_FOR_A_REPORT = 8
 _LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which must not run fast
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
@@ -100,7 +104,7 @@ _Decidable = (
 
 class _Queued(NamedTuple):
     reply: ReplyTo
-    request: _Decidable | AddSources | Inherit
+    request: _Decidable | AddSources | Inherit | SourceReport
     arrived_s: float
 
 
@@ -109,6 +113,7 @@ class _Decision(NamedTuple):
     outcomes: list[Outcome]
     is_enquiry: bool = False
     sources: tuple[str, ...] = ()
+    stamp: Stamp | None = None
 
 
 class Leader:
@@ -124,6 +129,7 @@ class Leader:
         audit_stripes: int = ROUTINE_STRIPES,
         timekeeper: Timekeeper | None = None,
         tables: TableGuard | None = None,
+        source_clock: SourceClock | None = None,
     ) -> None:
         self.has_all_bookmarks = False  # once any that the registry had have been imported
         self._name = name
@@ -132,6 +138,7 @@ class Leader:
         self._admission = admission
         self._timekeeper = timekeeper or Timekeeper()
         self._tables = tables or TableGuard()
+        self._source_clock = source_clock or SourceClock()
         self._audit_interval_s, self._audit_stripes = audit_interval_s, audit_stripes
         self._clock_origin_s = now_s - state.clock_ms / 1000
         self._shards = [ShardBacklog(offset) for offset in state.unused_offsets()]
@@ -140,7 +147,7 @@ class Leader:
         self._marks: deque[tuple[ReplyTo, Mark]] = deque()
         self._advances: deque[tuple[ReplyTo, Advance | AcceptClock]] = deque()
         self._claims = 0  # of the queued commits and withdrawals
-        self._urgent = 0  # of the queued requests: all but probes, recaps and streamed commits
+        self._urgent = 0  # of the queued requests: those that someone is waiting for
         self._has_recaps = False
         self._recent = Recent(state.position)
         self._rounds = EarlyRounds(state.position, now_s)
@@ -206,7 +213,9 @@ class Leader:
                 self._admission.note_progress(request.progress, now_s)
         elif isinstance(request, RecentPositionsQuery):
             self._has_recaps |= request.is_awaited
-        elif not (isinstance(request, Commit) and request.is_streamed):
+        elif isinstance(request, Commit):
+            self._urgent += not request.is_streamed
+        elif not isinstance(request, SourceReport):
             self._urgent += 1
 
     def due_s(self) -> float:
@@ -276,12 +285,14 @@ class Leader:
             edge_price=admission.price,
             announced=draft.announced,
             early_round=early_round,
+            source_reports=draft.source_reports,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s(draft.writers, len(draft.positions), now_s)
         reason = BEHIND if is_open and admission.is_queue_full else admission.reason
         writers = self._census.count(now_s)
+        lags = self._source_clock.lags(state.followed, cut.clock_ms) if draft.is_lag_asked else {}
         answer = functools.partial(
             SequencerAnswer,
             clock_ms=cut.clock_ms,
@@ -300,10 +311,12 @@ class Leader:
             latest_time_ms=latest_ms,
             clock_errors_ms=self._timekeeper.errors_ms,
             clock_leap_ms=self._timekeeper.leap_ms(now_s),
+            source_lag_s=max((each.lag_s for each in lags.values()), default=0.0),
         )
+        in_full = functools.partial(answer, usage=usage, source_lags=worst_of(lags))
         answers = [
-            (reply, answer(outcomes, usage=usage if enquires else None, sources=sources))
-            for reply, outcomes, enquires, sources in decided
+            (reply, (in_full if enquires else answer)(outcomes, sources=sources, stamp=stamp or {}))
+            for reply, outcomes, enquires, sources, stamp in decided
         ]
         return Proposal(cut, answers)
 
@@ -384,6 +397,11 @@ class Leader:
                 decided.append(_Decision(queued.reply, [outcome], sources=sources))
                 room -= _ROOM_FOR_A_LIST
                 continue
+            if isinstance(request, SourceReport):
+                WriterRules(self._state, draft).report(request, stamp := self._source_clock.stamp())
+                decided.append(_Decision(queued.reply, [Outcome(Verdict.DONE)], stamp=stamp))
+                room -= _ROOM_FOR_A_REPORT + len(request.reached) // 50
+                continue
             if isinstance(request, Inherit):
                 self._inherit(request, draft, now_s)
                 decided.append(_Decision(queued.reply, [Outcome(Verdict.DONE)]))
@@ -412,6 +430,7 @@ class Leader:
     def _decide(self, request: _Decidable, draft: CutDraft, now_s: float) -> list[Outcome]:
         """There are no outcomes if it must wait for an announced batch. Its sender repeats it."""
         rules = WriterRules(self._state, draft)
+        draft.is_lag_asked |= isinstance(request, RecentPositionsQuery | AdmissionQuery)
         if isinstance(request, RecentPositionsQuery):
             return [Outcome(Verdict.DONE, each) for each in self._recent.positions(now_s)]
         if isinstance(request, Commit):

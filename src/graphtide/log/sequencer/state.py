@@ -29,6 +29,8 @@ from graphtide.log.messages import (
     OrderRecord,
     SequenceRun,
 )
+from graphtide.log.sequencer.source_lag import FollowedSource
+from graphtide.log.sequencer.sources import SOURCE_PREFIX, followed_source
 from graphtide.log.sequencer.tombstones import Tombstones
 from graphtide.protocol.formats import with_log_format, without_log_format
 from graphtide.protocol.schema import NO_TIME
@@ -163,6 +165,8 @@ class SequencerState(msgspec.Struct):
     acceptances: int = 0  # likewise
     announced: list[AnnouncedBatch] = []  # likewise
     early_round: EarlyRound | None = None  # one that has not ended
+    followed: dict[str, FollowedSource] = {}
+    lists_followed: bool = False  # only a checkpoint of an earlier release does not
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -171,6 +175,9 @@ class SequencerState(msgspec.Struct):
         self.sessions = sum(map(is_session, active))
         writers = chain(active.values(), self.idle_writers.values())
         self.runs = sum(len(writer.counts) for writer in writers)
+        if not self.lists_followed:
+            self.lists_followed = True
+            self._follow(name for name, writer in self.named_writers() if writer.bookmark)
 
     @property
     def names(self) -> int:
@@ -228,6 +235,11 @@ class SequencerState(msgspec.Struct):
         writer = self._writer(name)
         return writer.bookmark if writer else b""
 
+    def has_writers_of(self, source: str) -> bool:
+        """It looks at every name."""
+        names = chain(self.idle_writers, self.active_writers)
+        return any(followed_source(name) == source for name in names if name.startswith(source))
+
     def has_written(self, name: str) -> bool:
         writer = self._writer(name)
         return writer is not None and writer.writes > 0
@@ -258,6 +270,9 @@ class SequencerState(msgspec.Struct):
         for location in chain(placed, (each.location for each in cut.announced)):
             shard, offset = location.shard, location.offset
             self.last_offsets[shard] = max(offset, self.last_offsets.get(shard, 0))
+        for report in cut.source_reports:
+            self.followed.setdefault(report.source, FollowedSource()).note(report, cut.clock_ms)
+        self._follow(cut.bookmarks)
         for name, bookmark in cut.bookmarks.items():
             self._activate(name, cut.clock_ms).bookmark = bookmark
         for name, sequence in cut.abandoned.items():
@@ -275,7 +290,7 @@ class SequencerState(msgspec.Struct):
         self.acceptances, self.announced = cut.acceptances, cut.announced
         self.early_round = None if cut.early_round and cut.early_round.end else cut.early_round
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
-        entries += len(cut.announced)
+        entries += len(cut.announced) + sum(4 + len(x.reached) // 20 for x in cut.source_reports)
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
         self.cut_bytes += len(cut.inherited.writers) if cut.inherited else 0
         self.marks += cut.mark is not None
@@ -288,6 +303,19 @@ class SequencerState(msgspec.Struct):
             self._drop_sessions(self.clock_ms - 2 * SESSION_MS)
             self._set_idle_names_aside()
             self._drop_withdrawals()
+
+    def _follow(self, writers: Iterable[str]) -> None:
+        """Those of an earlier release, or of a backup, show a source that has had no report."""
+        for source in filter(None, map(followed_source, writers)):
+            self.followed.setdefault(source, FollowedSource(-SESSION_MS))
+
+    def _unfollow(self, forgotten: list[str]) -> None:
+        """A source counts until its record or its last writer is forgotten."""
+        for source in filter(None, set(map(followed_source, forgotten))):
+            if not self.has_writers_of(source):
+                self.followed.pop(source, None)
+        for record in (name for name in forgotten if name.startswith(SOURCE_PREFIX)):
+            self.followed.pop(record.removeprefix(SOURCE_PREFIX), None)
 
     def _oldest_session_ms(self) -> int:
         """A session that began earlier, and is not remembered, may have been dropped."""
@@ -316,7 +344,9 @@ class SequencerState(msgspec.Struct):
         if request.load > self.inherited_by:
             self.active_writers, self.idle_writers, self.tombstones = {}, {}, Tombstones()
             self.sessions, self.runs, self.inherited_by = 0, 0, request.load
+            self.followed = {}
         piece = decode_state(request.writers)
+        self._follow(piece.active_writers)
         if len(piece.tombstones):
             self.tombstones.merge(piece.tombstones)
         self.sessions_from_ms = max(self.sessions_from_ms, piece.sessions_from_ms)
@@ -350,9 +380,14 @@ class SequencerState(msgspec.Struct):
     def _forget(self, requests: list[Forget]) -> None:
         highest = {}
         for request in requests:
-            if not is_session(request.writer) and (writer := self._pop(request.writer)):
+            if (
+                not request.keeps_place
+                and not is_session(request.writer)
+                and (writer := self._pop(request.writer))
+            ):
                 self.runs -= len(writer.counts)
                 highest[request.writer] = writer.highest_sequence
+        self._unfollow([request.writer for request in requests])
         if highest:
             self.tombstones.add(highest)
         if erased := [request.writer for request in requests if request.erase]:

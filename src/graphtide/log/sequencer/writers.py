@@ -12,6 +12,8 @@ from graphtide.log.messages import (
     Identity,
     MoveBookmark,
     Outcome,
+    SourceReport,
+    Stamp,
     Verdict,
 )
 from graphtide.log.sequencer.draft import CutDraft
@@ -107,6 +109,16 @@ class WriterRules:
             verdict, draft.sources, draft.new_names = Verdict.DONE, after, new_names
             draft.bookmarks |= records
         return Outcome(verdict), known
+
+    def report(self, report: SourceReport, now: Stamp) -> None:
+        """The lag of a source that is new counts from now."""
+        source, state = report.source, self._state
+        if source not in state.followed:
+            if not state.bookmark_of(SOURCE_PREFIX + source) and not state.has_writers_of(source):
+                return  # it was not admitted, or has been forgotten
+            if not report.partitions and not state.has_writers_of(source):
+                report = SourceReport(source, now, 1, [0])
+        self._draft.source_reports.append(report)
 
     def forget(self, request: Forget) -> Outcome:
         tombstones = len(self._state.tombstones) + len(self._draft.forgotten)

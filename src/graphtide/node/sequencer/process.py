@@ -62,13 +62,14 @@ from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.packing import Packer, unpacked
+from graphtide.log.sequencer.source_lag import SourceClock
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.stored import STORED_LIFE_S
 from graphtide.log.sequencer.tables import ServedTables, TableGuard
 from graphtide.log.sequencer.takeover import TAKEOVER_S, TakeoverPolicy
 from graphtide.log.sequencer.timekeeping import Timekeeper, least_leap_ms
 from graphtide.log.sequencer.trimming import GracePeriod, last_offsets, trim
-from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
+from graphtide.log.wall_clocks import ASKING_INTERVAL_S, own_clocks, read_clocks, telling_the_time
 from graphtide.metadata.description import end_with_cluster, upgrade_format, wait_for_description
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
@@ -91,6 +92,7 @@ _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _APPEND_PATIENCE_S = 0.2
 _WORD_POLL_S = 0.5
+_STAMP_INTERVAL_S = 1.0
 _LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
 
 logger = logging.getLogger(__name__)
@@ -108,6 +110,8 @@ class Sequencer:
         self._health = LogHealth()
         self._outline = GraphOutline()
         self._timekeeper = Timekeeper()
+        self._read_own = own_clocks(config.node, boot_id())
+        self._source_clock = SourceClock(self._read_own)
         self._tables = TableGuard()
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
@@ -126,7 +130,7 @@ class Sequencer:
             await raise_alarm(self._log, f"the sequencer of {self._config.node}", proofs)
 
     async def _keep_time(self) -> None:
-        with telling_the_time(self._log, self._config.node, boot_id(), self._timekeeper):
+        with telling_the_time(self._log, self._read_own, self._timekeeper):
             description = await wait_for_description(Registry(self._log))
             if description.schema.has_times:
                 leap_ms = least_leap_ms(description.schema)
@@ -200,6 +204,7 @@ class Sequencer:
             config.audit_stripes,
             self._timekeeper,
             self._tables,
+            self._source_clock,
         )
         packer = Packer(self._log, self._state, functools.partial(self._submit, leader))
         # What is asked while the first cut waits for an election is then answered at once.
@@ -216,6 +221,7 @@ class Sequencer:
                 tasks.create_task(self._keep_trimmed(admission)),
                 tasks.create_task(self._give_up_unannounced(leader)),
                 tasks.create_task(self._keep_room()),
+                tasks.create_task(self._hear_clocks()),
                 tasks.create_task(self._count_workers(admission)),
                 tasks.create_task(self._import_bookmarks(leader)),
                 tasks.create_task(GarbageCollector(Registry(self._log)).run()),
@@ -389,6 +395,12 @@ class Sequencer:
             start, state = await read_log_start(self._log), self._state
             if self._health.wants_snapshots(state.stored_bytes - start.stored_bytes):
                 ask_for_snapshots(self._log, (start.position + state.position) // 2)
+
+    async def _hear_clocks(self) -> None:
+        """So that a successor can tell the age of the stamps that this one makes."""
+        while True:
+            self._source_clock.note(await read_clocks(self._log))
+            await asyncio.sleep(_STAMP_INTERVAL_S)
 
     async def _import_bookmarks(self, leader: Leader) -> None:
         await import_bookmarks(self._log)
