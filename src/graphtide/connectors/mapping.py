@@ -15,6 +15,7 @@ from graphtide.connectors.debezium_settings import (
     WITHOUT_SNAPSHOT,
     check_settings,
 )
+from graphtide.connectors.row_filter import RowFilter, parse_filter
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import NO_KEEP, KeepRule, Schema
 from graphtide.protocol.times import Unit
@@ -30,6 +31,8 @@ Format = Literal["json", "arrow", "debezium"]
 Columns = Annotated[list[str], msgspec.Meta(min_length=1)]
 Alias = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$")]
 
+_EVERY_ROW = RowFilter((), "")
+
 
 @dataclass(frozen=True, kw_only=True)
 class MappingEntry:
@@ -40,6 +43,7 @@ class MappingEntry:
     format: Format | None = None  # of a topic's records; JSON by default
     alias: Alias | None = None  # the cluster's name for the topic, which makes it another source
     ignore: Columns | None = None  # columns that do not mark a row as deleted
+    where: str | None = None  # any other row counts as deleted
     key: Columns | None = None  # the columns of Debezium's key, which must be unique
     # False lets Debezium's updates of a key through, and gains nothing else. It is not the default
     # because a DEFERRABLE key can then lose a row in silence. Give it for any other key. See
@@ -53,7 +57,17 @@ class MappingEntry:
 
     @property
     def columns(self) -> list[str]:
-        return [*self.key_columns, *self.number_columns]
+        tested = (test.column for test in self.row_filter.tests) if self.where else ()
+        own = [*self.key_columns, *self.number_columns]
+        return own + sorted(set(tested) - set(own))
+
+    @property
+    def row_filter(self) -> RowFilter:
+        return _EVERY_ROW if self.where is None else parse_filter(self.where)
+
+    def admitted(self, row: dict[str, Any] | None) -> dict[str, Any] | None:
+        """The row, unless `where` leaves it out."""
+        return None if self.where and row and self.row_filter.excludes(row) else row
 
     @property
     def key_columns(self) -> list[str]:
@@ -211,6 +225,7 @@ def _mapping(document: dict[str, Any]) -> Mapping:
         _check_sharing(name, shared)
     if len({shared[0].alias or name for name, shared in sources.items()}) < len(sources):
         raise InvalidInput("an alias must differ from every other topic's name and alias")
+    _check_soft_deletes([x for each in sources.values() for x in each])
     settings = msgspec.convert(document[connector], dict)
     try:
         beside = msgspec.convert(settings.pop("beside", ()), tuple[str, ...])
@@ -239,6 +254,8 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
         raise InvalidInput("alias is for topics")
     if form is MappingEntry and (entry.table or entry.format == "debezium"):
         raise InvalidInput("a table's rows are [[edges]] or [[vertices]]")
+    if entry.row_filter.tests and form is MappingEntry:
+        raise InvalidInput("`where` is for [[edges]] and [[vertices]]")
     if "kind" in fields and "kind_column" in fields:
         raise InvalidInput("give a kind or a kind_column, not both")
     if "time_unit" in fields and "time" not in fields:
@@ -255,6 +272,17 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
             'key, key_is_deferrable and replica_identity_has_key go with format = "debezium"'
         )
     return entry
+
+
+def _check_soft_deletes(entries: list[MappingEntry]) -> None:
+    vertices = [each for each in entries if isinstance(each, VertexMapping)]
+    removed = {each.type for each in vertices if each.on_delete == "remove_vertex"}
+    if any(each.where and each.type in removed for each in vertices):
+        raise InvalidInput(
+            "vertices cannot have both `where` and remove_vertex: the rows of their edges outlive "
+            "a soft delete, and would have no edges if it were undone. Leave on_delete out. The "
+            "vertex then loses its features, and each edge goes when its own row does"
+        )
 
 
 def _check_debezium(entry: MappingEntry) -> None:

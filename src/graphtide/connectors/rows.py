@@ -2,6 +2,7 @@
 
 The graph stays a function of the valid rows that exist. So the old and the new row of a change are
 judged apart, and a vertex's row takes only its features with it, unless the mapping says otherwise.
+A row that an entry's filter leaves out does not exist for that entry.
 A value is what JSON or Arrow gives, or PostgreSQL's text for it.
 """
 
@@ -281,8 +282,11 @@ class RowMapper:
         """Add all that is valid in an insert, update or delete. Then raise for what is not."""
         problem = None
         for entry in self.entries:
-            for row, is_new in _steps(entry, old, new):
+            rows = (entry.admitted(old), entry.admitted(new)) if entry.where else (old, new)
+            for row, is_new in _steps(entry, *rows):
                 try:
+                    if is_new and entry.where:
+                        entry.row_filter.passes(row)  # which raises if that cannot be told
                     if isinstance(entry, EdgeMapping):
                         _map_edge(entry, row, is_new, out)
                     elif isinstance(entry, VertexMapping):
@@ -294,17 +298,29 @@ class RowMapper:
         if problem:
             raise problem
 
+    def put(self, row: Row, out: BatchBuilder) -> None:
+        """As `change`, where a vertex's old row is not known, and may have passed its filter."""
+        for entry in self.entries:
+            if isinstance(entry, VertexMapping) and entry.id in row and not entry.admitted(row):
+                _map_vertex(entry, row, False, out)
+        self.change(None, row, out)
+
+    def admits(self, row: Row) -> bool:
+        """Whether any entry may."""
+        return any(each.admitted(row) is not None for each in self.entries)
+
     def times_in(self, row: Row) -> Iterator[int]:
         """Those of its edges, as far as they are valid."""
         for entry in self.entries:
-            if isinstance(entry, EdgeMapping) and entry.time:
+            if isinstance(entry, EdgeMapping) and entry.time and entry.admitted(row):
                 with suppress(KeyError, InvalidInput):
                     if None not in (row[entry.src], row[entry.dst]):
                         yield _time_of(entry, entry.time, row[entry.time])
 
 
 def is_unchanged(entry: MappingEntry, old: Row, new: Row) -> bool:
-    return all(name in old and name in new and old[name] == new[name] for name in entry.columns)
+    names = (*entry.key_columns, *entry.number_columns)
+    return all(name in old and name in new and old[name] == new[name] for name in names)
 
 
 def _steps(entry: MappingEntry, old: Row | None, new: Row | None) -> Sequence[tuple[Row, bool]]:

@@ -80,7 +80,8 @@ class DebeziumDecoder:
     def __init__(self, entries: list[MappingEntry], partitions: int) -> None:
         self._key_columns = sorted(key_of(entries))
         self._unjudged = unjudged_columns(entries)
-        self._columns = RowMapper(entries).columns
+        self._mapper = RowMapper(entries)
+        self._columns = self._mapper.columns
         timed = (each for each in entries if isinstance(each, EdgeMapping))
         self._time_units = {x.time: x.time_unit for x in timed if x.time and x.time_unit}
         ids = {x.id for x in entries if isinstance(x, VertexMapping)}
@@ -114,7 +115,7 @@ class DebeziumDecoder:
             lacks_units |= bytes(schema) == b"null"
             row = in_units(row, bytes(schema), self._time_units)
         try:
-            refuse_marked(row or {}, False, self._unjudged)
+            refuse_marked(row if row and self._mapper.admits(row) else {}, False, self._unjudged)
         except InvalidInput as error:
             row, problem = None, InvalidInput(f"{error}, or list it in the entry's `ignore`")
         if row and (unsent := [name for name in self._columns if row.get(name) in _PLACEHOLDERS]):
@@ -141,7 +142,7 @@ class DebeziumDecoder:
                 elif row.get(column, named[column]) != named[column]:
                     raise InvalidInput(f"its key and its row differ in {column}")
                 else:
-                    mapper.change(None, row | named, out)
+                    mapper.put(row | named, out)
             except InvalidInput as error:
                 problems.append(error)
         return problems
@@ -169,10 +170,11 @@ class DebeziumDecoder:
             except InvalidInput as error:
                 problems.append(error)
                 values = None
-            news.append(values if values and _has_ends(mapper, row) else None)
+            news.append(values if values and _has_edge(mapper, row) else None)
         if any(news):
             return msgspec.json.encode(news), problems
-        return ONLY_VERTICES if self._vertices and row is not None else None, problems
+        has_vertex = row is not None and any(each.admits(row) for each in self._vertices)
+        return ONLY_VERTICES if has_vertex else None, problems
 
     def _read_key(self, key: bytes | None) -> tuple[bytes, int, int | None]:
         schema = b""
@@ -195,10 +197,10 @@ class DebeziumDecoder:
         return b",".join(values), xxhash.xxh32_intdigest(form), units_of(schema)
 
 
-def _has_ends(mapper: RowMapper, row: Row | None) -> bool:
+def _has_edge(mapper: RowMapper, row: Row | None) -> bool:
     [entry] = mapper.entries
     assert row and isinstance(entry, EdgeMapping)
-    return row[entry.src] is not None and row[entry.dst] is not None
+    return bool(entry.admitted(row)) and None not in (row[entry.src], row[entry.dst])
 
 
 def _snapshot_of(envelope: _Envelope) -> int | None:

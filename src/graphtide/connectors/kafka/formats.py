@@ -83,13 +83,13 @@ class _Inserts(RowMapper):
                 'or a delete would add an edge. Keep the envelope, and give format = "debezium"'
             )
         try:
-            refuse_marked(row, self.has_edges, self._unjudged)
+            refuse_marked(row if self.admits(row) else {}, self.has_edges, self._unjudged)
         except InvalidInput as error:
             raise InvalidInput(f"{error}, or list it in the entry's `ignore`") from error
         # A record that is too far ahead may be sent again, so no entry of it may be applied.
         if len(self.entries) > 1 and (time := max(self.times_in(row), default=NO_TIME)) != NO_TIME:
             out.require_time(time)
-        self.change(None, row, out)
+        self.put(row, out)
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:

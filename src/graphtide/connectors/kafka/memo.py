@@ -139,4 +139,4 @@ def _meaning(entry: MappingEntry, schema: Schema) -> bytes:
         meaning += [entry.time, entry.time_unit] if entry.time else []
     elif isinstance(entry, VertexMapping):
         meaning = ["vertices", entry.id, vertex_type_number(entry.type, schema), entry.features]
-    return msgspec.json.encode(meaning)
+    return msgspec.json.encode(meaning + [entry.row_filter.meaning] * bool(entry.where))

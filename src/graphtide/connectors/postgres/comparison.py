@@ -135,7 +135,7 @@ def _compare(
         for table in tables:
             markers = markers_among(table.unmapped - table.unreadable, table)
             for some in read_rows(database, table, SMALL_BATCH_ROWS, markers):
-                for each in some if markers else ():
+                for each in filter(table.mapper.admits, some) if markers else ():
                     refuse_soft_delete(each, table)
                 checksums = list(map(table.checksum, some))
                 rows = added(rows, table.lane, sum(checksums))

@@ -185,7 +185,7 @@ class FirstCopy:
         for rows in read_rows(self._database, table, max(1, count), markers):
             letters = list[_Letter]()
             for row in rows:
-                if markers:
+                if markers and table.mapper.admits(row):
                     refuse_soft_delete(row, table)
                 try:
                     table.mapper.change(None, row, out)

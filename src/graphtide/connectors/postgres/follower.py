@@ -159,7 +159,7 @@ class SlotFollower:
         if not self._stream.reach(change.offset, is_boundary=False):
             return
         if change.offset >= self._stream.bookmarked:
-            if change.new:
+            if change.new and change.table.mapper.admits(change.new):
                 refuse_soft_delete(change.new, change.table)
             self._stream.memo = self._memo = replace(
                 self._memo,
@@ -362,19 +362,20 @@ class SlotFollower:
 
     def _must_net(self, change: Change, source: VertexTable, is_redone: bool) -> bool:
         entry = source.entry
+        old, new = source.rows_of(change)
         # No change may overtake one of its type that has been set aside.
         is_first = all(other.type != source.type for other in self._net_rows)
         if is_first and not is_redone and self._is_keyed(source, change.transaction):
-            old_id = (change.old or {}).get(entry.id)
-            if old_id is None or old_id == (change.new or {}).get(entry.id):
+            old_id = (old or {}).get(entry.id)
+            if old_id is None or old_id == (new or {}).get(entry.id):
                 return False
             is_undone_by_insert = entry.on_delete != "remove_vertex"
             if is_undone_by_insert and self._has_no_other_row(source, change.transaction):
                 return False
         # A row that lacks a column is a bad record as it stands.
-        if change.new is None:
-            return entry.id in (change.old or ())
-        return all(name in change.new for name in entry.columns)
+        if new is None:
+            return entry.id in (old or ())
+        return all(name in new for name in entry.columns)
 
     def _is_keyed(self, source: VertexTable, transaction: Transaction) -> bool:
         """Whether the index's transaction began first. It may yet have committed later."""

@@ -73,12 +73,13 @@ class HeldRows:
         self._parts = {id(part.mapper.entries[0]): part for part in parts_of(tables)}
 
     def change(
-        self, mapper: RowMapper, old: Row | None, new: Row | None, out: BatchBuilder
+        self, mapper: RowMapper, before: Row | None, after: Row | None, out: BatchBuilder
     ) -> tuple[Steps, str | None]:
         """As `RowMapper.change`, but in place of raising it returns a dead letter's reason."""
         steps = Counter[HeldEdge]()
         problems = list[InvalidInput]()
         for entry in mapper.entries:
+            old, new = entry.admitted(before), entry.admitted(after)
             part, removed = self._parts[id(entry)], old
             if self._counts and isinstance(entry, EdgeMapping):
                 taken = self._unlist(part, old, steps) if old else []
@@ -149,7 +150,8 @@ def edge_of(part: MappedTable, row: Row, *more: object) -> HeldEdge:
     """It is stored, so it must not change."""
     [entry] = part.mapper.entries
     assert isinstance(entry, EdgeMapping)
-    meaning = [entry.columns, entry.kind, entry.time_unit, part.checksum(row), *more]
+    columns = [*entry.key_columns, *entry.number_columns]
+    meaning = [columns, entry.kind, entry.time_unit, part.checksum(row), *more]
     return HeldEdge(part.oid, xxhash.xxh3_64_digest(msgspec.json.encode(meaning)))
 
 

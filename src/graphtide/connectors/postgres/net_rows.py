@@ -12,7 +12,6 @@ from graphtide.connectors.postgres.lookahead import Lookahead
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.snapshots import await_visibility
 from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyedVertex, SurveyNeeded
-from graphtide.connectors.postgres.tables import find_rows
 from graphtide.connectors.postgres.vertex_tables import VertexTable
 from graphtide.connectors.rows import Row, is_unchanged
 
@@ -31,7 +30,7 @@ class NetRows:
         self._counts: dict[bytes | None, dict[_Cells, int]] = {}  # by id, and newest last
 
     def count(self, change: Change) -> None:
-        entry, old, new = self.source.entry, change.old, change.new
+        entry, (old, new) = self.source.entry, self.source.rows_of(change)
         if self._takes_last and old and new and is_unchanged(entry, old, new):
             return
         if change.lacks_old_row:  # so it is taken to replace whatever row the vertex had
@@ -85,9 +84,7 @@ def other_rows(
         return {vertex: left[key] for vertex, key in keys.items() if key in left}
     if await_visibility(database, transaction.xid):
         rows = {
-            row[each.entry.id]: (each, row)
-            for each in sources
-            for row in find_rows(database, each.table, each.entry.id, ids)
+            row[each.entry.id]: (each, row) for each in sources for row in each.find(database, ids)
         }
         if lookahead.are_unchanged([(x.table.oid, x.entry.id) for x in sources], set(ids)):
             return rows

@@ -35,6 +35,7 @@ from graphtide.connectors.postgres.tables import (
     MappedTable,
     find_tables,
     require_ids_of_their_types,
+    require_testable_columns,
 )
 from graphtide.connectors.progress import ProgressReporter, SourceEnds
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
@@ -45,6 +46,7 @@ from graphtide.protocol.errors import InvalidInput
 
 POLL_S = 0.05
 CONFIRM_S = 0.5
+_FILTER_BITS = 32  # the lowest of a mapping's checksum, which the filters alone change
 
 logger = logging.getLogger(__name__)
 
@@ -120,6 +122,7 @@ class PostgresSource:
             publication.protect()
         tables = find_tables(database, self._sources)
         require_ids_of_their_types(tables, self._destination.schema)
+        require_testable_columns(tables)
         for table in tables:
             require_sent_markers(table)
         catalogue = TableCatalogue(database, self._slot, tables, self._destination.schema)
@@ -169,11 +172,23 @@ class PostgresSource:
             stream = Stream(self._destination, writer, source, origin, msgspec.json.encode(pooled))
         except OtherSource as error:
             raise refusal from error
-        mapping = checksum(msgspec.json.encode(entries))
-        if stream.bookmarked[0] and memo_of(stream).mapping not in (0, mapping):
-            raise refusal
+        unfiltered = checksum(msgspec.json.encode(entries))
+        mapping = unfiltered ^ _digest_of_filters(tables)
+        if stream.bookmarked[0] and (known := memo_of(stream).mapping or unfiltered) != mapping:
+            if (known ^ mapping) >> _FILTER_BITS:
+                raise refusal
+            self._doubt_filters(stream)
         remember(stream, mapping=mapping)
         return stream
+
+    def _doubt_filters(self, stream: Stream) -> None:
+        """They may be changed if the sums show that every row keeps its verdict."""
+        if stream.applied != stream.bookmarked or stream.applied[1] or not memo_of(stream).shape:
+            raise SourceError(
+                f"a `where` was changed while {stream.source} had a copy or a batch half applied. "
+                "Put it back until the connector has caught up"
+            )
+        self._doubt = "a `where` was changed"
 
     def _check_shape(self, catalogue: TableCatalogue, slot: Slot, stream: Stream) -> SlotFollower:
         """Returns one for a shape under which the graph is in step with the tables."""
@@ -246,13 +261,10 @@ class PostgresSource:
 
 
 def _entries(tables: list[MappedTable]) -> list[list[str]]:
-    """All that decides which edges and features a row has."""
-    return sorted(
-        [
-            f"{table.oid} {name}={value}"
-            for name, value in vars(entry).items()
-            if value is not None and name not in ("table", "on_delete", "ignore")
-        ]
-        for table in tables
-        for entry in table.mapper.entries
-    )
+    return sorted(table.terms(entry) for table in tables for entry in table.mapper.entries)
+
+
+def _digest_of_filters(tables: list[MappedTable]) -> int:
+    filtered = ((table, x) for table in tables for x in table.mapper.entries if x.where)
+    meanings = sorted((table.terms(x), x.row_filter.meaning) for table, x in filtered)
+    return checksum(msgspec.json.encode(meanings)) % 2**_FILTER_BITS if meanings else 0

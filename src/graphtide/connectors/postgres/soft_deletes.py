@@ -56,14 +56,14 @@ def refuse_soft_delete(row: Row, table: MappedTable) -> None:
         try:
             refuse_marked({name: row[name]}, is_edge=table.mapper.has_edges)
         except InvalidInput:
-            raise BadRecord(_complaint(name, table, "every row is applied")) from None
+            raise BadRecord(_complaint(name, table, "the row would be applied")) from None
 
 
 def _complaint(name: str, table: MappedTable, however: str) -> str:
     return (
         f"{name} may mark a row of {table.name} as deleted, but {however}. "
         f'If such rows belong in the graph too, put ignore = ["{name}"] in the entry. '
-        "Otherwise follow a table from which they are deleted"
+        'Otherwise say which rows exist, as in where = "deleted_at is null"'
     )
 
 

@@ -138,7 +138,7 @@ def _present_rows(
         snapshot, shape = current_snapshot(database), catalogue.shape()
         for source in sources:
             ids = [each.id for each in vertices if each.type == source.type]
-            for row in find_rows(database, source.table, source.entry.id, ids):
+            for row in source.find(database, ids):
                 rows[SurveyedVertex(source.type, row[source.entry.id])][_cells(source, row)] += 1
         for table, column, (target, *_) in ends:
             ids = [each.id for each in vertices if each.type == target.type]
@@ -173,7 +173,7 @@ def _steps(
     for source in sources:
         column = source.entry.id
         if source.table is change.table and (change.old is None or column in change.old):
-            for row, step in (change.old, -1), (change.new, 1):
+            for row, step in zip(source.rows_of(change), (-1, 1), strict=True):
                 if row and row.get(column):
                     yield SurveyedVertex(source.type, row[column]), (source, row), step
 

@@ -15,6 +15,7 @@ from psycopg.pq.abc import PGresult
 from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.sums import LANES
+from graphtide.connectors.row_filter import RowFilter
 from graphtide.connectors.rows import Row, RowMapper, numbers_in
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.columns import TEXT_ADVICE
@@ -50,6 +51,12 @@ YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock e
 _ONLY = re.compile(r"\A\s*only\s+", re.IGNORECASE)
 _BITS = {"int2out": 15, "int4out": 31}
 _TEXT_OUTPUTS = ("uuid_out", "textout", "varcharout", "bpcharout", "citextout")
+_OUTPUTS_OF = {  # `char` and `citext` have an equality of their own
+    "a boolean": ("boolout",),
+    "a number": ("int2out", "int4out", "int8out", "numeric_out", "float4out", "float8out"),
+    "a time": ("date_out", "timestamp_out", "timestamptz_out"),
+    "text": ("textout", "varcharout", "enum_out"),
+}
 _UUID = re.compile(rb"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _SPECIAL = re.compile(rb'["\\]')  # within an array's element
 _NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
@@ -77,17 +84,41 @@ class MappedTable:
     def checksum(self, row: Row | None) -> int:
         """Of the mapped columns. No row has 0.
 
-        Numbers count as the graph holds them, so that their columns' types may be widened.
+        Numbers count as the graph holds them, so that their columns' types may be widened. A filter
+        counts only by what it leaves out, so that it may be changed if no verdict does.
         """
         if row is None:
             return 0
-        keys, numbers = self._sorted_columns
-        cells = [row.get(name) for name in keys]
+        left_out = []
+        if self.filters:
+            whole = dict.fromkeys(self.mapper.columns) | row
+            if not (entries := [x for x in self.mapper.entries if x.admitted(whole)]):
+                return 0
+            left_out = self.left_out(entries)
+        keys, numbers = self.sorted_columns
+        cells: list[object] = [row.get(name) for name in keys]
         try:
             cells.append(array("f", numbers_in(row, numbers)).tobytes())
         except (InvalidInput, KeyError):  # a bad record, or a row that is no edge
             cells += (_rounded(row.get(name)) for name in numbers)
+        cells += left_out
         return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(cells), self.oid)
+
+    @cached_property
+    def filters(self) -> list[RowFilter]:
+        return list({each.row_filter: 0 for each in self.mapper.entries if each.where})
+
+    def terms(self, entry: MappingEntry) -> list[str]:
+        """All that decides which edges and features a row has, if it passes. They are stored."""
+        return [
+            f"{self.oid} {name}={value}"
+            for name, value in vars(entry).items()
+            if value is not None and name not in ("table", "on_delete", "ignore", "where")
+        ]
+
+    def left_out(self, admitting: list[MappingEntry]) -> list[list[str]]:
+        """What ends the cells of a checksum, for a row that only these entries admit."""
+        return sorted(self.terms(each) for each in self.mapper.entries if each not in admitting)
 
     def as_record(self, old: Row | None, new: Row | None, key: Collection[str] = ()) -> bytes:
         """For the dead-letter file. A column that has since been renamed may be a mapped one."""
@@ -100,7 +131,7 @@ class MappedTable:
         return msgspec.json.encode({"before": old and shown(old), "after": new and shown(new)})
 
     @cached_property
-    def _sorted_columns(self) -> tuple[list[str], list[str]]:
+    def sorted_columns(self) -> tuple[list[str], list[str]]:
         """Those of keys, and those of numbers."""
         entries = self.mapper.entries
         keys = {name for entry in entries for name in entry.key_columns}
@@ -228,6 +259,19 @@ def require_ids_of_their_types(tables: list[MappedTable], schema: Schema) -> Non
                 )
             if {*numbers}.isdisjoint(schema.text_types) and table.outputs[column] == "uuid_out":
                 raise SourceError(f"the column {column} of {table.name} has UUIDs{TEXT_ADVICE}")
+
+
+def require_testable_columns(tables: list[MappedTable]) -> None:
+    """Raises `SourceError` unless each filter means by its columns' text what it would in SQL."""
+    for table, test in ((x, test) for x in tables for each in x.filters for test in each.tests):
+        output = table.outputs[test.column]
+        if output == "uuid_out" and all(_UUID.fullmatch(str(x).encode()) for x in test.literals):
+            continue
+        if output not in _OUTPUTS_OF.get(test.kind, [output]):
+            raise SourceError(
+                f"`where` takes {test.column} of {table.name} for {test.kind}, but its type is "
+                f"{output.removesuffix('out').rstrip('_')}"
+            )
 
 
 def _fits(id: bytes, output: str) -> bool:

@@ -3,8 +3,10 @@
 from dataclasses import dataclass
 
 from graphtide.connectors.mapping import VertexMapping
-from graphtide.connectors.postgres.tables import MappedTable
-from graphtide.connectors.rows import RowMapper
+from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.pgoutput import Change
+from graphtide.connectors.postgres.tables import MappedTable, find_rows
+from graphtide.connectors.rows import Row, RowMapper
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import vertex_type_number
 
@@ -17,6 +19,15 @@ class VertexTable:
     entry: VertexMapping
     type: int
     mapper: RowMapper  # of that entry alone
+
+    def rows_of(self, change: Change) -> tuple[Row | None, Row | None]:
+        """The old and the new, as far as they pass the filter."""
+        return self.entry.admitted(change.old), self.entry.admitted(change.new)
+
+    def find(self, database: Database, ids: list[bytes]) -> list[Row]:
+        """The rows that these vertices have here now."""
+        found = find_rows(database, self.table, self.entry.id, ids)
+        return list(filter(self.entry.admitted, found))
 
 
 def vertex_tables(tables: list[MappedTable], schema: Schema) -> dict[tuple[int, int], VertexTable]:
