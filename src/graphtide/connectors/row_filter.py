@@ -40,7 +40,7 @@ _ORDERS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator
 _OPERATORS: dict[str, Callable[[Any, tuple[Any, ...]], bool]] = {
     "in": lambda value, literals: value in literals,
     "not in": lambda value, literals: value not in literals,
-    **{sign: lambda x, y, order=order: order(x, y[0]) for sign, order in _ORDERS.items()},  # type: ignore[misc]
+    **{sign: lambda x, y, order=order: order(x, y[0]) for sign, order in _ORDERS.items()},
 }
 
 
