@@ -80,12 +80,11 @@ def test_the_mappings_in_the_docs_are_right(
     docs = Path(__file__).parents[2] / "docs"
     pages = (docs / "connectors.md").read_text() + (docs / "kafka.md").read_text()
     found = [each.text for each in blocks(pages) if each.language == "toml"]
-    kafka, typed, postgres = found[:3]
-    sasl = next(each for each in found if "sasl.password" in each)
-    (tmp_path / "kafka.toml").write_text(kafka.replace(KAFKA, KAFKA + sasl))
+    postgres, kafka, debezium = found
+    (tmp_path / "kafka.toml").write_text(kafka + debezium)
     (tmp_path / "postgres.toml").write_text(postgres)
-    (tmp_path / "typed.toml").write_text(f"{typed}[postgres]")
-    check_mapping(read_mapping(tmp_path / "typed.toml"), TYPED)
+    for name in "kafka.toml", "postgres.toml":
+        check_mapping(read_mapping(tmp_path / name), SCHEMA)
     assert read_mapping(tmp_path / "kafka.toml").settings["sasl.password"] == "k"
     assert list(read_mapping(tmp_path / "postgres.toml").sources) == [
         "public.follows",
