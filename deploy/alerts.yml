@@ -70,6 +70,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A replica has a worker that is missing or stale."}
+      - alert: GraphtideCandidateNotFresh
+        expr: graphtide_model_fresh{default="0"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A candidate's readers get stale rows, or none."}
       - alert: GraphtideStraggler
         expr: graphtide_stragglers > 0
         for: 2m

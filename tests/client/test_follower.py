@@ -16,7 +16,7 @@ from tests.keys import PARTITIONER
 
 class ScriptedDirectory:
     def __init__(self, cluster):
-        self.replica_sets = {"serving": cluster.replica_set}
+        self.serving, self.named, self.joining, self.lapsed = cluster.replica_set, {}, "", ()
         self.workers = cluster.addresses
         self.relays = [relay.address for relay in cluster.relays]
         self.placement = RelayPlacement()
@@ -47,12 +47,9 @@ async def test_a_handover_mixes_no_models_and_goes_nowhere_backwards(relays):
             stack.callback(worker.kill)
             worker.published = 8
             directory.workers[1, partition] = worker.address
-        directory.replica_sets = {
-            "serving": ReplicaSet((1,), 3, "new", WIDTH, PARTITIONER),
-            "retiring": old.replica_set,
-        }
+        directory.serving = ReplicaSet((1,), 3, "new", WIDTH, PARTITIONER)
         for relay in old.relays:
-            relay.server.set_workers(directory.replica_sets.values(), directory.workers)
+            relay.server.set_workers([directory.serving, old.replica_set], directory.workers)
         directory.news.put_nowait(None)
         await until(lambda: follower.reader.replica_set.model == "new")
 
@@ -71,7 +68,7 @@ async def test_a_failure_to_follow_is_reported_and_reads_go_on(caplog):
     async with fake_cluster(1) as cluster:
         directory = ScriptedDirectory(cluster)
         follower = await ReplicaSetFollower.start(directory, TOKEN)
-        directory.replica_sets = {}
+        directory.serving = None
         directory.news.put_nowait(None)
         await until(lambda: "servers last heard of" in caplog.text)
         assert len((await follower.read(ids_of(0, 1, 5), 0, 60)).positions) == 5

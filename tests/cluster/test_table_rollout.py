@@ -30,7 +30,7 @@ from graphtide.metadata.description import Founding, read_description
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.model.program import Categories
-from graphtide.protocol.conventions import name_rows
+from graphtide.protocol.conventions import LOOKUPS, NONE, name_rows
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import TYPE_SHIFT, Schema, VertexType
 from graphtide.protocol.table_names import tables_name
@@ -68,13 +68,14 @@ class Training(NamedTuple):
         return "--model", self.model, "--graph", self.graph
 
 
-def train(root: Path, seed: int, ids: np.ndarray = IDS) -> Training:
+def train(root: Path, seed: int, ids: np.ndarray = IDS, *, takes_x_alone: bool = False) -> Training:
     """Its folder has an x of its own, as one that was saved at another time would."""
     features = np.random.default_rng(seed).standard_normal((len(ids), 16), np.float32)
     features[:, :X] = FEATURES[: len(ids), :X] if seed == 1 else features[:, :X]
     conventions = (
         ("features", f"{X} of x, then 4 of a table, then 2 of a table"),
         ("tables", name_rows([features[:, X:14], features[:, 14:]])),
+        *[(LOOKUPS, NONE)] * takes_x_alone,
     )
     model, graph = root / f"model-{seed}", root / f"graph-{seed}"
     program = replace(

@@ -21,15 +21,15 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.table_rollout import NewTables
 from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.topology import current_topology
 from graphtide.model.files import load_model
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import Op, check, encode
+from graphtide.protocol.x_alone import are_kept
 from tests.cluster.test_commands import FEATURES, IDS, refusal, start, succeed
 from tests.cluster.test_table_rollout import Training, X, rewrite, train
-from tests.log.helpers import drain, running_feed
+from tests.log.helpers import running_feed
 
 REMOVED_BEFORE, REMOVED_MEANWHILE, REMOVED_AFTER = IDS[1:2], IDS[2:3], IDS[3:4]
 
@@ -128,8 +128,8 @@ class TestOneRollout:
         yield
         assert np.array_equal(scene.rows(IDS[:1]), scene.new.rows[:1])
 
-    def test_no_row_is_written_while_both_models_can_be_read(self, scene):
-        assert len(scene.errors) == 3, scene.errors
+    def test_no_row_of_the_old_tables_is_written_after_the_fence(self, scene):
+        assert scene.errors.keys() == {"old row, fenced", "old row, handed over"}
         assert isinstance(scene.errors["old row, handed over"], InvalidInput)
 
     def test_a_repeat_after_the_handover_only_retires_the_old_replicas(self, scene):
@@ -233,20 +233,19 @@ class TestOneRollout:
         assert "other embedding tables" in refusal("ingest", "--dir", scene.folder, file)
 
     def test_an_old_worker_that_has_not_heard_of_its_end_is_offered_no_new_row(self, scene):
-        async def offered(after):
-            async with connected(access(scene.folder, None, None), Role.ADMIN) as log:
-                end, schema = await newest_position(log), scene.veteran.schema
-                async with running_feed(log, after, schema=schema) as old:
-                    old.tables = 0
-                    async with running_feed(log, after, schema=schema) as new:
-                        new.tables = 1
-                        await drain(new, end)
-                    await asyncio.to_thread(old.wait, after, 0.5)
-                    return old.offer().position
+        async def offered(training):
+            schema = load_model(training.model.read_bytes()).schema
+            async with (
+                connected(access(scene.folder, None, None), Role.ADMIN) as log,
+                running_feed(log, position - 1, schema=schema) as feed,
+            ):
+                await asyncio.to_thread(feed.wait, position - 1, 60)
+                return feed.take(position)[0].updates.features[0, X:]
 
         with graphtide.connect(scene.folder, tables=tables_of(scene.new)) as client:
-            before = client.write(row_of(scene.new)) - 1
-        assert asyncio.run(offered(before)) == before
+            position = client.write(row_of(scene.new))
+        assert are_kept(asyncio.run(offered(scene.old))).all()
+        assert np.array_equal(asyncio.run(offered(scene.new)), scene.new.rows[0])
 
     def test_a_vertex_that_is_removed_while_the_command_runs_gets_no_row(self, scene):
         assert not scene.rows(REMOVED_MEANWHILE).any()

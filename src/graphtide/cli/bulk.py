@@ -226,7 +226,7 @@ def _ingest_files(
 
         async with shared.connected(cluster, Role.WRITE) as connection:
             description = await read_description(Registry(connection))
-            schema = await with_served_tables(connection, description.schema)
+            schema = await with_served_tables(connection, description.schema, tables)
             named = tables or description.first_tables
             ingester = Ingester(
                 connection, schema, batch_rows, rate, sets, accepts_grown_line, named
@@ -253,6 +253,9 @@ def dump(
     only_type: Annotated[
         str | None, typer.Option("--type", help="In a graph with types: only vertices of this one.")
     ] = None,
+    model: Annotated[
+        str | None, typer.Option(metavar="NAME", help="A candidate, instead of the default model.")
+    ] = None,
     config: shared.ConfigFile = None,
 ) -> None:
     """Write the embedding of every vertex that has edges or features, all at one position."""
@@ -265,7 +268,7 @@ def dump(
     async def run(report: "Report") -> Dumped:
         async with shared.connected(shared.access(folder, log, token), Role.ADMIN) as connection:
             limits, progress = DumpLimits(timeout, max_lag), partial(report, "dumping")
-            return await write_dump(connection, file, limits, progress, only_type)
+            return await write_dump(connection, file, limits, progress, only_type, model)
 
     with progress_bar("copying the embeddings", PLAIN_PROGRESS_S) as report:
         dumped = asyncio.run(run(report))

@@ -15,14 +15,15 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from graphtide.cluster.status import ClusterStatus, NodeStatus
-from graphtide.metadata.summary import ModelSummary
 from graphtide.metadata.worker_status import WorkerStatus, failing_sources, refusal_of
+from graphtide.metadata.summary import ModelState, ModelSummary
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.snapshots.copies import oldest_age_s
 from graphtide.system.progress import Report
 
 WATCHED_ROWS = 40
 WATCHED_WORKERS_PER_S = 100
+MODEL_STYLES = {"fresh": "green", "stale": "yellow", "down": "red"}
 STATE_STYLES = {"running": "green", "paused": "yellow", "down": "red", "unknown": "dim"}
 
 
@@ -73,6 +74,8 @@ def print_status(status: ClusterStatus) -> None:
         console.print(f"clock: {status.clock}; edges: {counts}", soft_wrap=True, emoji=False)
     for line in _model_lines(status.model) if status.model else ():
         console.print(Text(line), soft_wrap=True)
+    for each in status.models if len(status.models) > 1 else ():
+        console.print(_model_state(each), soft_wrap=True)
     console.print(table)
 
 
@@ -123,6 +126,15 @@ def _model_lines(model: ModelSummary) -> Iterator[str]:
     if model.vertex_types:
         yield f"vertex types: {', '.join(each.name for each in model.vertex_types)}"
         yield f"edge types: {', '.join(' '.join(each.kind) for each in model.edge_types)}"
+
+
+def _model_state(model: ModelState) -> Text:
+    role = "default" if model.is_default else f"candidate {model.name!r}"
+    at = "" if model.position is None else f" at {model.position}"
+    replicas = ", ".join(map(str, model.replicas))
+    state = f"{model.state}{at}", MODEL_STYLES[model.state]
+    about = "" if model.is_default else f": {model.description}"
+    return Text.assemble(f"{role} is ", state, f", in replica {replicas}; {model.model}{about}")
 
 
 def _warnings(status: ClusterStatus) -> list[Text]:

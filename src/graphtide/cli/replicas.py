@@ -2,13 +2,17 @@
 
 import asyncio
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from graphtide.cli import options as shared
 from graphtide.protocol.access import Access
+from graphtide.protocol.model_names import checked_candidate
 from graphtide.protocol.tokens import Role
+
+if TYPE_CHECKING:
+    from graphtide.cluster.replacement import Wish
 
 Workers = Annotated[
     int | None, typer.Option(min=1, help="Workers in each replica (default: as now).")
@@ -31,6 +35,11 @@ AddVertices = Annotated[
         "--add-vertices", help="With --graph: also give rows to vertices that the cluster lacks."
     ),
 ]
+As = Annotated[
+    str | None,
+    typer.Option("--as", metavar="NAME", help="Serve it beside the present model, by this name."),
+]
+Candidate = Annotated[str, typer.Argument(help="The name that `rollout --as` gave it.")]
 NewTables = Annotated[
     bool, typer.Option("--new-tables", hidden=True)
 ]  # only to say what replaces it
@@ -47,12 +56,15 @@ def resize(
     config: shared.ConfigFile = None,
 ) -> None:
     """Change the number of workers, cores or replicas, with no downtime."""
-    _replace(folder, log, token, workers, cores, replicas, None, timeout)
+    from graphtide.cluster.replacement import Wish
+
+    _replace(folder, log, token, Wish(workers, replicas, cores=cores), timeout)
 
 
 def rollout(
     model: Annotated[Path, typer.Option(help="A safetensors model that takes the same features.")],
     graph: Graph = None,
+    name: As = None,
     add_vertices: AddVertices = False,
     unchecked: shared.Unchecked = False,
     folder: shared.AnyFolder = None,
@@ -66,39 +78,59 @@ def rollout(
     config: shared.ConfigFile = None,
 ) -> None:
     """Serve another model, with no downtime."""
+    from graphtide.cluster.local.options import read_model_file
+    from graphtide.cluster.replacement import Wish
+
     if new_tables:
         raise typer.BadParameter(
             "--new-tables is gone: give the new tables' rows as --graph FOLDER"
         )
     if add_vertices and graph is None:
         raise typer.BadParameter("--add-vertices goes with --graph")
-    tables = graph, unchecked, add_vertices
-    _replace(folder, log, token, workers, cores, replicas, model, timeout, *tables)
+    name = "" if name is None else checked_candidate(name)
+    tables = graph, not unchecked, add_vertices
+    wish = Wish(workers, replicas, read_model_file(model), cores, *tables, name)
+    _replace(folder, log, token, wish, timeout)
+
+
+def promote(
+    name: Candidate,
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    timeout: Timeout = 1800,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Make a candidate the model that serves, and retire the one that did."""
+    from graphtide.cluster.replacement import Wish
+
+    _replace(folder, log, token, Wish(promote=name), timeout)
+
+
+def retire(
+    name: Candidate,
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    timeout: Timeout = 1800,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Stop serving a candidate, and remove its workers."""
+    from graphtide.cluster.replacement import Wish
+
+    _replace(folder, log, token, Wish(retire=name), timeout)
 
 
 def _replace(
-    folder: Path | None,
-    log: str | None,
-    token: str | None,
-    workers: int | None,
-    cores: int | None,
-    replicas: int | None,
-    model: Path | None,
-    timeout_s: float,
-    graph: Path | None = None,
-    unchecked: bool = False,
-    adds_vertices: bool = False,
+    folder: Path | None, log: str | None, token: str | None, wish: "Wish", timeout_s: float
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.local import commands as local
-    from graphtide.cluster.local.options import read_model_file
-    from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+    from graphtide.cluster.replacement import Spares, replace_replicas
     from graphtide.cluster.waiting import StepWaiter
 
-    if cores and folder is None:
+    if wish.cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
-    content = read_model_file(model) if model else None
-    wish = Wish(workers, replicas, content, cores, graph, not unchecked, adds_vertices)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:
@@ -106,7 +138,8 @@ def _replace(
             serving = local.replace(folder, wish, report, timeout_s)
         else:
             serving = replace_replicas(access, wish, Spares(), StepWaiter(timeout_s, report))
-    typer.echo(f"Serving model {serving.model} on {serving.workers} workers.")
+    beside = f" as {serving.name}" if serving.name else ""
+    typer.echo(f"Serving model {serving.model}{beside} on {serving.workers} workers.")
 
 
 async def _require_up(access: Access) -> None:

@@ -21,7 +21,6 @@ from graphtide.client.read.directory import ReadDirectory
 from graphtide.client.read.follower import ReplicaSetFollower
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
-from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.queries import Questions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.read.slices import Slices
@@ -203,11 +202,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
 
     def seen(self) -> str:
         """What this client has read so far, as a token for another client to `adopt`."""
-        return self.min_positions.encode(self.partitioner.fingerprint)
+        return self._session.follower.seen(self.partitioner.fingerprint)
 
     def adopt(self, seen: str) -> None:
         """From now on, never read anything older than the client that gave `seen` had read."""
-        self.min_positions.adopt(seen, self.partitioner.fingerprint)
+        self._session.follower.adopt(seen, self.partitioner.fingerprint)
 
     async def close(self) -> None:
         """Fail the reads in flight, let the writes in flight end, and disconnect.
@@ -232,9 +231,9 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         raise AnotherCluster
 
     @property
-    def min_positions(self) -> MinPositions:
-        """For gateways: what `seen` encodes. It is another object after a resize or a rollout."""
-        return self._session.follower.reader.min_positions
+    def follower(self) -> ReplicaSetFollower:
+        """For gateways: it has each model's reader, which is another after a handover."""
+        return self._session.follower
 
     @property
     def log(self) -> Log:
@@ -313,7 +312,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         session.backlog.reads += 1
         try:
             result = await session.follower.read(
-                query.ids, query.at_least, query.timeout_s, width_of, assuming
+                query.ids, query.at_least, query.timeout_s, width_of, assuming, query.model
             )
         finally:
             session.backlog.reads -= 1
@@ -333,7 +332,9 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
 
     async def _ask(self, query: Query, ask: Callable[[Questions, float], Call[Result]]) -> Result:
         follower, deadline = self._own_session().follower, time.monotonic() + query.timeout_s
-        return await follower.call(lambda reader: ask(reader.questions, deadline))
+        if query.model is not None:
+            await follower.hear_of(query.model, deadline)
+        return await follower.call(lambda reader: ask(reader.questions, deadline), query.model)
 
     def _width(self, query: Query, replica_set: ReplicaSet) -> int:
         return output_width(query, replica_set.type_widths, self.schema)

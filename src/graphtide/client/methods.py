@@ -55,6 +55,7 @@ class Query(msgspec.Struct, gc=False):
     timeout_s: float
     assuming: Batch | None = None
     tables: str | None = None  # that its rows are of, if the call says
+    model: str | None = None  # its name, unless it is the one that serves
 
 
 class Methods(ABC, Generic[Position, Result, Edges, Features]):
@@ -180,6 +181,7 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         timeout: float | None = None,
         assuming: Updates | ArrowTable | None = None,
         tables: str | None = None,
+        model: str | None = None,
     ) -> Result:
         """The embeddings of `ids`, none older than `at_least` or than this client has seen.
 
@@ -191,13 +193,16 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         is saved. They are up to 1,000, and each adds an edge or sets features. `tables` is as in
         `write`.
 
+        `model` names a candidate that `graphtide rollout --as` has added, or is a result's `model`.
+        By default it is the one that serves.
+
         Raises `Unavailable` if there are no such rows within `timeout` seconds, 30 by default.
         """
         if assuming is None:
-            return self._read(self._query(ids, type, at_least, timeout))
+            return self._read(self._query(ids, type, at_least, timeout, model))
         require_assumable(batch := check(as_updates(assuming, self.schema, None), self.schema))
         query, tables = (
-            self._query(ids, type, at_least, timeout),
+            self._query(ids, type, at_least, timeout, model),
             tables_of(assuming, self.schema, tables),
         )
         return self._read(msgspec.structs.replace(query, assuming=batch, tables=tables))
@@ -230,20 +235,28 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         *,
         at_least: int | None = None,
         timeout: float | None = None,
+        model: str | None = None,
     ) -> Features:
         """The stored `features` of `ids`, and their `positions`, in a `FeaturesResult`.
 
         It needs the admin token. The other arguments are those of `read`.
         """
-        query = self._query(ids, type, at_least, timeout)
+        query = self._query(ids, type, at_least, timeout, model)
         return self._features(query, int(type_tables(self.schema).feature_widths[query.type]))
 
     def _query(
-        self, ids: Ids, type: str | None, at_least: int | None, timeout: float | None
+        self,
+        ids: Ids,
+        type: str | None,
+        at_least: int | None,
+        timeout: float | None,
+        model: str | None = None,
     ) -> Query:
+        if not (model is None or isinstance(model, str)):
+            raise InvalidInput(f"model must be a name, not {model!r}")
         number = vertex_type_number(type, self.schema)
         checked = check_ids(ids, self.schema, number)
-        return Query(checked, number, _position(at_least), seconds(timeout))
+        return Query(checked, number, _position(at_least), seconds(timeout), model=model)
 
     @property
     def _type_widths(self) -> tuple[int, ...]:

@@ -178,6 +178,8 @@ async def _require_same_model(log: Log, replica: Replica, patience_s: float) -> 
     serving = topology.serving[0]
     if (serving.model, serving.layout.tables) != (replica.model, replica.layout.tables):
         raise Replaced("another model, or other rows of its tables, have been rolled out")
+    for name in topology.candidates:
+        logger.warning("the backup has only the model that serves, and not the candidate %r", name)
 
 
 def _schema_of_files(schema: Schema, draft: Path) -> Schema:

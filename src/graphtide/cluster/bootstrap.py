@@ -4,6 +4,7 @@ Each step may be repeated after an interruption.
 """
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -54,6 +55,8 @@ from graphtide.system.progress import Report
 
 _ANSWER_S = 0.5
 _CLOCK_ANSWER_S = 5.0
+
+logger = logging.getLogger(__name__)
 
 
 def model_or_stand_in(model: Path | None) -> bytes:
@@ -223,16 +226,28 @@ def await_stores(access: Access, workers: int, patience: StepWaiter) -> None:
     patience.wait(watch(), lambda: f"waiting for {needed} stores, of which {found} have started")
 
 
-def await_healthy(access: Access, patience: StepWaiter, roster: Roster = NO_ROSTER) -> None:
+def await_healthy(
+    access: Access, patience: StepWaiter, roster: Roster = NO_ROSTER, *, of_candidates: bool = False
+) -> None:
     """Wait until reads are fresh and every node that is not excused has caught up."""
     found: tuple[str | None, float | None] = "the log", None
 
     async def watch() -> None:
         nonlocal found
-        while (found := await what_is_amiss(access, roster))[0]:  # noqa: ASYNC110
+        ask = partial(what_is_amiss, access, roster, of_candidates=of_candidates)
+        while (found := await ask())[0]:  # noqa: ASYNC110
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     patience.wait(watch(), lambda: f"waiting for {found[0]}", lambda: found[1])
+
+
+def await_candidates(access: Access, patience: StepWaiter) -> None:
+    """One that does not come up must not keep the cluster from serving, or from retiring it."""
+    if ask_topology(access, patience).candidates:
+        try:
+            await_healthy(access, patience, of_candidates=True)
+        except ClusterError as error:
+            logger.warning("the cluster serves, but %s", error)
 
 
 def require_room(access: Access, patience: StepWaiter, nodes: int | None, *, is_new: bool) -> None:

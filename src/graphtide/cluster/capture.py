@@ -147,7 +147,9 @@ class Capture(NamedTuple):
         async with asyncio.timeout(self.patience_s):
             listed = await Catalogue(Registry(self.log), self.layout).snapshots()
         position = min(snapshot.position if snapshot else 0 for snapshot in listed)
-        feed = LogFeed(self.log, self.description.schema, index=0, log_readers=1)
+        feed = LogFeed(
+            self.log, self.layout.schema_of(self.description.schema), index=0, log_readers=1
+        )
         feed.seek(position)
         reader = f"capture {secrets.token_hex(8)}"
         watching = [asyncio.create_task(each) for each in (feed.run(), self._watch_layout())]

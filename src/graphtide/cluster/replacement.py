@@ -2,6 +2,9 @@
 
     join -> catch up and save snapshots -> hand over -> move snapshots off the old nodes -> retire
 
+A candidate's replicas go the same way, but take over only from an earlier candidate of that name.
+To promote it is the handover that a plain rollout would have made.
+
 Where things stand is in the topology alone. So if the operator's command dies, the cluster serves
 on from wherever it was. The next command carries on from there, or withdraws what it does not want.
 If none comes, the sequencer gives up what is in the way: see `node.sequencer.replacements`.
@@ -52,6 +55,8 @@ from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.conventions import merged, of_features, of_tables
 from graphtide.protocol.errors import ClusterError, InvalidInput
+from graphtide.protocol.model_names import lapse_of
+from graphtide.protocol.table_names import table_columns
 from graphtide.protocol.text_ids import ONE_WORKER
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
@@ -74,10 +79,18 @@ _REPEATED = (
     "an earlier rollout has put in these rows, so this one only ends it, and keeps what has been "
     "written since. To replace the rows again, run it once more"
 )
+_KEPT_ROWS = (
+    "the candidate has this model already, and keeps its rows. To replace them, retire it first"
+)
+_OTHER_COLUMNS = (
+    "the model has its tables in other columns than the one that serves, so no write could tell "
+    "them apart. Roll it out without --as"
+)
 
 logger = logging.getLogger(__name__)
 
 Tell = Callable[[str], None]  # what is being waited for
+_Check = Callable[[Topology], object]  # raises if that is no longer wanted
 T = TypeVar("T")
 
 
@@ -91,6 +104,9 @@ class Wish(NamedTuple):
     graph: Path | None = None  # a folder with the rows of the model's embedding tables
     is_checked: bool = True  # whether that must have all its files, and the cluster's categories
     adds_vertices: bool = False  # whether those of its vertices that the cluster lacks get rows
+    name: str = ""  # of the candidate that they are to be, instead of serving
+    promote: str | None = None  # a candidate, which is all that is wished then
+    retire: str | None = None  # likewise
 
 
 class Nodes(Protocol):
@@ -117,7 +133,7 @@ class Spares:
 
 
 def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: StepWaiter) -> Replica:
-    """Returns one of the replicas that serve afterwards, once no other is left.
+    """Returns one of the replicas that then serve, or are the candidate, once none is leaving.
 
     Raises `InvalidInput` for a model that does not fit, or `ClusterError`. If that happens before
     the handover, or this is interrupted, the new replicas are withdrawn.
@@ -188,6 +204,8 @@ class _Replacement:
         self._next_replica: int | None = None  # as in `Topology`, once this has added its own
 
     async def run(self, wish: Wish) -> Replica:
+        if (name := wish.retire if wish.promote is None else wish.promote) is not None:
+            return await self._decide(name, is_promoted=wish.promote is not None)
         try:
             while (topology := await self._head_for(wish)) is None:
                 self._tell("looking again at replicas that have changed")
@@ -202,7 +220,57 @@ class _Replacement:
             await self._end(wish, topology := await self._retire())
         finally:
             self._drop_tables()
-        return await self.run(wish) if self._resizes_first else topology.serving[0]
+        if self._resizes_first:
+            return await self.run(wish)
+        if not (replicas := topology.in_role(wish.name)):
+            raise ClusterError(str(_no_candidate(wish.name, topology)))
+        return replicas[0]
+
+    async def _decide(self, name: str, *, is_promoted: bool) -> Replica:
+        """Promote or retire a candidate. Any replicas that are joining are withdrawn first."""
+
+        def decided(old: Topology) -> Topology:
+            if name in old.candidates:
+                return old.promoting(name) if is_promoted else old.retiring(name)
+            if name in ((old.promoted,) if is_promoted else (old.leaving, *old.lapsed)) and name:
+                return old  # by an earlier run, or by the sequencer
+            raise _no_candidate(name, old)
+
+        def settled(old: Topology) -> Topology:
+            if old.in_state("joining"):
+                raise ClusterError("a later command has added replicas, so this one gives way")
+            return decided(old)
+
+        seen = await current_topology(self._registry)
+        if name and not is_promoted and name == seen.newest[0].name:  # it may only be joining
+            seen = await change_topology(self._registry, lambda old: old.retiring(name))
+        decided(seen)
+        if seen.in_state("joining"):
+            await self.run(Wish())
+        if is_promoted and name in seen.candidates:
+            await self._require_able(seen.candidates[name], seen.serving[0])
+        await self._change(settled)
+        topology = await self._retire()
+        if not is_promoted:
+            await change_topology(self._registry, lambda old: old.forgetting(name))
+        return topology.serving[0]
+
+    async def _require_able(self, candidate: list[Replica], serving: Replica) -> None:
+        """Wait until it could take over, as new replicas must."""
+        described = (await read_description(self._registry)).schema
+        new, old = (each.layout.schema_of(described) for each in (candidate[0], serving))
+        if old.removals and not new.removals:
+            raise InvalidInput(
+                "the graph has become undirected since the candidate was added: retire it, and "
+                "roll it out again"
+            )
+
+        def require_there(topology: Topology) -> None:
+            if not any(topology.replica(candidate[0].number) == x for x in topology.readable):
+                raise _no_candidate(candidate[0].name, topology)
+
+        await _await_copies(self._log, candidate[0].layout, set(), self._tell, require_there)
+        await self._await_room(candidate, require_there)
 
     async def withdraw(self) -> None:
         if self._owns(topology := await current_topology(self._registry)):
@@ -222,7 +290,7 @@ class _Replacement:
         if topology.is_abandoned:
             raise ClusterError(
                 "the new replicas were given up, since this command was paused or cut off from the "
-                "log for too long: run it again"
+                "log for too long, or the log had no room to wait for them: run it again"
             )
         if topology.replica(self._progress.successors[0].number):
             raise ClusterError("a later command has taken over the new replicas, and goes on")
@@ -256,7 +324,8 @@ class _Replacement:
             return
         earlier = (each.model for each in first.replicas if each.state != "retiring")
         is_overtaken = self._next_replica not in (None, topology.next_replica)
-        if is_overtaken or topology.serving[0].model not in (model_name(wish.model), *earlier):
+        present = (topology.in_role(wish.name) or topology.serving)[0].model
+        if is_overtaken or present not in (model_name(wish.model), *earlier):
             raise ClusterError("a later command has changed the replicas, so this one gives way")
 
     def _is_repeat(self, model: bytes, topology: Topology) -> bool:
@@ -265,9 +334,8 @@ class _Replacement:
         To replace them again would undo what has been written since.
         """
         first, serving = self._first_seen or topology, topology.serving[0]
-        had_not_ended = (
-            first.is_rolling_out or serving.layout.tables != first.replicas[0].layout.tables
-        )
+        oldest = next(each for each in first.replicas if not each.name)
+        had_not_ended = first.is_rolling_out or serving.layout.tables != oldest.layout.tables
         has_its_rows = self._source is not None and topology.source in ("", self._source)
         return had_not_ended and has_its_rows and serving.model == model_name(model)
 
@@ -279,8 +347,11 @@ class _Replacement:
         if wish.graph is None:
             self._drop_tables()
         self._resizes_first = False
-        serving = Design.of(topology.serving)
+        present = topology.in_role(wish.name)
+        is_there = bool(wish.name and present) and present[0].model == model_name(wish.model or b"")
+        serving = Design.of(present if is_there else topology.serving)
         design = serving._replace(
+            name=wish.name,
             workers=wish.workers or serving.workers,
             cores=wish.cores or serving.cores,
             replicas=wish.replicas or serving.replicas,
@@ -288,8 +359,12 @@ class _Replacement:
         description = await read_description(self._registry)
         if description.schema.text_types and design.workers > 1:
             raise InvalidInput(ONE_WORKER)
-        if wish.model is None:
+        if is_there and wish.graph:
+            logger.warning(_KEPT_ROWS)
+            self._drop_tables()
+        if wish.model is None or is_there:
             return design
+        is_repeat = partial(self._is_repeat, wish.model, topology) if not wish.name else bool
         schema = topology.serving[0].layout.schema_of(description.schema)
         stored = as_accepted(
             await read_model(self._registry, serving.model), has_times=schema.has_times
@@ -305,12 +380,14 @@ class _Replacement:
         held = merged(loaded, old.schema.conventions)
         tables = self._tables or NewTables(self._log, self._token, description, old.category_tables)
         needed = model.schema.conventions
+        if wish.name and wish.graph and table_columns(model.schema) != table_columns(schema):
+            raise InvalidInput(_OTHER_COLUMNS)
         if wish.graph is None:
             require_same_tables(needed, held, _OTHER_TABLES)
             require_same_lookups(model.category_tables, old.category_tables)
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
-        elif self._tables is None and not self._is_repeat(wish.model, topology):
+        elif self._tables is None and not is_repeat():
             categories = read_program(stored).categories, read_program(wish.model).categories
             given = wish.graph, model.schema, held, categories, model.category_tables
             await tables.read(
@@ -319,12 +396,14 @@ class _Replacement:
                 )
             )
             self._tables, self._source = tables, tables.source
-        if self._is_repeat(wish.model, topology):
+        if is_repeat():
             if self._tables:
                 logger.warning(_REPEATED)
             self._drop_tables()
         elif wish.graph or (model.schema.removals and not schema.removals):
             if design.workers != serving.workers:  # the graph is copied partition by partition
+                if wish.name:
+                    raise InvalidInput("an undirected candidate cannot have another --workers")
                 self._resizes_first = True
                 return design
             self._tables = tables
@@ -349,22 +428,29 @@ class _Replacement:
 
     async def _hand_over(self, topology: Topology) -> None:
         successors = self._progress.successors = topology.in_state("joining")
+        layouts, name = (topology.serving[0].layout, successors[0].layout), successors[0].name
+        is_apart = False
         if self._tables:
-            layouts = topology.serving[0].layout, successors[0].layout
+            is_apart = bool(name) and self._tables.keep_apart(layouts[1], topology.readable)
             await self._tables.save(*layouts, self._progress.tell_of_tables)
         await asyncio.to_thread(self._nodes.fit, topology)
-        await self._await_room(successors)
+        await self._await_room(successors, self._as_owner)
         await self._await_moves(topology)
         await close_plan(self._registry, topology)
         holders = await self._holders(successors)
         await StoreDirectory(self._registry).set_retired(holders, retired=False)
         await _await_copies(self._log, successors[0].layout, set(), self._tell, self._as_owner)
-        await self._await_room(successors)
-        if self._tables:
+        await self._await_room(successors, self._as_owner)
+        if self._tables and not is_apart:
             await self._tables.fence(successors[0].layout)
         source = self._tables.source if self._tables else ""
         await self._change(lambda old: self._as_owner(old).handed_over(successors, source))
         self._progress.successors = []
+        if self._tables and is_apart:  # so the sequencer refuses none of its rows from here on
+            await self._tables.fence(successors[0].layout)
+        if name and name == topology.promoted:  # so clients still read the serving model by it
+            self._tell("letting clients move over")
+            await asyncio.sleep(FAREWELL_S)
 
     async def _retire(self) -> Topology:
         topology = await current_topology(self._registry)
@@ -385,13 +471,15 @@ class _Replacement:
 
     async def _end(self, wish: Wish, topology: Topology) -> None:
         """Only a `rollout` ends one, since the operator repeats it until it succeeds."""
-        is_done = wish.model is not None and topology.serving[0].model == model_name(wish.model)
+        is_done = (
+            wish.model and not wish.name and topology.serving[0].model == model_name(wish.model)
+        )
         if is_done and topology.is_rolling_out and not topology.in_state("retiring"):
             ended = msgspec.structs.replace(topology, is_rolling_out=False)
             await change_topology(self._registry, lambda old: ended if old == topology else old)
 
     async def _vacate(self, replicas: list[Replica], topology: Topology) -> None:
-        """Move the serving replicas' snapshots off the nodes that may go with these.
+        """Move the snapshots of the replicas that are read off the nodes that may go with these.
 
         Nothing says which spares will be switched off with them, so only nodes that serve stay.
         """
@@ -400,9 +488,10 @@ class _Replacement:
         stores = await StoreDirectory(self._registry).list_all()
         leaving = {store.name for store in stores if not store.is_beside_log}
         leaving |= await self._holders(replicas)
-        leaving -= await self._holders(topology.serving)
+        leaving -= await self._holders(topology.readable)
         leaving |= await asyncio.to_thread(self._nodes.of, [each.number for each in replicas])
-        await empty_stores(self._log, leaving, topology.serving[0].layout, self._tell)
+        for layout in dict.fromkeys(each.layout for each in topology.readable):
+            await empty_stores(self._log, leaving, layout, self._tell)
 
     async def _holders(self, replicas: list[Replica]) -> set[str]:
         numbers = {replica.number for replica in replicas}
@@ -427,10 +516,10 @@ class _Replacement:
         joined = [replicas_at(host, topology.assignments(), membership) for host in hosts]
         return sum(any(replicas <= {each.replica} for replicas in joined) for each in borrowed)
 
-    async def _await_room(self, replicas: list[Replica]) -> None:
+    async def _await_room(self, replicas: list[Replica], require_wanted: _Check) -> None:
         """Raise if the new workers would refuse to grow, and are worse off than the old ones."""
         for pause_s in (SETTLING_S, 0):
-            full = too_small(*await self._await_fresh(replicas))
+            full = too_small(*await self._await_fresh(replicas, require_wanted))
             if full is None:
                 return
             await asyncio.sleep(pause_s)
@@ -440,14 +529,14 @@ class _Replacement:
         )
 
     async def _await_fresh(
-        self, replicas: list[Replica]
+        self, replicas: list[Replica], require_wanted: _Check
     ) -> tuple[list[WorkerStatus], list[WorkerStatus]]:
         """Returns their workers, once those have measured their memory, and all others."""
         assignments = {
             (each.number, partition) for each in replicas for partition in range(each.workers)
         }
         while True:
-            self._as_owner(await current_topology(self._registry))
+            require_wanted(await current_topology(self._registry))
             statuses = await gather_status(self._log, None, _ANSWER_TIMEOUT_S / 2)
             members = (await read_membership(self._registry)).members
             holders = {members[key].incarnation for key in assignments & members.keys()}
@@ -469,6 +558,17 @@ class _Replacement:
             )
 
 
+def _no_candidate(name: str, topology: Topology) -> InvalidInput:
+    names = ", ".join(map(repr, topology.candidates)) or "none"
+    if name in topology.lapsed:
+        return InvalidInput(f"{lapse_of(name)}: roll it out again")
+    if name and name == topology.promoted:
+        return InvalidInput(f"{name!r} has been promoted, and is the model that serves")
+    if name and name == topology.newest[0].name:
+        return InvalidInput(f"{name!r} is still joining: let its `rollout` end, or run that again")
+    return InvalidInput(f"there is no candidate named {name!r}. The candidates are: {names}")
+
+
 async def empty_stores(log: Log, leaving: set[str], layout: Layout, tell: Tell) -> None:
     """Return once no snapshot has, or can come to have, a copy that counts on these nodes."""
     directory = StoreDirectory(Registry(log))
@@ -487,7 +587,7 @@ async def _await_copies(
     layout: Layout,
     leaving: set[str],
     tell: Tell,
-    require_wanted: Callable[[Topology], object] = lambda _: None,
+    require_wanted: _Check = lambda _: None,
 ) -> None:
     """Raises if another command does away with what this one is waiting for."""
     while True:

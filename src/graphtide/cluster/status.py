@@ -29,8 +29,14 @@ from graphtide.metadata.membership import Member, read_membership
 from graphtide.metadata.shortages import Shortage, WriteCost, costliest_writes, shortages
 from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
-from graphtide.metadata.summary import ModelSummary, summarise_model
-from graphtide.metadata.topology import Topology, current_topology, read_topology
+from graphtide.metadata.summary import (
+    ModelState,
+    ModelSummary,
+    lapse_warnings,
+    model_states,
+    summarise_model,
+)
+from graphtide.metadata.topology import Layout, Topology, current_topology, read_topology
 from graphtide.metadata.worker_status import (
     WorkerStatus,
     failing_sources,
@@ -76,6 +82,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     log_has_copies: bool  # three of every stream and of its snapshots: another log node may be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     model: ModelSummary | None = None
+    models: list[ModelState] = []
     urls: list[str]
     gateway_url: str | None = None  # known only from a cluster's folder
     nodes: list[NodeStatus]
@@ -118,6 +125,7 @@ class Answers(msgspec.Struct):
     workers: list[WorkerStatus] = []
     relays: list[RelayStatus] = []
     snapshots: list[SnapshotStatus | None] = []
+    candidates_snapshots: list[SnapshotStatus | None] = []  # of layouts that only they have
     may_be_loaded: bool = False  # unless the log has said that it has no graph yet
     skipped: tuple[int, ...] = ()
 
@@ -132,13 +140,17 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     amiss = next(iter(answers.health.problems().values()), None) or _amiss(answers, roster)
     return ClusterStatus(
         position=max(positions),
-        amiss=answers.alarm or amiss or _amiss_in_saving(answers) or _amiss_in_graph(answers),
+        amiss=answers.alarm
+        or amiss
+        or _amiss_in_saving(answers)
+        or _amiss_in_graph(answers)
+        or _amiss_in_candidates(answers),
         short=shortages(answers.sequencer, answers.workers),
         costliest_writes=costliest_writes(answers.workers),
         skipped=answers.skipped,
         warnings=skipped_warnings(answers.skipped)
         + warnings_of(answers.sequencer, answers.workers)
-        + _replacements(answers.topology),
+        + [*lapse_warnings(answers.topology), *_replacements(answers.topology)],
         missed_removals=replica_total(answers.workers, "missed_removals"),
         too_old_edges=replica_total(answers.workers, "too_old_edges"),
         expired_edges=replica_total(answers.workers, "expired_edges"),
@@ -146,6 +158,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
         log_has_copies=_log_has_copies(answers),
         shared_machines=_shared_machines(answers),
         model=summarise_model(answers.topology, description.schema if description else None),
+        models=model_states(answers.topology, answers.workers),
         urls=access.urls,
         nodes=[
             *_log_nodes(access, answers),
@@ -158,14 +171,17 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     )
 
 
-async def what_is_amiss(access: Access, roster: Roster) -> tuple[str | None, float | None]:
+async def what_is_amiss(
+    access: Access, roster: Roster, *, of_candidates: bool = False
+) -> tuple[str | None, float | None]:
     """What the cluster still lacks to serve and to survive a fault, not counting excused nodes,
     and while workers build their graphs, the fraction of that which is done.
 
     A log node's problem, such as a disk that is nearly full, counts only as a likely cause.
     """
     answers = await _connect_and_ask(access, roster)
-    if amiss := answers.alarm or _amiss(answers, roster):
+    lacking = _amiss_in_candidates(answers) if of_candidates else _amiss(answers, roster)
+    if amiss := answers.alarm or lacking:
         amiss = ", and ".join([amiss, *answers.health.problems().values()])
     restored = [each.restored for each in answers.workers if each.assignment]
     return amiss, sum(restored) / len(restored) if 0 < sum(restored) < len(restored) else None
@@ -186,7 +202,8 @@ def _all_snapshots(answers: Answers, condition: Callable[[SnapshotStatus], bool]
     """False too if nothing is known of them."""
     if not answers.snapshots:
         return not answers.may_be_loaded
-    return all(each is not None and condition(each) for each in answers.snapshots)
+    snapshots = answers.snapshots + answers.candidates_snapshots
+    return all(each is not None and condition(each) for each in snapshots)
 
 
 def _is_ready(answers: Answers, name: str) -> bool:
@@ -212,6 +229,7 @@ def _has_caught_up(answers: Answers, name: str) -> bool:
 
 
 def _amiss(answers: Answers, roster: Roster) -> str | None:
+    """Not counting candidates, without which the cluster serves just as well."""
     if amiss := _amiss_in_log(answers, roster.excused):
         return amiss
     if answers.sequencer is None:
@@ -253,6 +271,17 @@ def _amiss_in_saving(answers: Answers) -> str | None:
     return next((f"{each.node} to save a snapshot" for each in failed), None)
 
 
+def _amiss_in_candidates(answers: Answers) -> str | None:
+    if answers.topology is None:
+        return "the log"
+    for each in model_states(answers.topology, answers.workers)[1:]:
+        if each.fresh_replicas < len(each.replicas):
+            return f"fresh rows in every replica of the candidate {each.name!r}"
+    if not all(each and each.is_whole() for each in answers.candidates_snapshots):
+        return "copies of a candidate's snapshots"
+    return None
+
+
 def _amiss_in_graph(answers: Answers) -> str | None:
     """No command waits for this, since waiting cannot mend it."""
     if answers.sequencer and answers.sequencer.clock_leap_ms:
@@ -282,9 +311,15 @@ def _amiss_in_log(answers: Answers, excused: Set[str]) -> str | None:
 
 def _amiss_among_workers(topology: Topology, answers: Answers, roster: Roster) -> str | None:
     answered = {worker.node for worker in answers.workers}
-    if silent := roster.assignments.keys() - answered - roster.excused:
+    places = {name: key for name, key in roster.assignments.items() if key}
+    places |= {member.node: key for key, member in sorted(answers.members.items())}
+    of_candidates = {each.number for each in topology.replicas if each.name}
+    excused = {name for name, key in places.items() if key[0] in of_candidates} | set(
+        roster.excused
+    )
+    if silent := roster.assignments.keys() - answered - excused:
         return f"an answer from {min(silent)}"
-    if stragglers := stragglers_of([w for w in answers.workers if w.node not in roster.excused]):
+    if stragglers := stragglers_of([w for w in answers.workers if w.node not in excused]):
         return next(iter(stragglers))
     serving = {
         each.assignment.key: each for each in answers.workers if each.assignment and each.serving
@@ -314,7 +349,7 @@ def _replacements(topology: Topology | None) -> list[str]:
         f"replica {replica.number} is {replica.state}; if no resize or rollout is running, "
         "`graphtide resize` with no options removes it"
         for replica in (topology.replicas if topology else ())
-        if replica.state != "serving"
+        if replica.state in ("joining", "retiring")
     ]
 
 
@@ -446,7 +481,11 @@ async def _ask_stores(log: Log, answers: Answers) -> None:
     found = await if_answered(asyncio.gather(read_description(registry), read_topology(registry)))
     if found is not None:
         answers.description, answers.topology = found
-        layout = answers.topology.serving[0].layout
-        asking = survey_snapshots(log, layout, ANSWER_TIMEOUT_S)
-        unknown: list[SnapshotStatus | None] = [None] * layout.workers
-        answers.snapshots = await if_answered(asking, 3 * ANSWER_TIMEOUT_S) or unknown
+        layouts = dict.fromkeys(each.layout for each in answers.topology.readable)
+        answers.snapshots, *others = await asyncio.gather(*(_ask_of(log, x) for x in layouts))
+        answers.candidates_snapshots = [each for snapshots in others for each in snapshots]
+
+
+async def _ask_of(log: Log, layout: Layout) -> list[SnapshotStatus | None]:
+    asking = survey_snapshots(log, layout, ANSWER_TIMEOUT_S)
+    return await if_answered(asking, 3 * ANSWER_TIMEOUT_S) or [None] * layout.workers

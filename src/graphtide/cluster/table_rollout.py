@@ -5,10 +5,10 @@ position, the tables' columns are replaced, and the result is saved as the first
 layout. So the old replicas only ever hold the old rows and the new ones the new, whatever fails,
 and the usual handover changes the model and its tables at once.
 
-A row that is written to the log after that position reaches both models, and can be right for only
-one. One that is written before it would be overwritten. So the log is followed from the command's
-start, and the rollout fails if there is such a write. Its last look comes after a fence, behind
-which the sequencer takes over: see `graphtide.log.sequencer.tables`.
+A row that is written meanwhile is of the old tables, and would be lost with them. So the log is
+followed from the command's start, and the rollout fails if there is such a write, unless the old
+model stays beside the new. Its last look comes after a fence, behind which the sequencer takes
+over: see `graphtide.log.sequencer.tables`.
 See journal/rolling-out-tables.md.
 
 Replicas whose removals find other edges than the old ones' begin from such a copy too.
@@ -51,7 +51,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import ask_until_answered, newest_position
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
-from graphtide.metadata.topology import Layout
+from graphtide.metadata.topology import Layout, Replica
 from graphtide.model.program import Categories, CategoryTable
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.compatibility import OLD_COLUMNS
@@ -66,6 +66,7 @@ from graphtide.protocol.conventions import (
 )
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
+from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.text_ids import own_ids
 from graphtide.protocol.updates import Batch, Op
 from graphtide.protocol.x_alone import written
@@ -371,6 +372,7 @@ class NewTables:
         self._removed: set[int] | None = set()  # vertices, until the graph has been captured
         self._position = 0  # up to which the log has been looked through
         self._first_write: str | None = None
+        self._is_apart = False
         self._following: asyncio.Task[NoReturn] | None = None
 
     async def read(self, read_rows: Callable[[], TableRows]) -> None:
@@ -381,6 +383,13 @@ class NewTables:
             self._rows = await asyncio.to_thread(read_rows)
             self.source = await asyncio.to_thread(self._rows.digest)
         self._following = asyncio.create_task(self._follow(self._rows, hold.reader))
+
+    def keep_apart(self, new: Layout, others: Iterable[Replica]) -> bool:
+        """For a candidate: let others' rows be written, unless any has its tables. Says which."""
+        layouts = new, *(each.layout for each in others)
+        own, *theirs = (tables_name(x.schema_of(self._description.schema)) for x in layouts)
+        self._is_apart = own not in theirs
+        return self._is_apart
 
     async def save(self, old: Layout, new: Layout, tell: Callable[[str, float], None]) -> None:
         """Make the snapshots of a layout that has joined, and so keeps the log.
@@ -423,7 +432,7 @@ class NewTables:
         while self._following and self._position < position:
             if (await asyncio.wait([self._following], timeout=_POLL_S))[0]:
                 raise ClusterError(f"cannot follow the log: {self._following.exception()}")
-        if self._first_write:
+        if self._first_write and not self._is_apart:
             raise ClusterError(
                 f"the features of {self._first_write} were set during the rollout, with a row of a "
                 "table that can belong to only one of the models. The old model goes on serving. "

@@ -99,6 +99,7 @@ async def dump(
     limits: DumpLimits,
     report: Callable[[float], None],
     only_type: str | None = None,
+    model: str | None = None,
 ) -> Dumped:
     """The position covers all that was acknowledged before the call.
 
@@ -107,7 +108,7 @@ async def dump(
     try:
         with draft_folder(path) as draft:
             unfinished = draft / path.name
-            dumped = await _attempt_patiently(log, unfinished, limits, report, only_type)
+            dumped = await _attempt_patiently(log, unfinished, limits, report, only_type, model)
             sync(unfinished)
             unfinished.replace(path)
         sync(path.parent)
@@ -117,12 +118,17 @@ async def dump(
 
 
 async def _attempt_patiently(
-    log: Log, path: Path, limits: DumpLimits, report: Callable[[float], None], only_type: str | None
+    log: Log,
+    path: Path,
+    limits: DumpLimits,
+    report: Callable[[float], None],
+    only_type: str | None,
+    model: str | None,
 ) -> Dumped:
     for attempt in range(1, ATTEMPTS + 1):
         try:
             async with asyncio.timeout(limits.timeout_s):
-                serving = (await read_topology(Registry(log))).serving
+                serving = (await read_topology(Registry(log))).named(model)
                 schema = (await read_description(Registry(log))).schema
                 at_least = await newest_position(log)
             replica = serving[-attempt % len(serving)]

@@ -2,6 +2,7 @@
 
 A feature view on it has one entity, the id of a vertex, and any of the features in `FEATURES`.
 In a graph with types, the vertex's type is the view's tag `TYPE_TAG`, or else the entity's name.
+Its tag `MODEL_TAG` names the model, unless that is the one that serves.
 """
 
 import asyncio
@@ -22,10 +23,11 @@ from feast.repo_config import FeastConfigBaseModel
 
 from graphtide.client.blocking import Client, connect
 from graphtide.client.read.bundle import ReadResult
+from graphtide.client.read.min_positions import APART
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.system.forks import Process, this_process
 
-TYPE_TAG = "graphtide.type"
+TYPE_TAG, MODEL_TAG = "graphtide.type", "graphtide.model"
 FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {
     "embedding": lambda rows: [
         Value(float_list_val=FloatList(val=row)) for row in rows.embeddings.tolist()
@@ -73,7 +75,8 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         client = self._connection.client(settings, getattr(config, "repo_path", None))
         left_s = max(deadline_s - time.monotonic(), _LEAST_S)
         with _sharing_positions(client, settings.target):
-            rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
+            type, model = _vertex_type(table, client), table.tags.get(MODEL_TAG)
+            rows = client.read(ids, type=type, timeout=left_s, model=model)
         columns = [FEATURES[name](rows) for name in names]
         return [
             (asked_at, dict(zip(names, row, strict=True))) for row in zip(*columns, strict=True)
@@ -135,7 +138,8 @@ class _Connection:
 @contextmanager
 def _sharing_positions(client: Client, target: str) -> Iterator[None]:
     """There is no lock for a fork to inherit: a token is dropped only once a newer one is there."""
-    _, _, key = client.seen().partition(".")  # which a copy shares, and the oldest clusters lack
+    own = client.seen().rpartition(APART)[2]
+    _, _, key = own.partition(".")  # which a copy shares, and the oldest clusters lack
     tokens = _seen_in.setdefault(client.cluster_identity + key or target, set())
     for seen in (adopted := tokens.copy()):
         client.adopt(seen)

@@ -34,7 +34,7 @@ from graphtide.log.sequencer.sources import FILE_PREFIX
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.table_names import NO_TABLES, KnownTables
+from graphtide.protocol.table_names import NO_TABLES, KnownTables, tables_name
 from graphtide.protocol.text_ids import own_ids
 from graphtide.protocol.times import NO_TIME, too_far_ahead
 from graphtide.protocol.updates import (
@@ -403,9 +403,10 @@ class Ingester:
         return most - left
 
 
-async def with_served_tables(log: Log, schema: Schema) -> Schema:
-    """The cluster's schema, with the tables and conventions of the replicas that serve now."""
-    return (await read_topology(Registry(log))).serving[0].layout.schema_of(schema)
+async def with_served_tables(log: Log, schema: Schema, tables: str | None = None) -> Schema:
+    """The cluster's schema, as the model that serves has it, or a candidate that has these tables."""
+    read = [x.layout.schema_of(schema) for x in (await read_topology(Registry(log))).readable]
+    return next((each for each in read if tables_name(each) == tables), read[0])
 
 
 def _clearing_first(batch: Batch, schema: Schema) -> Batch:

@@ -144,7 +144,7 @@ def _data_operations(data: DataEndpoints) -> list[Operation]:
         Operation(
             *("GET", "/v1/vertices/{id}", data.vertex, Role.READ),
             "Look at one vertex",
-            query=messages.ReadQuery,
+            query=messages.ModelQuery,
             answer=messages.Vertex,
             failures=(400, 404, 503),
         ),

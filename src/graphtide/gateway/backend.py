@@ -7,7 +7,8 @@ one made-up token would hold up everybody for ever.
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from typing import TypeVar
@@ -23,7 +24,7 @@ from graphtide.gateway.read_room import Budgets, Rooms
 from graphtide.gateway.sharing import Shared
 from graphtide.log.wall_clocks import ask_clocks
 from graphtide.protocol.access import Access
-from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.formats import NotUpgraded
 from graphtide.protocol.histogram import Histogram
 from graphtide.protocol.id_columns import Ids
@@ -120,12 +121,22 @@ class Backend:
             raise Unavailable("this gateway's machine was just frozen, or is cut off from the log")
         return result
 
-    async def _in_order(self, reading: Awaitable[T]) -> T:
+    async def _in_order(self, reading: Awaitable[T], model: str | None = None) -> T:
         """Await a read of the client's, which then goes behind no earlier one of any process."""
-        self._positions.adopt(self._client.min_positions)
+        self._share(SharedPositions.adopt, model)
         result = await reading
-        self._positions.publish(self._client.min_positions)
+        self._share(SharedPositions.publish, model)
         return result
+
+    def _share(
+        self, how: Callable[[SharedPositions, MinPositions], None], model: str | None
+    ) -> None:
+        follower = self._client.follower
+        with suppress(InvalidInput):  # the read says so, if the name is unknown
+            if (reader := follower.reader_of(model)) is follower.reader:
+                how(self._positions, reader.min_positions)
+            if model is not None:
+                how(self._positions.of(model), reader.min_positions)
 
     async def read(
         self,
@@ -136,11 +147,14 @@ class Backend:
         type: str | None = None,
         assuming: Updates | None = None,
         tables: str | None = None,
+        model: str | None = None,
     ) -> tuple[ReadResult, str]:
         """Rows no older than `at_least` or `seen`, and the token that covers them too."""
         deadline_s = time.monotonic() + timeout_s
         client = await self.client(timeout_s)
-        count = _ranges_in_a_token(client.slices)
+        if model is not None:
+            await client.follower.hear_of(model, deadline_s)
+        count = _ranges_in_a_token(client.follower.reader_of(model).replica_set.slices)
         min_positions, cluster = MinPositions(count), client.partitioner.fingerprint
         if seen is not None:
             min_positions.adopt(seen, cluster)
@@ -157,7 +171,9 @@ class Backend:
                     timeout=left_s,
                     assuming=assuming,
                     tables=tables,
-                )
+                    model=model,
+                ),
+                model,
             )
             result, is_sure = await self._outside_clock.vouch_for(reading, deadline_s)
             if not is_sure:

@@ -35,6 +35,7 @@ from graphtide.gateway.messages import (
     EdgesQuery,
     Features,
     FeaturesRequest,
+    ModelQuery,
     ReadQuery,
     ReadRequest,
     Vertex,
@@ -127,7 +128,7 @@ class DataEndpoints:
             return await requests.while_connected(request, answering)
 
     async def vertex(self, request: Request) -> Response:
-        query, asked = requests.query(request, ReadQuery), _id_in_path(request)
+        query, asked = requests.query(request, ModelQuery), _id_in_path(request)
         deadline = Deadline.of(request, query.timeout)
         schema = await self._schema(request, deadline)
         ids = _checked(asked, query, schema)
@@ -231,11 +232,12 @@ class DataEndpoints:
         return Response(await self._json_rows.encode(found, seen), media_type=JSON)
 
     async def _read(
-        self, asked: _Asked, query: ReadQuery, deadline: Deadline, tables: str | None = None
+        self, asked: _Asked, query: ModelQuery, deadline: Deadline, tables: str | None = None
     ) -> tuple[ReadResult, str]:
         (ids, seen, assuming), left_s = asked, deadline.left_s
+        type, model = _vertex_type(query), None if query.model is msgspec.UNSET else query.model
         return await self._backend.read(
-            CheckedIds(ids), query.at_least, seen, left_s, _vertex_type(query), assuming, tables
+            CheckedIds(ids), query.at_least, seen, left_s, type, assuming, tables, model
         )
 
 

@@ -135,7 +135,14 @@ class Vertex(msgspec.Struct, omit_defaults=True):
     clock: Clock | None = None
 
 
-class AssumingQuery(ReadQuery, forbid_unknown_fields=True):
+class ModelQuery(ReadQuery, forbid_unknown_fields=True):
+    model: (
+        Annotated[str, _about("A candidate's name. By default, the model that serves.")]
+        | msgspec.UnsetType
+    ) = msgspec.UNSET
+
+
+class AssumingQuery(ModelQuery, forbid_unknown_fields=True):
     tables: Tables | msgspec.UnsetType = msgspec.UNSET
 
 

@@ -303,6 +303,10 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     lags = [((each.number, each.state, each.model), _lag(each.lag_s)) for each in seen.replicas]
     labels = ("replica", "phase", "model")
     yield _family(GaugeMetricFamily, "replica_lag_seconds", "Its worst worker's.", labels, lags)
+    fresh = [((x.name, x.model, int(x.is_default)), x.state == "fresh") for x in seen.models]
+    fresh += [((name, "", 0), False) for name in sample.topology.lapsed]
+    about = "Whether reads of a model get fresh rows."
+    yield _family(GaugeMetricFamily, "model_fresh", about, ("name", "model", "default"), fresh)
     cores = [((each.number,), sum(w.cores or 0 for w in each.workers)) for each in seen.replicas]
     yield _family(GaugeMetricFamily, "cores", "Of its workers that answer.", ("replica",), cores)
     counts = [

@@ -9,7 +9,14 @@ import msgspec
 from graphtide.gateway.monitor import Sample
 from graphtide.metadata.shortages import Shortage, WriteCost, costliest_writes, shortages
 from graphtide.metadata.skipped import skipped_warnings
-from graphtide.metadata.summary import ModelSummary, describe_model, summarise_model
+from graphtide.metadata.summary import (
+    ModelState,
+    ModelSummary,
+    describe_model,
+    lapse_warnings,
+    model_states,
+    summarise_model,
+)
 from graphtide.metadata.topology import Replica, State
 from graphtide.metadata.worker_status import WorkerStatus, warnings_of
 from graphtide.metadata.worker_totals import WindowTime
@@ -109,6 +116,7 @@ class Overview(msgspec.Struct, kw_only=True):
     split_vertices: int
     largest_hubs: list[Hub]
     model: ModelSummary | None
+    models: list[ModelState]
     replicas: list[ReplicaOverview]
     spares: list[str]
     relays: RelaysOverview
@@ -149,6 +157,7 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
         split_vertices=sum(each.counters.split for each in speakers),
         largest_hubs=[_hub(*each, sample.schema, texts) for each in largest],
         model=summarise_model(sample.topology, sample.schema),
+        models=model_states(sample.topology, sample.workers),
         replicas=replicas,
         spares=[each.node for each in sample.workers if each.assignment is None],
         relays=_relays(sample.relays),
@@ -274,6 +283,9 @@ def _problems(
             for state in ("silent", "withheld", "starting", "stale")
             if state in states
         ]
+    candidates = model_states(sample.topology, sample.workers)[1:]
+    problems += [f"the candidate {x.name!r} is {x.state}" for x in candidates if x.state != "fresh"]
+    problems += lapse_warnings(sample.topology)
     if not all(each and each.is_whole() for each in sample.snapshots):
         problems.append("not every snapshot is known to have all its copies")
     if leaderless := [name for name, health in sample.streams.items() if health is None]:

@@ -10,6 +10,8 @@ reported. At most `MAX_HELD_BYTES` are held or on their way, and more for each f
 The record batches of a cut are fetched, checked and held together, as one `Batches`. So a stream of
 thousands of small batches a second takes little of the interpreter lock from the dataflow.
 
+A batch that names other embedding tables than the schema's is offered without its rows of those.
+
 A replica that goes first with giant batches is given their early rows, as a batch of its own at the
 start of the round: see `graphtide.log.sequencer.early_rounds`. Every replay has that batch too.
 
@@ -43,6 +45,7 @@ from graphtide.log.record_batches import fetch, unpack
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_names import tables_name, without_rows
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Op, concatenated, decode, pack, padding_bytes
 from graphtide.system.budget import ByteBudget
@@ -206,12 +209,12 @@ class LogFeed:
         self.wanted_bytes = math.inf  # an offer goes little beyond that
         self.most_recent_bytes = 0  # any thread may set it
         self.replica: int | None = None  # whose early rows it is to have
-        self.tables = math.inf  # a worker's `Layout.tables`. It is offered no rows of later ones
         # How many log readers share `REPLAY_BYTES`, as of a `seek`.
         self.count_replaying: Callable[[], int] = lambda: log_readers
         self._report_skipped = report_skipped
         self._log = log
         self._schema = schema
+        self._tables = tables_name(schema)
         self._index = index
         self._log_readers = log_readers
         self._replay_bytes = REPLAY_BYTES // log_readers
@@ -363,8 +366,6 @@ class LogFeed:
         async for cut in cuts:
             if cut.start > position:
                 raise RuntimeError(f"cut {cut.index} does not follow position {position}")
-            if cut.oldest_tables > self.tables:
-                await self._loop.create_future()  # until the worker hears that its replica is gone
             if cut.mark and cut.start == position:
                 with self._changed:
                     stretch.audits.append(Audit(cut.start + 1, cut.mark.stripe, cut.mark.stripes))
@@ -427,7 +428,11 @@ class LogFeed:
         if is_early:
             parts = self._decode_early(encoded, _early_in(cut))
         else:
-            parts = await self._decode_or_skip(dict(encoded), cut.has_size_limits)
+            by_position = dict(encoded)
+            for tables in cut.tables.keys() - {self._tables}:
+                for position in by_position.keys() & cut.tables[tables]:
+                    by_position[position] = without_rows(by_position[position], self._schema)
+            parts = await self._decode_or_skip(by_position, cut.has_size_limits)
         cost_bytes = _cost_bytes(group) // max(1, len(parts))
         stretch.holding.release(_cost_bytes(group) - cost_bytes * len(parts))
         if self._schema.has_times:
@@ -440,8 +445,9 @@ class LogFeed:
         """A record that will be skipped at its position has no early rows."""
         schema, rows = self._schema, []
         for (_, record), batch in zip(encoded, announced, strict=True):
+            own = record if batch.tables in ("", self._tables) else without_rows(record, schema)
             with contextlib.suppress(InvalidInput):
-                rows.append(take_early_rows(decode(record, schema), batch.early_rows, schema))
+                rows.append(take_early_rows(decode(own, schema), batch.early_rows, schema))
         return self._decode({encoded[0][0]: pack(concatenated(rows))}, False) if rows else []
 
     async def _decode_or_skip(self, encoded: dict[int, bytes], is_limited: bool) -> list[_Held]:

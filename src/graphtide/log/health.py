@@ -28,6 +28,7 @@ LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
 OVERFLOW_SUFFIX = ".overflow"  # of an empty file beside a snapshot, if the next can go elsewhere
 HELD_ROOM = "successor.room"  # a store's file that holds the room of its next snapshot
 LEAST_WORTH_TRIMMING_BYTES = 256 << 20
+CROWDED_SHARE = 1 / 3  # of the log's room
 REPORT_LIFE_S = 2.0
 GROWTH_LIFE_S = 30.0  # while other workers report: in an outage, the last reports stand
 
@@ -147,7 +148,13 @@ class LogHealth:
 
     def wants_snapshots(self, log_bytes: int) -> bool:
         """Once the log has a third of its room. The rest is for what comes while they are saved."""
-        return log_bytes >= max(LEAST_WORTH_TRIMMING_BYTES, self._spare_bytes / 2)
+        return self.used_share(log_bytes) >= CROWDED_SHARE
+
+    def used_share(self, log_bytes: int) -> float:
+        """Of the room that the log has on its disks. 0 while trimming would not help."""
+        if log_bytes < LEAST_WORTH_TRIMMING_BYTES:
+            return 0.0
+        return log_bytes / (log_bytes + max(0, self._spare_bytes))
 
     def _with_other_needs(self, node: str, disk: DiskSpace) -> DiskSpace:
         """Growth counts once for each copy, since all may be on one disk."""

@@ -344,6 +344,7 @@ class AnnouncedBatch(msgspec.Struct, frozen=True, array_like=True):
     early_rows: bytes  # a bit for each of its updates of op 2 or 3: whether that may go early
     additions: int
     has_tables: bool  # whether it has rows of embedding tables
+    tables: str = ""  # as in `Claim`
 
 
 class EarlyRound(msgspec.Struct, frozen=True, array_like=True):
@@ -385,7 +386,7 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     time_ms: int = NO_TIME  # at each of its positions, or at `start` if it has none
     has_tick: bool = False  # a position that only moves the clock. With a mark, it is the mark's
     fence: int = 0  # the highest layout of any `FenceTables` so far
-    oldest_tables: int = 0  # replicas with a lower `Layout.tables` are gone, and must not apply it
+    oldest_tables: int = 0  # no longer used
     pace_bytes_per_s: int = 0  # that the workers can apply, or 0 if that is not known
     backlog_additions: int = ANY_ROOM  # there are at most so many in `backlog_bytes`
     caught_up_epochs: dict[int, int] = {}  # by replica. Only restarts since make a crash loop
@@ -396,6 +397,7 @@ class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     announced: list[AnnouncedBatch] = []  # all that have no position after this cut, oldest first
     early_round: EarlyRound | None = None  # in every cut from its start to its end
     source_reports: list[SourceReport] = []  # before the bookmarks
+    tables: dict[str, list[int]] = {}  # the positions of the batches that have rows of each
 
     @property
     def first_batch(self) -> int:

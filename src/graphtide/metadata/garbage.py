@@ -68,7 +68,9 @@ class GarbageCollector:
         if garbage := obsolete_keys(keys, topology) + await self._old_models(keys, topology):
             logger.info("deleting %d keys or groups of keys from the registry", len(garbage))
             await self._registry.delete(garbage, revision)
-        if entry and topology.serving == list(topology.replicas):  # no snapshots are being moved
+        if entry and len(topology.readable) == len(
+            topology.replicas
+        ):  # no snapshots are being moved
             await self._drop_stores(retired, entry.revision, now_s)
         await self._drop_relays(revision, now_s)
 

@@ -6,11 +6,15 @@ A *layout* is one division of the graph into partitions, with its snapshots, whi
 size share, unless their models have different embedding tables, whose rows are in the snapshots.
 Numbers of replicas and layouts are never reused, so a topology, however stale, is right
 about what has been dropped. There are no replicas until the graph has been loaded.
+
+A *candidate* is a model that is read only by its name, beside the one that serves. Its replicas
+join as any others do, but take over only from those of that name. Nothing waits for them.
 """
 
 import asyncio
 import hashlib
 from collections.abc import AsyncIterator, Callable
+from itertools import groupby
 from typing import Literal, NamedTuple, Self
 
 import msgspec
@@ -18,6 +22,7 @@ from msgspec.structs import replace
 
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.protocol.conventions import Conventions
+from graphtide.protocol.model_names import unknown_model
 from graphtide.protocol.schema import KeepRule, Schema
 
 _PREFIX = "lineup."
@@ -30,7 +35,7 @@ _MODEL_PART_BYTES = 1 << 20
 _IN_PARTS = b"in parts: "  # and how many. No model file begins so
 _POLL_S = 0.1
 
-State = Literal["joining", "serving", "retiring"]
+State = Literal["joining", "serving", "candidate", "retiring"]
 
 
 class TopologyConflict(Exception):
@@ -51,6 +56,7 @@ class Design(NamedTuple):
     digests: Conventions = ()  # likewise
     conventions: Conventions = ()  # likewise
     keep: tuple[KeepRule, ...] = ()  # as in `Replica`
+    name: str = ""  # likewise
 
     @classmethod
     def of(cls, replicas: "list[Replica]") -> Self:
@@ -58,7 +64,7 @@ class Design(NamedTuple):
         first = replicas[0]
         described = first.model, first.output_width, first.cores, first.type_widths, first.title
         brought = first.layout.tables, first.layout.digests, first.layout.conventions
-        return cls(len(replicas), first.workers, *described, *brought, first.keep)
+        return cls(len(replicas), first.workers, *described, *brought, first.keep, first.name)
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -76,7 +82,7 @@ class Layout(msgspec.Struct, frozen=True):
 
 
 class Replica(msgspec.Struct, frozen=True):
-    """A set of workers that together own every vertex. Clients read only from serving ones."""
+    """A set of workers that together own every vertex. Those that join are not read yet."""
 
     number: int
     layout: Layout
@@ -87,6 +93,7 @@ class Replica(msgspec.Struct, frozen=True):
     type_widths: tuple[int, ...] = ()  # how many of a row's columns each type of vertex has
     title: str = ""  # the name of the model's class, for people
     keep: tuple[KeepRule, ...] = ()  # the model's, if it is not that of the cluster's description
+    name: str = ""  # of the candidate that it is, or is joining to be
 
     @property
     def workers(self) -> int:
@@ -103,6 +110,10 @@ class Topology(msgspec.Struct, frozen=True):
     is_abandoned: bool = False  # so nobody needs the retiring replicas' answers
     is_rolling_out: bool = False  # from a handover to other tables, until a `rollout` has ended
     source: str = ""  # what that handover took its rows from. 0.8.0 and earlier did not say
+    promoted: str = ""  # the name that the serving model had as a candidate, and still goes by
+    lapsed: tuple[str, ...] = ()  # candidates that were given up, since they kept the log full
+    leaving: str = ""  # a candidate that has been retired, until that command has ended
+    setback: int = 0  # by how much promotions have lowered the serving replicas' numbers
 
     @property
     def serving(self) -> list[Replica]:
@@ -110,8 +121,29 @@ class Topology(msgspec.Struct, frozen=True):
         return self.in_state("serving")
 
     @property
+    def candidates(self) -> dict[str, list[Replica]]:
+        return {each[0].name: each for each in self.sets if each[0].state == "candidate"}
+
+    @property
+    def readable(self) -> list[Replica]:
+        """The serving ones, and then those of the candidates."""
+        return self.serving + self.in_state("candidate")
+
+    @property
+    def sets(self) -> list[list[Replica]]:
+        """Replicas that were added together, and so come and go together."""
+        alike = groupby(self.replicas, lambda each: replace(each, number=0))
+        return [list(replicas) for _, replicas in alike]
+
+    @property
+    def by_name(self) -> dict[str, list[Replica]]:
+        """Those that a read may ask for: by a candidate's name, or by their model's own."""
+        named = {each[0].model: each for each in (*self.candidates.values(), self.serving)}
+        return named | ({self.promoted: self.serving} if self.promoted else {}) | self.candidates
+
+    @property
     def newest(self) -> list[Replica]:
-        """Those that were added last, and so together."""
+        """Those that may have assignments which nobody has had."""
         return self.in_state("joining") or self.serving
 
     @property
@@ -123,10 +155,24 @@ class Topology(msgspec.Struct, frozen=True):
     def progress(self) -> int:
         """Rises whenever replicas are added, take over, or go. So it orders topologies."""
         gone = self.next_replica - len(self.replicas)
-        return self.next_replica + self.serving[0].number + gone
+        return self.next_replica + self.serving[0].number + self.setback + gone
 
     def in_state(self, state: State) -> list[Replica]:
         return [replica for replica in self.replicas if replica.state == state]
+
+    def named(self, model: str | None) -> list[Replica]:
+        """Those that a read gets which names this model, or none. Raises `InvalidInput`."""
+        if model is not None and model not in self.by_name:
+            raise unknown_model(model, self.by_name, self.lapsed)
+        return self.serving if model is None else self.by_name[model]
+
+    def set_of(self, number: int) -> list[Replica]:
+        """That of `sets` which has this replica. Empty once it has gone."""
+        return next((each for each in self.sets if self.replica(number) in each), [])
+
+    def in_role(self, name: str) -> list[Replica]:
+        """Those of a candidate, if there is one by this name. With no name, the serving ones."""
+        return self.candidates.get(name, []) if name else self.serving
 
     def replica(self, number: int) -> Replica | None:
         return next((replica for replica in self.replicas if replica.number == number), None)
@@ -158,11 +204,12 @@ class Topology(msgspec.Struct, frozen=True):
         return self._with_replicas(design, Layout(layout, design.workers), "serving")
 
     def heading_for(self, design: Design) -> Self:
-        """See that replicas of this design are serving or joining, and no others joining."""
+        """See that replicas of this design are read or joining, and no others joining."""
         if (joining := self.in_state("joining")) and Design.of(joining) == design:
             return self
         settled = self.without("joining")
-        return settled if Design.of(self.serving) == design else settled.with_successors(design)
+        is_there = (present := self.in_role(design.name)) and Design.of(present) == design
+        return settled if is_there else settled.with_successors(design)
 
     def owned_by(self, command: str) -> Self:
         """Make any joining replicas this command's, even if an earlier one has added them."""
@@ -170,11 +217,11 @@ class Topology(msgspec.Struct, frozen=True):
 
     def with_successors(self, design: Design) -> Self:
         """Add replicas that are to catch up, and then take over."""
-        if len(self.serving) != len(self.replicas):
+        if len(self.readable) != len(self.replicas):
             raise TopologyConflict("replicas are being replaced already")
-        layout = self.serving[0].layout
-        if (design.workers, design.tables) == (layout.workers, layout.tables):
-            return self._with_replicas(design, layout, "joining")
+        for layout in (each.layout for each in self.serving + self.in_role(design.name)):
+            if (design.workers, design.tables) == (layout.workers, layout.tables):
+                return self._with_replicas(design, layout, "joining")
         layout = Layout(
             self.next_layout, design.workers, design.tables, design.digests, design.conventions
         )
@@ -183,26 +230,48 @@ class Topology(msgspec.Struct, frozen=True):
         )
 
     def handed_over(self, successors: list[Replica], source: str = "") -> Self:
-        """Let the joining replicas serve, and retire those that did.
+        """Let the joining replicas be read, and retire any that had their role.
 
         If they have other tables, `source` names the rows of those.
         """
         if not successors or self.in_state("joining") != successors:
             raise TopologyConflict("the new replicas have been withdrawn")
-        following: dict[State, State] = {"joining": "serving", "serving": "retiring"}
-        replicas = (replace(each, state=following[each.state]) for each in self.replicas)
-        handed = replace(self, replicas=tuple(replicas), command="")
-        if successors[0].layout.tables == self.serving[0].layout.tables:
+        new, old = successors[0], self.serving[0]
+        handed = replace(self._with(self.in_role(new.name), "retiring"), command="")
+        if new.name:
+            promoted = "" if self.promoted == new.name else self.promoted
+            handed = replace(handed._with(successors, "candidate"), promoted=promoted)
+            return handed.forgetting(new.name)
+        promoted = self.promoted if new.model == old.model else ""
+        handed = replace(handed._with(successors, "serving"), promoted=promoted)
+        if new.layout.tables == old.layout.tables:
             return handed
         return replace(handed, is_rolling_out=True, source=source)
 
+    def promoting(self, name: str) -> Self:
+        """Let a candidate's replicas serve, and retire those that did."""
+        new, old = self.candidates[name], self.serving
+        setback = self.setback + max(0, old[0].number - new[0].number + 1)
+        handed = self._with(old, "retiring")._with(new, "serving", name="")
+        return replace(handed, promoted=name, setback=setback, is_rolling_out=False, source="")
+
+    def retiring(self, name: str) -> Self:
+        """Let a candidate be read no more."""
+        return replace(self._with(self.in_role(name), "retiring"), leaving=name)
+
+    def lapsing(self, name: str) -> Self:
+        """Give up a candidate that keeps the log from being trimmed."""
+        return replace(self._with(self.in_role(name), "retiring"), lapsed=(*self.lapsed, name))
+
+    def forgetting(self, name: str) -> Self:
+        """With no more word of a candidate that has gone."""
+        lapsed = tuple(each for each in self.lapsed if each != name)
+        return replace(self, lapsed=lapsed, leaving="" if self.leaving == name else self.leaving)
+
     def abandoned(self) -> Self:
         """Retire any joining replicas, which have never served."""
-        replicas = (
-            each if each.state == "serving" else replace(each, state="retiring")
-            for each in self.replicas
-        )
-        return replace(self, replicas=tuple(replicas), command="", is_abandoned=True)
+        retired = self._with(self.in_state("joining"), "retiring")
+        return replace(retired, command="", is_abandoned=True)
 
     def without(self, state: Literal["joining", "retiring"]) -> Self:
         """Forget these replicas, and with them any layout that only they used."""
@@ -211,9 +280,13 @@ class Topology(msgspec.Struct, frozen=True):
             return replace(self, replicas=kept, command="")
         return replace(self, replicas=kept, is_abandoned=False)
 
+    def _with(self, some: list[Replica], state: State, **more: str) -> Self:
+        replicas = (replace(x, state=state, **more) if x in some else x for x in self.replicas)
+        return replace(self, replicas=tuple(replicas))
+
     def _with_replicas(self, design: Design, layout: Layout, state: State) -> Self:
         numbers = range(self.next_replica, self.next_replica + design.replicas)
-        details = design.cores, design.type_widths, design.title, design.keep
+        details = design.cores, design.type_widths, design.title, design.keep, design.name
         new = (
             Replica(each, layout, design.model, design.output_width, state, *details)
             for each in numbers

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, Self
 
 from graphtide.dataflow.ports import AUDIT, ROUTINE_STRIPES, AuditReport
@@ -34,6 +34,7 @@ class Verification(NamedTuple):
 
     position: int
     reports: dict[Assignment, AuditReport]
+    candidates: Mapping[int, str] = {}  # their names, by replica
 
     @property
     def findings(self) -> list[str]:
@@ -41,15 +42,20 @@ class Verification(NamedTuple):
         findings = []
         digests = defaultdict(set)
         for assignment, report in sorted(self.reports.items()):
-            digests[assignment.partition].add(report.digest)
+            digests[self.candidates.get(assignment.replica), assignment.partition].add(
+                report.digest
+            )
             if report.has_findings:
                 findings.append(
                     f"replica {assignment.replica}, partition {assignment.partition} had"
                     f" {report.wrong_aggregators} wrong aggregators and {report.wrong_mirrors}"
                     " wrong mirrors, and is rebuilding them"
                 )
-        differing = (partition for partition, found in digests.items() if len(found) > 1)
-        return findings + [f"the replicas differ on partition {each}" for each in differing]
+        return findings + [
+            f"the replicas{f' of {name!r}' if name else ''} differ on partition {partition}"
+            for (name, partition), found in digests.items()
+            if len(found) > 1
+        ]
 
     def followed_by(self, later: Self) -> Self:
         """Both as one. Digests add up, as they do over the vertices of a stripe."""
@@ -61,7 +67,7 @@ class Verification(NamedTuple):
                 wrong_mirrors=one.wrong_mirrors + other.wrong_mirrors,
                 digest=(one.digest + other.digest) % 2**63,
             )
-        return self._replace(position=later.position, reports=reports)
+        return later._replace(reports=reports)
 
 
 async def verify(
@@ -107,9 +113,9 @@ async def _audit_patiently(log: Log, mark: Mark, timeout_s: float) -> Verificati
 
 
 async def _audit(log: Log, mark: Mark, timeout_s: float) -> Verification:
-    serving = (await read_topology(Registry(log))).serving
+    readable = (await read_topology(Registry(log))).readable
     assignments = {
-        Assignment(each.number, index) for each in serving for index in range(each.workers)
+        Assignment(each.number, index) for each in readable for index in range(each.workers)
     }
     position = await LogWriter(log).mark_audit(mark.stripe, mark.stripes, timeout_s)
     reports: dict[Assignment, AuditReport] = {}
@@ -120,4 +126,4 @@ async def _audit(log: Log, mark: Mark, timeout_s: float) -> Verification:
                 if status.assignment in assignments and report.position == position:
                     reports[status.assignment] = report
         poll_s *= POLL_GROWTH
-    return Verification(position, reports)
+    return Verification(position, reports, {x.number: x.name for x in readable if x.name})

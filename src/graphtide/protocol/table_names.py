@@ -1,8 +1,8 @@
 """The name by which a batch says which training its rows of embedding tables are from.
 
 The rows do not show that. So their writer names them, and the sequencer refuses any others than
-those that serve: see `graphtide.log.sequencer.tables`. A writer that is given no name uses that of
-the cluster's first tables. When it connected says nothing about where its rows came from.
+those that are read: see `graphtide.log.sequencer.tables`. A writer that is given no name uses that
+of the cluster's first tables. When it connected says nothing about where its rows came from.
 """
 
 import re
@@ -10,11 +10,12 @@ import re
 import numpy as np
 import xxhash
 
+from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.conventions import of_tables, table_widths
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
-from graphtide.protocol.updates import Op, decode, feature_widths, sets_features
-from graphtide.protocol.x_alone import written
+from graphtide.protocol.updates import Batch, Op, decode, feature_widths, pack, sets_features
+from graphtide.protocol.x_alone import KEPT, written
 
 NO_TABLES = "none"
 NAME_LENGTH = 16
@@ -60,14 +61,36 @@ class KnownTables:
         return self._name if self._has_rows(record) else ""
 
     def _has_rows(self, record: bytes) -> bool:
-        schema = self._schema
-        batch = decode(record, schema, has_size_limits=False)
-        is_set, numbers = batch.op == Op.SET_FEATURES, written(batch.features.ravel())
-        by_type = [sum(table_widths(schema.conventions, name)) for name in schema.type_names]
-        types = batch.src[is_set] >> TYPE_SHIFT if schema.is_typed else 0
-        ends, nonzero = feature_widths(batch, schema)[is_set].cumsum(), np.flatnonzero(numbers)
-        starts = ends - np.take(by_type, types)
+        batch = decode(record, self._schema, has_size_limits=False)
+        starts, ends = _places_of_rows(batch, self._schema)
+        nonzero = np.flatnonzero(written(batch.features.ravel()))
         return bool((nonzero.searchsorted(starts) < nonzero.searchsorted(ends)).any())
+
+
+def table_columns(schema: Schema) -> list[int]:
+    """For each type, how many of the last columns of its features are tables."""
+    return [sum(table_widths(schema.conventions, name)) for name in schema.type_names]
+
+
+def without_rows(record: bytes, schema: Schema) -> bytes:
+    """An encoded batch as a model with other tables takes it: its features are `x` alone."""
+    try:
+        batch = decode(record, schema, has_size_limits=False)
+    except InvalidInput:  # so every reader skips it
+        return record
+    starts, ends = _places_of_rows(batch, schema)
+    features, widths = batch.features.copy(), ends - starts
+    for width in np.unique(widths):
+        features.reshape(-1)[starts[widths == width, None] + np.arange(width)] = KEPT
+    return pack(batch._replace(features=features))
+
+
+def _places_of_rows(batch: Batch, schema: Schema) -> tuple[Int64s, Int64s]:
+    """Where the tables' columns of each update that sets features start and end, among all."""
+    is_set = batch.op == Op.SET_FEATURES
+    types = batch.src[is_set] >> TYPE_SHIFT if schema.is_typed else 0
+    ends = feature_widths(batch, schema)[is_set].cumsum()
+    return ends - np.take(table_columns(schema), types), ends
 
 
 def require_serving(schema: Schema, name: str, record: bytes) -> None:

@@ -41,6 +41,7 @@ from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
+from graphtide.protocol.model_names import unknown_model
 from graphtide.protocol.queries import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.table_names import require_serving, tables_name
@@ -269,6 +270,8 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
 
         Unless `quick_look` finds it, `look` is called with no write held.
         """
+        if query.model not in (None, self._model_name):
+            raise unknown_model(query.model, [self._model_name])
         feed = self._feed
 
         def once_there() -> tuple[T, int, int]:

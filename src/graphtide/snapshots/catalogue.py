@@ -81,15 +81,22 @@ class Catalogue:
 
 
 async def safe_position(registry: Registry) -> int:
-    """Every replica has snapshots of its own that hold all batches up to here, so the log need not.
+    """Every replica has snapshots that hold all batches up to here, so the log need not."""
+    return min((await saved_positions(registry)).values(), default=0)
+
+
+async def saved_positions(registry: Registry) -> dict[int, int]:
+    """By layout, up to where its own snapshots hold all batches.
 
     The topology is read last: a layout that it lacks will be cut from snapshots at least this new.
     Retiring replicas do not count, since a worker that they lose is not replaced.
     """
     entries = await registry.entries(_PREFIX)
     layouts = (await current_topology(registry)).without("retiring").layouts
-    snapshots = (snapshot for layout in layouts for snapshot in _saved(entries, layout))
-    return min((snapshot.position if snapshot else 0 for snapshot in snapshots), default=0)
+    return {
+        layout.number: min(each.position if each else 0 for each in _saved(entries, layout))
+        for layout in layouts
+    }
 
 
 def manifest_key(layout: int, partition: int) -> str:

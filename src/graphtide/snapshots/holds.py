@@ -62,6 +62,10 @@ class Holds:
             reader: held for reader, held in self._held.items() if now_s - held[1] < HOLD_LIFE_S
         }
 
+    def forget(self, readers: Iterable[str]) -> None:
+        for reader in readers:
+            self._held.pop(reader, None)
+
     def limit(self, position: int) -> int:
         """How far the log may be trimmed, if snapshots cover it up to `position`."""
         return min([position, *(held for held, _ in self._held.values())])

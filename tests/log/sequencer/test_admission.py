@@ -58,7 +58,7 @@ def test_a_worker_that_is_behind_or_silent_has_not_passed_a_position():
     admission.note_progress(Progress(0, 1, 50), now_s=5.0)
     admission.note_progress(Progress(1, 0, 49), now_s=5.0)
     admission.note_progress(Progress(1, 1, 70), now_s=5.0)
-    assert admission.workers_at(50, now_s=5.0) == 2
+    assert admission.workers_at(50, now_s=5.0, replicas=[0, 1]) == 2
 
 
 def test_a_new_sequencer_does_not_take_inherited_removals_for_additions():

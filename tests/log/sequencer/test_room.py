@@ -206,4 +206,7 @@ def test_replicas_that_have_been_replaced_are_forgotten():
     cluster.report(0, 0, 0)
     cluster.restart(CRASH_LOOP_RESTARTS)
     cluster.admission.note_serving({1: 2})
-    assert (cluster.admission.workers_at(0, 0.0), cluster.admission.crash_looping) == (0, ())
+    assert (cluster.admission.workers_at(0, 0.0, [0, 1]), cluster.admission.crash_looping) == (
+        0,
+        (),
+    )

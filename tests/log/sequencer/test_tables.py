@@ -1,4 +1,4 @@
-"""Rows of embedding tables get a position only while every replica that is read has them."""
+"""Rows of embedding tables get a position only while a model that is read has them."""
 
 import numpy as np
 import pytest
@@ -12,8 +12,9 @@ from graphtide.metadata.topology import Design, Topology
 from graphtide.node.sequencer.process import served_tables
 from graphtide.protocol.conventions import name_rows
 from graphtide.protocol.schema import Schema, VertexType
-from graphtide.protocol.table_names import NO_TABLES, KnownTables, tables_name
-from graphtide.protocol.updates import Op, Updates, check, encode
+from graphtide.protocol.table_names import NO_TABLES, KnownTables, tables_name, without_rows
+from graphtide.protocol.updates import Op, Updates, check, decode, encode
+from graphtide.protocol.x_alone import KEPT
 
 DONE, OTHER, SWITCHING = Verdict.DONE, Verdict.OTHER_TABLES, Verdict.SWITCHING
 FIRST, SECOND = ((("tables of 'item'", name_rows([np.ones(size)])),) for size in (1, 2))
@@ -28,6 +29,8 @@ BEFORE = Topology().with_load_begun().with_first_replicas(Design(1, 1, "old", 1)
 JOINING = BEFORE.with_successors(Design(1, 1, "new", 1, tables=1, digests=SECOND))
 RETIRING = JOINING.handed_over(JOINING.in_state("joining"))
 AFTER, WITHDRAWN = RETIRING.without("retiring"), JOINING.without("joining")
+BESIDE = BEFORE.with_successors(Design.of(JOINING.newest)._replace(name="b"))
+BESIDE = BESIDE.handed_over(BESIDE.newest)
 
 
 class Sequencers:
@@ -62,18 +65,22 @@ def claims(*names: str, writer: str = "a") -> list[Claim]:
         (None, 1, SWITCHING, SWITCHING),
         (BEFORE, 1, SWITCHING, SWITCHING),
         (JOINING, 1, SWITCHING, SWITCHING),
-        (RETIRING, 1, OTHER, SWITCHING),
+        (RETIRING, 1, OTHER, DONE),
         (AFTER, 1, OTHER, DONE),
         (AFTER.with_successors(Design.of(AFTER.serving)._replace(cores=2)), 1, OTHER, DONE),
         (AFTER.with_successors(Design.of(AFTER.serving)._replace(workers=2)), 1, OTHER, DONE),
         (WITHDRAWN, 1, DONE, OTHER),
+        (BESIDE, 1, DONE, DONE),
+        (BESIDE.promoting("b"), 1, OTHER, DONE),
+        (BESIDE.retiring("b"), 1, DONE, OTHER),
     ],
 )
 def test_a_fence_holds_from_its_own_cut_on_however_the_topology_lags(topology, fence, old, new):
     log = Sequencers()
     assert log.cut(topology, claims("", OLD, NEW), fence) == [DONE, old, new]
     assert log.cut(topology, claims("", OLD, NEW, writer="b")) == [DONE, old, new]
-    assert log.last.oldest_tables == (new is DONE)
+    applied = [name for name, verdict in ((OLD, old), (NEW, new)) if verdict is DONE]
+    assert log.last.tables == {name: [at] for at, name in enumerate(applied, log.last.start + 2)}
 
 
 def test_a_repeat_of_an_applied_batch_is_not_refused_after_the_switch():
@@ -97,6 +104,18 @@ def test_a_batch_names_the_tables_only_if_it_has_a_row_of_one(item, named):
     assert (
         KnownTables(SCHEMA, tables_name(SCHEMA)).named_by(encode(check(updates, SCHEMA))) == named
     )
+
+
+def test_a_model_with_other_tables_takes_all_of_a_batch_but_its_rows():
+    def batch(row):
+        ops, types = [2, 3, 2, 2], ["user", "item", "item", "user"]
+        updates = Updates(ops, [1, 2, 3, 4], features=[[1, 2], [], [3, 4, 5], [6, 7]], type=types)
+        (checked := check(updates, SCHEMA)).features[3:5] = row
+        return encode(checked)
+
+    assert without_rows(batch([4, 5]), SCHEMA) == batch(KEPT)
+    assert len(decode(batch(KEPT), SCHEMA).op) == 4
+    assert without_rows(b"no batch", SCHEMA) == b"no batch"
 
 
 def test_any_features_may_be_rows_if_their_writer_knows_of_no_tables():

@@ -24,7 +24,7 @@ from graphtide.log.sequencer.trimming import STEP_BYTES, trim, trim_in_steps
 from graphtide.log.sequencer_client import probe
 from graphtide.log.stream_replicas import StreamHealth
 from graphtide.log.writer import LogWriter
-from graphtide.metadata.topology import Design, Layout, change_topology
+from graphtide.metadata.topology import Design, Layout, Topology, change_topology
 from graphtide.node.sequencer import process
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.snapshots.catalogue import Catalogue
@@ -167,12 +167,13 @@ def test_an_absent_worker_keeps_each_batch_for_one_grace_period(monkeypatch, pre
         config = SequencerConfig(node="log-0", log_urls=(), token="", trim_interval_s=5)
         sequencer = process.Sequencer(Mock(), config, Mock())
         sequencer._now = now
-        await sequencer._keep_trimmed(Mock(workers_at=lambda *_: present))
+        await sequencer._keep_trimmed(Mock(workers_at=lambda *_: present, used_share=lambda _: 0))
 
-    now, trims, topology = Mock(return_value=0), {}, Mock(assignments=lambda: range(2))
+    now, trims = Mock(return_value=0), {}
+    topology = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 1), 0)
     monkeypatch.setattr(process, "read_log_start", AsyncMock())
     monkeypatch.setattr(process, "read_topology", AsyncMock(return_value=topology))
-    monkeypatch.setattr(process, "safe_position", AsyncMock(side_effect=now))
+    monkeypatch.setattr(process, "saved_positions", AsyncMock(side_effect=lambda _: {0: now()}))
     monkeypatch.setattr(process, "gather_holds", gather_holds)
     monkeypatch.setattr(process, "trim", note_trim)
     with pytest.raises(TimeoutError):

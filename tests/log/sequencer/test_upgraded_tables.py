@@ -10,6 +10,6 @@ from graphtide.protocol.table_names import NO_TABLES
 @pytest.mark.parametrize("first", ["first", NO_TABLES])
 def test_only_rows_of_the_tables_that_serve_are_taken(first):
     guard = TableGuard()
-    guard.served = ServedTables(first, "second", None, None, next_layout=2, oldest_tables=1)
+    guard.served = ServedTables(first, "second", frozenset(), None, next_layout=2)
     assert guard.judge(first, fence=0) == Outcome(Verdict.OTHER_TABLES, tables="second")
     assert guard.judge("second", fence=0) is None

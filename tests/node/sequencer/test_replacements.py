@@ -6,10 +6,10 @@ from graphtide.log.messages import Verdict
 from graphtide.log.sequencer.tables import TableGuard
 from graphtide.metadata.topology import Design, TopologyConflict
 from graphtide.node.sequencer.process import served_tables
-from graphtide.node.sequencer.replacements import ReplacementWatch
+from graphtide.node.sequencer.replacements import ReplacementWatch, without_laggards
 from graphtide.protocol.table_names import tables_name
 from graphtide.snapshots.holds import Hold, replica_reader
-from tests.log.sequencer.test_tables import BEFORE, JOINING, NEW, OLD, RETIRING, SCHEMA
+from tests.log.sequencer.test_tables import BEFORE, BESIDE, JOINING, NEW, OLD, RETIRING, SCHEMA
 
 RESIZING = BEFORE.with_successors(Design(1, 2, "old", 1)).owned_by("command")
 NEW_WEIGHTS = BEFORE.with_successors(Design(1, 1, "new", 1)).owned_by("command")
@@ -25,7 +25,8 @@ WORKERS = [Hold(7, reader=replica_reader(1), part=part, parts=2) for part in ran
         (RESIZING, WORKERS[:1], True),
         (RESIZING, [Hold(reader="an earlier command")], True),
         (NEW_TABLES, WORKERS, True),
-        (RETIRING, WORKERS, True),
+        (RETIRING, WORKERS, False),
+        (BESIDE, [], False),
         (RESIZING, WORKERS, False),
         (RESIZING, [COMMAND], False),
         (NEW_TABLES, [COMMAND], False),
@@ -55,14 +56,28 @@ def test_replicas_that_were_given_up_can_never_serve():
     assert topology.without("retiring") == RESIZING.without("joining")
 
 
-@pytest.mark.parametrize(
-    ("topology", "serving", "other", "oldest"), [(NEW_TABLES, OLD, NEW, 0), (RETIRING, NEW, OLD, 1)]
-)
-def test_rows_of_the_serving_tables_are_taken_again(topology, serving, other, oldest):
-    guard = TableGuard()
+def test_rows_of_the_serving_tables_are_taken_again():
+    guard, topology, serving, other = TableGuard(), NEW_TABLES, OLD, NEW
     guard.served = served_tables(topology, SCHEMA, tables_name(SCHEMA))
     assert guard.judge(serving, fence=1).verdict == Verdict.SWITCHING
     guard.served = served_tables(topology.abandoned(), SCHEMA, tables_name(SCHEMA))
     assert guard.judge(serving, fence=1) is None
     assert guard.judge(other, fence=1).verdict == Verdict.OTHER_TABLES
-    assert guard.oldest_tables == oldest  # replicas with earlier ones stop before such rows
+
+
+@pytest.mark.parametrize(
+    ("saved", "lapsed"),
+    [({0: 900, 1: 499}, ("b",)), ({0: 900, 1: 500}, ()), ({0: 100, 1: 0}, ()), ({0: 900}, ())],
+)
+def test_a_candidate_is_given_up_only_if_that_frees_much_of_the_log(saved, lapsed):
+    topology = without_laggards(BESIDE, saved, start=100)
+    assert (topology.lapsed, bool(topology.candidates)) == (lapsed, not lapsed)
+    assert topology.serving == BESIDE.serving
+
+
+def test_so_is_one_that_is_joining_but_not_one_that_shares_the_snapshots():
+    joining = BEFORE.with_successors(Design(1, 2, "new", 1, name="b"))
+    assert without_laggards(joining, {0: 900, 1: 0}, start=100).is_abandoned
+    sharing = BEFORE.with_successors(Design(1, 1, "new", 1, name="b"))
+    sharing = sharing.handed_over(sharing.newest)
+    assert without_laggards(sharing, {0: 900}, start=100) == sharing

@@ -20,7 +20,7 @@ from graphtide.log.registry import MOST_WATCHERS, Registry
 from graphtide.log.sequencer_client import recent_positions
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.relays import watch_relays
-from graphtide.metadata.topology import Replica, State, watch_topology
+from graphtide.metadata.topology import Replica, watch_topology
 from graphtide.protocol.access import Address
 from graphtide.protocol.partition import Partitioner
 
@@ -34,11 +34,15 @@ logger = logging.getLogger(__name__)
 class ReadDirectory:
     """Follows the registry from when it is made. Its attributes are set by the first `changed`."""
 
-    replica_sets: dict[State, ReplicaSet]
+    replica_sets: list[ReplicaSet]  # the serving one first
+    serving: ReplicaSet
     workers: Addresses
     relays: list[Address]
 
     def __init__(self, registry: Registry, partitioner: Partitioner) -> None:
+        self.named: dict[str, ReplicaSet] = {}  # as `Topology.by_name`
+        self.joining = ""  # the name of a candidate that is not read yet
+        self.lapsed: tuple[str, ...] = ()  # as in `Topology`
         self.placement = UNKNOWN_PLACEMENT
         self.worker_kernels: set[str] = set()
         self.recent = RecentPositions(partial(recent_positions, registry.log))
@@ -66,10 +70,11 @@ class ReadDirectory:
 
     async def _watch_topology(self) -> None:
         async for topology in watch_topology(self._registry):
-            states = {replica.state for replica in topology.replicas}
-            self.replica_sets = {
-                state: _replica_set(topology.in_state(state), self._partitioner) for state in states
-            }
+            sets = {each[0]: _replica_set(each, self._partitioner) for each in topology.sets}
+            self.serving = sets[topology.serving[0]]
+            self.replica_sets = sorted(sets.values(), key=lambda each: each is not self.serving)
+            self.named = {name: sets[each[0]] for name, each in topology.by_name.items()}
+            self.joining, self.lapsed = topology.newest[0].name, topology.lapsed
             self._heard("topology")
 
     async def _watch_members(self) -> None:

@@ -16,8 +16,13 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.partition import overlapping
 
 MAX_RANGES = 1 << 17
+APART = (
+    "~"  # in a token, after each name of a model and after its positions. The default's are last
+)
 
 _FORMAT = b"GTs2"
+_MOST_APART = 128
+_NO_TOKEN = "this is not what a client's seen() returns"
 
 
 class MinPositions:
@@ -60,11 +65,9 @@ class MinPositions:
         return f"{seen}.{cluster}" if cluster else seen
 
     def adopt(self, seen: str, cluster: str = "") -> None:
-        """Rise to minimum positions that `encode` gave, whatever number of ranges it had."""
-        theirs, origin = _decode(seen)
-        if cluster and origin and origin != cluster:
-            raise InvalidInput("this was seen in another cluster, as before a restore: drop it")
-        self.rise_to(theirs)
+        """Rise to minimum positions that `encode` gave, or to those of all models in a token."""
+        for theirs in by_model(seen, cluster).values():
+            self.rise_to(theirs)
 
     def rise_to(self, theirs: list[int] | Int64s) -> None:
         """Rise to the `column` of others, of any length."""
@@ -75,8 +78,19 @@ class MinPositions:
         np.maximum(self.column, theirs, out=self.column)
 
 
+def by_model(seen: str, cluster: str = "") -> dict[str | None, list[int]]:
+    """The columns in a token, by the name that was read. Raises `InvalidInput`."""
+    if not isinstance(seen, str) or seen.count(APART) % 2 or seen.count(APART) > _MOST_APART:
+        raise InvalidInput(_NO_TOKEN)
+    *named, last = seen.split(APART)
+    default, origin = _decode(last)
+    if cluster and origin and origin != cluster:
+        raise InvalidInput("this was seen in another cluster, as before a restore: drop it")
+    columns = (_decode(each)[0] for each in named[1::2])
+    return {None: default, **dict(zip(named[::2], columns, strict=True))}
+
+
 def _decode(seen: str) -> tuple[list[int], str]:
-    complaint = "this is not what a client's seen() returns"
     unpacker = zlib.decompressobj()
     try:
         encoded, _, cluster = str.partition(seen, ".")
@@ -84,7 +98,7 @@ def _decode(seen: str) -> tuple[list[int], str]:
         unpacked = unpacker.decompress(packed[len(_FORMAT) :], 8 * MAX_RANGES)
         positions: list[int] = np.frombuffer(unpacked, "<i8").tolist()
     except (ValueError, TypeError, zlib.error) as error:
-        raise InvalidInput(complaint) from error
+        raise InvalidInput(_NO_TOKEN) from error
     if not packed.startswith(_FORMAT) or not unpacker.eof or not positions:
-        raise InvalidInput(complaint)
+        raise InvalidInput(_NO_TOKEN)
     return positions, cluster

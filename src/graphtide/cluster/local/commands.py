@@ -103,6 +103,9 @@ def up(
             _up(folder, options, report, timeout_s, arrival)
         if was_stopped:
             _end_replacement(folder, report, timeout_s)
+        config = load_config(folder.config_file)
+        if not any(processes.is_paused(folder.run(name)) for name in config.names):
+            bootstrap.await_candidates(config.access, waiting.StepWaiter(timeout_s, report))
     except OSError as error:
         raise ClusterError(f"cannot start a cluster in {folder.path}: {error}") from error
 
@@ -375,12 +378,12 @@ def _withdraw_joining(
 
 
 def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:
-    """Leave only the serving replicas, and their nodes."""
+    """Leave only the replicas that are read, and their nodes."""
     config = load_config(folder.config_file)
     topology = bootstrap.ask_topology(config.access, waiting.StepWaiter(timeout_s, report))
     replicas = {replica.number for replica in topology.replicas}
     replicas |= {node.assignment[0] for node in config.worker_nodes if node.assignment}
-    if replicas != {replica.number for replica in topology.serving}:
+    if replicas != {replica.number for replica in topology.readable}:
         replace(folder.path, Wish(), report, timeout_s)
 
 

@@ -298,7 +298,8 @@ function show() {
   if (!now) return;
   const serving = now.replicas.find((replica) => replica.state === "serving");
   const model = serving ? ` · ${serving.model_description} (${serving.model})` : "";
-  byId("summary").textContent = `writes saved up to position ${whole(now.position)}${model}`;
+  const candidates = now.models.filter((each) => !each.is_default).map((each) => ` · candidate ${each.name}: ${each.description} (${each.model}), ${each.state}`);
+  byId("summary").textContent = `writes saved up to position ${whole(now.position)}${model}${candidates.join("")}`;
   const costs = now.costliest_writes.map((each) => `${each.writes}: ${Math.round(100 * each.share)}% of the windows' time`);
   byId("costs").textContent = costs.join(" · ");
   for (const part of [showFreshness, showTiles, showWindows, showWorkers, showHubs, showLog, showTypes]) part(now);

@@ -15,7 +15,7 @@ Removals need no room, and have some of the backlog to themselves.
 import bisect
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from graphtide.log.flow_control import WriterCount
@@ -89,6 +89,7 @@ class Admission:
         self.pacer = WritePacer()
         self.giants = GiantTurns(0)
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
+        self.candidates: list[dict[int, int]] = []  # likewise, of each. They hold back no write
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
         self.caught_up_epochs: dict[int, int] = {}  # as in `Cut`. Replaced, never changed
@@ -105,7 +106,7 @@ class Admission:
         self._limit = "the workers were near a limit when they last reported"
         self._measured_additions = 0  # that had been applied when that limit was reported
         self._members: Mapping[tuple[int, int], PartitionHolder] = {}
-        self._cores = 1  # of the smallest worker, which sets the pace of a replay
+        self._cores = 1  # of the smallest serving worker, which sets the pace of a replay
         self._epochs: dict[int, int] = {}  # by replica
         self._restarts: dict[tuple[int, int], int] = {}  # since the replica last caught up
         self._recoveries: dict[tuple[int, int], deque[float]] = {}  # the times of the last few
@@ -171,7 +172,6 @@ class Admission:
             if self._members.get(assignment, member).incarnation != member.incarnation:
                 self._reports.pop(assignment[0], None)  # they still say that it has caught up
         self._members = members
-        self._cores = min((member.cores for member in members.values()), default=1)
         self._epochs = {
             key[0]: revisions[key] for key in sorted(revisions, key=revisions.__getitem__)
         }
@@ -198,6 +198,13 @@ class Admission:
         if self._max_log_bytes is not None and self._log_bytes(stored_bytes) > self._max_log_bytes:
             return "the log is full of batches that no snapshot covers"
         return self._health.refusal
+
+    def used_share(self, stored_bytes: int) -> float:
+        """Of the log's room. At 1, it is full."""
+        log_bytes = self._log_bytes(stored_bytes)
+        return max(
+            log_bytes / (self._max_log_bytes or math.inf), self._health.used_share(log_bytes)
+        )
 
     def is_open(self, stored_bytes: int, now_s: float) -> bool:
         """Call it before each cut. Whether to accept writes, each unless it gets a `delay`."""
@@ -263,10 +270,12 @@ class Admission:
         prompt = (each for each in reached if not self._lags(each, now_s))
         return min(prompt, default=max(reached, default=None))
 
-    def replica_reports(self, now_s: float) -> dict[int, ReplicaReport | None]:
-        """For each serving replica, with None unless all its workers report."""
-        reports = dict.fromkeys(self.workers)
-        for replica, live in self._whole(now_s):
+    def replica_reports(
+        self, now_s: float, candidate: Mapping[int, int] | None = None
+    ) -> dict[int, ReplicaReport | None]:
+        """For each serving replica, or the candidate's, with None unless all its workers report."""
+        reports = dict.fromkeys(candidate or self.workers)
+        for replica, live in self._whole(now_s, candidate):
             position, has_rows = min(each.position for each in live), least_room(live) is not None
             reports[replica] = ReplicaReport(position, self._lag_s(position, now_s), has_rows)
         return reports
@@ -311,9 +320,9 @@ class Admission:
         """What is left of the room that workers last reported."""
         return max(0, self._most_additions - self._additions)
 
-    def workers_at(self, position: int, now_s: float) -> int:
-        """How many workers, over all replicas, have lately reported `position` or more."""
-        reports = (each for replica in self._reports for each in self._live(replica, now_s))
+    def workers_at(self, position: int, now_s: float, replicas: Iterable[int]) -> int:
+        """How many workers of these replicas have lately reported `position` or more."""
+        reports = (each for replica in replicas for each in self._live(replica, now_s))
         return sum(each.workers for each in reports if each.position >= position)
 
     def _note_room(self, now_s: float) -> bool:
@@ -379,6 +388,7 @@ class Admission:
     def _forget_others(self) -> None:
         """Drop what is known of replicas that do not serve. Those that are joining report again."""
         serving = {assignment for assignment in self._members if assignment[0] in self.workers}
+        self._cores = min((self._members[each].cores for each in serving), default=1)
         self._recoveries = {key: each for key, each in self._recoveries.items() if key in serving}
         for replica in self._reports.keys() - self.workers.keys():
             del self._reports[replica]
@@ -400,9 +410,11 @@ class Admission:
     def _positions(self, now_s: float) -> dict[int, int]:
         return {key: min(each.position for each in live) for key, live in self._whole(now_s)}
 
-    def _whole(self, now_s: float) -> Iterator[tuple[int, list[Progress]]]:
-        """The serving replicas whose workers all report, with their reports."""
-        for replica, workers in self.workers.items():
+    def _whole(
+        self, now_s: float, candidate: Mapping[int, int] | None = None
+    ) -> Iterator[tuple[int, list[Progress]]]:
+        """The serving replicas, or the candidate's, whose workers all report, with the reports."""
+        for replica, workers in (candidate or self.workers).items():
             live = self._live(replica, now_s)
             if sum(each.workers for each in live) >= workers:
                 yield replica, live

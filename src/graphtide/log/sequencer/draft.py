@@ -11,6 +11,7 @@ from graphtide.log.messages import (
     SequenceRun,
     SourceReport,
 )
+from graphtide.protocol.table_names import NO_TABLES
 
 
 @dataclass
@@ -36,6 +37,7 @@ class CutDraft:
     abandoned: dict[str, int] = field(default_factory=dict)
     forgotten: list[Forget] = field(default_factory=list)
     inherited: Inherit | None = None
+    tables: dict[str, list[int]] = field(default_factory=dict)  # as in `OrderRecord`
     sources: set[str] | None = None  # of edges, once a request has needed them
     source_reports: list[SourceReport] = field(default_factory=list)
 
@@ -56,10 +58,15 @@ class CutDraft:
             self.writers.add(identity.writer)
         return positions
 
+    def note_tables(self, tables: str, position: int) -> None:
+        """The batch at this position names these, as in `Claim`."""
+        if tables not in ("", NO_TABLES):
+            self.tables.setdefault(tables, []).append(position)
+
     def place_announced(self, count: int) -> None:
         """Give the next positions to so many of the oldest announced batches."""
         for batch in self.announced[:count]:
-            self.place([batch.identity])
+            self.note_tables(batch.tables, *self.place([batch.identity]))
             self.placements.append(BatchPlacement(batch.location, [batch.slot]))
             self.additions += batch.additions
             self.room += batch.additions  # which was kept for it

@@ -11,11 +11,12 @@ and from there on has the state that it would have had anyway. The second time c
    The first show their rows again, and take over the reads while the others do the work.
 
 The others have no reads to answer then, so they are the first of any round that follows at once.
+A candidate's replicas are divided in the same way, but no round waits for them.
 What is decided here changes only how long writers wait and which rows are marked, never an answer.
 `journal/giants-go-first.md` has the reasons.
 """
 
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -51,10 +52,17 @@ def announce(claim: Claim, stored: UncommittedRecord, draft: CutDraft) -> Outcom
     size_bytes = sum(each.location.size_bytes for each in waiting) + stored.location.size_bytes
     if waiting and (len(waiting) >= MAX_ANNOUNCED or size_bytes > MAX_BATCH_BYTES):
         return _NO_PLACE
-    details = stored.giants[slot], stored.additions[slot], bool(claim.tables)
+    details = stored.giants[slot], stored.additions[slot], bool(claim.tables), claim.tables
     waiting.append(AnnouncedBatch(claim.identity, stored.location, slot, *details))
     draft.room -= stored.additions[slot]
     return Outcome(Verdict.ANNOUNCED)
+
+
+def _first_half(reports: Mapping[int, ReplicaReport | None], least_position: int) -> set[int]:
+    """Empty unless the others can serve. They are the fewer, since their rows go stale after it."""
+    fit = {key: each.position for key, each in reports.items() if each and each.has_rows}
+    serving = sorted(fit, key=fit.__getitem__, reverse=True)[: len(fit) // 2]
+    return fit.keys() - serving if serving and fit[serving[-1]] >= least_position else set()
 
 
 class EarlyRounds:
@@ -67,6 +75,7 @@ class EarlyRounds:
         self._least_position = position  # a replica has done all giants' work once it is there
         self._last: EarlyRound | None = None  # while some replica has yet to catch up after it
         self._reports: Mapping[int, ReplicaReport | None] = {}
+        self.candidates: Sequence[Mapping[int, ReplicaReport | None]] = ()  # the reports of each
         self._silences_s: dict[int, float] = {}
         self._level: set[int] = set()  # those that have been, since that position
 
@@ -154,15 +163,15 @@ class EarlyRounds:
     def _start(
         self, wanted: EarlyRound, state: SequencerState, draft: CutDraft
     ) -> EarlyRound | None:
-        """The smaller half serves, since it is the one whose rows go stale after the round."""
-        fit = {key: each.position for key, each in self._reports.items() if each and each.has_rows}
-        serving = sorted(fit, key=fit.__getitem__, reverse=True)[: len(fit) // 2]
-        is_ready = bool(serving) and fit[serving[-1]] >= self._least_position
-        if not is_ready or draft.has_mark:  # which would share the position, and get no audit
+        first = _first_half(self._reports, self._least_position)
+        if not first or draft.has_mark:  # which would share the position, and get no audit
             return state.early_round
+        for reports in self.candidates:
+            if wanted.replicas.isdisjoint(reports):
+                first |= _first_half(reports, self._least_position)
         draft.end = state.position + 1
         self._wait_for(draft.end)
-        return replace(wanted, replicas=wanted.replicas | fit.keys() - serving, start=draft.end)
+        return replace(wanted, replicas=wanted.replicas | first, start=draft.end)
 
     def _end(self, current: EarlyRound, draft: CutDraft) -> EarlyRound:
         draft.place_announced(current.batches)

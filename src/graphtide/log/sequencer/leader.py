@@ -275,7 +275,7 @@ class Leader:
             time_ms=time_ms if draft.end > state.position else state.time_ms,
             has_tick=has_tick,
             fence=draft.fence,
-            oldest_tables=self._tables.oldest_tables,
+            tables=draft.tables,
             pace_bytes_per_s=admission.pacer.measured_bytes_per_s,
             backlog_additions=admission.backlog_additions + draft.additions,
             caught_up_epochs=admission.caught_up_epochs,
@@ -337,6 +337,9 @@ class Leader:
         """Before any request is decided, since a round starts at the first position of a cut."""
         admission, state = self._admission, self._state
         self._rounds.note_replicas(admission.replica_reports(now_s), now_s)
+        self._rounds.candidates = [
+            admission.replica_reports(now_s, x) for x in admission.candidates
+        ]
         early_round = self._rounds.advance(state, draft, admission.giants, has_clock)
         admission.giants.has_round = self._rounds.is_at_work(early_round)
         return early_round
@@ -483,11 +486,12 @@ class Leader:
             ):
                 outcomes += [outcome] * len(claims)
             else:
-                for each in claims:
-                    slots.append(each.slot)
-                    draft.additions += unclaimed.pop(each.slot)
                 rules.note_name(identity.writer)
                 positions = draft.place([each.identity for each in claims])
+                for each, position in zip(claims, positions, strict=True):
+                    slots.append(each.slot)
+                    draft.additions += unclaimed.pop(each.slot)
+                    draft.note_tables(each.tables, position)
                 outcomes += map(Outcome, repeat(Verdict.DONE), positions)
                 if claim.slot in stored.giants:
                     self._admission.giants.note_accepted(identity, draft.end)

@@ -1,10 +1,10 @@
 """Whether a batch with rows of embedding tables may have a position now. No I/O.
 
-Every replica reads the same log, so such a batch is right only while all that may be read have the
-tables that it names. The topology says which those are, but it may lag. So a rollout first puts a
-*fence* in the log: the number of the layout that it is about to hand over to. A topology in which
-that layout has ceased to join is recent enough, since any later handover has a later fence.
-A replica may also be slow to hear that it is gone, so each cut says which must not apply it.
+Each cut says which tables its batches name, and only replicas that have those take the rows. So a
+batch is refused unless a model that is read has them. The topology says which those are, but it may
+lag. So a rollout puts a *fence* in the log: the number of the layout that it hands over to. A
+topology in which that layout has ceased to join is recent enough, since any later handover has a
+later fence. A promotion needs none: a row that is taken late reaches only the model that has gone.
 """
 
 from typing import NamedTuple
@@ -20,19 +20,14 @@ class ServedTables(NamedTuple):
 
     first: str  # in the cluster's description
     serving: str
-    retiring: str | None
+    candidates: frozenset[str]
     joining_layout: int | None
     next_layout: int
-    oldest_tables: int  # as in `Cut`
 
 
 class TableGuard:
     def __init__(self) -> None:
         self.served: ServedTables | None = None
-
-    @property
-    def oldest_tables(self) -> int:
-        return self.served.oldest_tables if self.served else 0
 
     def judge(self, named: str, fence: int) -> Outcome | None:
         """None if a batch that names these tables may be applied. The fence is 0 at first."""
@@ -45,6 +40,6 @@ class TableGuard:
             return _SWITCHING
         if fence >= served.next_layout:
             return _SWITCHING
-        if named != served.serving:
-            return Outcome(Verdict.OTHER_TABLES, tables=served.serving)
-        return None if served.retiring in (None, named) else _SWITCHING
+        if named == served.serving or named in served.candidates:
+            return None
+        return Outcome(Verdict.OTHER_TABLES, tables=served.serving)

@@ -83,7 +83,7 @@ async def _follow_once(directory: ReadDirectory, server: RelayServer, own: Addre
         return home_replica(own, directory.relays, each.workers, len(each.replicas), cores)
 
     await directory.changed()
-    server.set_workers(directory.replica_sets.values(), directory.workers, home_of)
+    server.set_workers(directory.replica_sets, directory.workers, home_of)
 
 
 async def _withdraw(registry: Registry, name: str) -> None:

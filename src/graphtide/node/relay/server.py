@@ -88,8 +88,12 @@ class RelayServer(Server):
         return self._behind_s > BUSY_AFTER_S
 
     def count_unreached(self) -> int:
-        """Partitions of which this relay has tried every worker in vain."""
-        return sum(len(desk.route.unreached()) for desk in self._desks.values())
+        """Serving partitions of which this relay has tried every worker in vain."""
+        return len(self._serving.route.unreached()) if self._serving else 0
+
+    @property
+    def _serving(self) -> "_Desk | None":
+        return next(iter(self._desks.values()), None)
 
     def set_workers(
         self,
@@ -97,7 +101,10 @@ class RelayServer(Server):
         addresses: Addresses,
         home_of: _HomeOf = lambda _: None,
     ) -> None:
-        """Relay for these replica sets, and hang up on the clients of any other."""
+        """Relay for these replica sets, and hang up on the clients of any other.
+
+        The first is that which serves. No other's workers can slow all clients down.
+        """
         old, self._desks = self._desks, {}
         for replica_set in replica_sets:
             self._digest = token_digest(self._token, replica_set.partitioner)
@@ -139,7 +146,7 @@ class RelayServer(Server):
     def _beat(self) -> None:
         """Show that this relay is alive to those who may be waiting for a slow worker."""
         super()._beat()
-        workers_ms = max((desk.pacer.pause_ms for desk in self._desks.values()), default=0)
+        workers_ms = self._serving.pacer.pause_ms if self._serving else 0
         passed_on_ms = min(round(PART_OF_WORKERS_PAUSE * workers_ms), MOST_PASSED_ON_MS)
         self.pause_ms = max(self.pause_ms, passed_on_ms)
         self._open_reads = +self._open_reads

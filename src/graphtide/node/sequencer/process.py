@@ -31,6 +31,7 @@ from graphtide.log.cuts import (
 )
 from graphtide.log.graph_outline import GraphOutline, watching_outline
 from graphtide.log.health import (
+    CROWDED_SHARE,
     Growth,
     HealthReport,
     LogHealth,
@@ -76,15 +77,15 @@ from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import Topology, read_topology, watch_topology
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
-from graphtide.node.sequencer.replacements import ReplacementWatch, abandon
+from graphtide.node.sequencer.replacements import ReplacementWatch, abandon, give_up_candidates
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.removals import RemovalOrderUnknown
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import tables_name
 from graphtide.protocol.updates import times_in
-from graphtide.snapshots.catalogue import safe_position
-from graphtide.snapshots.holds import Holds, gather_holds
+from graphtide.snapshots.catalogue import saved_positions
+from graphtide.snapshots.holds import Holds, gather_holds, replica_reader
 from graphtide.system.events import happens_within
 from graphtide.system.linux import boot_id
 
@@ -357,20 +358,28 @@ class Sequencer:
         replacements = ReplacementWatch(grace_s)
 
         def have_all_reached(position: int) -> bool:
-            return admission.workers_at(position, self._now()) >= assignments
+            return admission.workers_at(position, self._now(), awaited) >= sum(awaited.values())
 
         while True:
             topology = await read_topology(Registry(self._log))
-            assignments = len(topology.assignments())
             # Before the holds, so that whoever has opened an earlier snapshot is heard.
-            safe = await safe_position(Registry(self._log))
-            grace.note(safe, self._now())
+            saved = await saved_positions(Registry(self._log))
+            grace.note(safe := min(saved.values(), default=0), self._now())
+            used = admission.used_share(self._state.stored_bytes)
+            await give_up_candidates(self._log, topology, saved, used)
+            # In a crowded log, a candidate that is behind has to start again from a snapshot.
+            unheeded = {x.number for x in topology.replicas if x.name and used >= CROWDED_SHARE}
+            replicas = topology.without("retiring").replicas
+            awaited = {
+                each.number: each.workers for each in replicas if each.number not in unheeded
+            }
             answers = await gather_holds(self._log, interval_s)
             if replacements.is_overdue(topology, answers, self._now()):
                 await abandon(Registry(self._log), topology)
             is_full = admission.why_full(self._state.stored_bytes)
             hopeless = admission.crash_looping if is_full else ()
             holds.note((each for each in answers if each.node not in hopeless), self._now())
+            holds.forget(map(replica_reader, unheeded))
             if (released := grace.release(have_all_reached, self._now())) is None:
                 continue
             try:
@@ -408,9 +417,9 @@ class Sequencer:
 
     async def _count_workers(self, admission: Admission) -> None:
         async for topology in watch_topology(Registry(self._log)):
-            admission.note_serving(
-                {replica.number: replica.workers for replica in topology.serving}
-            )
+            sets = topology.serving, *topology.candidates.values()
+            serving, *admission.candidates = ({x.number: x.workers for x in each} for each in sets)
+            admission.note_serving(serving)
 
     async def _count_restarts(self, admission: Admission) -> None:
         async for membership in watch_membership(Registry(self._log)):
@@ -418,17 +427,16 @@ class Sequencer:
 
 
 def served_tables(topology: Topology, described: Schema, first: str) -> ServedTables:
-    replicas = topology.serving if topology.is_abandoned else topology.replicas
-    layouts = {each.state: each.layout for each in replicas}
-    names = {state: tables_name(each.schema_of(described)) for state, each in layouts.items()}
+    names = {
+        each.layout: tables_name(each.layout.schema_of(described)) for each in topology.readable
+    }
     newest = topology.newest[0].layout
     return ServedTables(
         first=first,
-        serving=names["serving"],
-        retiring=names.get("retiring"),
-        joining_layout=None if newest == layouts["serving"] else newest.number,
+        serving=names[topology.serving[0].layout],
+        candidates=frozenset(names[each.layout] for each in topology.in_state("candidate")),
+        joining_layout=None if newest in names else newest.number,
         next_layout=topology.next_layout,
-        oldest_tables=min(each.tables for each in layouts.values()),
     )
 
 

@@ -75,8 +75,9 @@ async def _try_to_fetch(
     registry: Registry, storage: Storage, own: Snapshots, partition: int, loading: Loading
 ) -> Snapshot | Repartition:
     while (position := await own.newest_position(partition)) is None:
-        others = (await read_topology(registry)).layouts - {own.layout}
-        if not others:
+        topology = await read_topology(registry)
+        in_order = (each.layout for each in (*topology.readable, *topology.replicas))
+        if not (others := [each for each in in_order if each != own.layout]):
             break
         if alike := [each for each in others if each.tables == own.layout.tables]:
             old = Snapshots(registry, alike[0], storage, own.partitioner)

@@ -176,9 +176,10 @@ class RunningWorker:
 
     async def _hand_over_when_stopped(self, feed: LogFeed) -> None:
         await await_stop_request()
-        held, topology = self._held, self._held.topology()
-        serving = {each.number for each in topology.serving} if topology else set()
-        if (own := held.replica.number) in serving and self._view.published is not None:
+        held, topology = self._held, self._held.topology() or Topology()
+        own, readable = held.replica.number, {each.number for each in topology.readable}
+        serving = {each.number for each in topology.set_of(own)} & readable
+        if serving and self._view.published is not None:
             members, token = held.ownership.members.items(), held.config.token
             others = {at: each.read_address for (at, _), each in members if at in serving - {own}}
             await await_other_copies(feed.halt(), others, token, held.description.partitioner)
@@ -195,10 +196,10 @@ class RunningWorker:
         partition, layout = held.assignment.partition, held.replica.layout
         if partition >= (readers := log_readers(layout.workers)):
             return EmptyFeed()
-        schema, report = held.description.schema, partial(record_skipped, self._registry)
+        schema = layout.schema_of(held.description.schema)
+        report = partial(record_skipped, self._registry)
         feed = LogFeed(held.log, schema, partition, readers, held.config.cores, report)
-        feed.tables, feed.count_replaying = layout.tables, lambda: worker.replaying_readers
-        feed.replica = held.replica.number
+        feed.replica, feed.count_replaying = held.replica.number, lambda: worker.replaying_readers
         return feed
 
     def _make_snapshotter(self) -> tuple[CopyWatch, Snapshotter]:

@@ -35,11 +35,10 @@ def own_assignment(config: WorkerConfig, membership: Membership) -> Assignment |
 
 
 def allowed_assignments(config: WorkerConfig, topology: Topology) -> list[tuple[int, int]]:
-    """Those that this node may take. Replicas that come and go together are in the same state."""
+    """Those that this node may take."""
     replicas = list(topology.replicas)
     if config.goes_with_its_replicas and config.assignment is not None:
-        own = topology.replica(config.assignment.replica)
-        replicas = topology.in_state(own.state) if own else []
+        replicas = topology.set_of(config.assignment.replica)
     numbers = {each.number for each in replicas if config.replica in (None, each.number)}
     return [key for key in topology.assignments() if key[0] in numbers]
 
