@@ -404,7 +404,7 @@ class Ingester:
 
 
 async def with_served_tables(log: Log, schema: Schema, tables: str | None = None) -> Schema:
-    """The cluster's schema, as the model that serves has it, or a candidate that has these tables."""
+    """The cluster's schema, as the model that serves has it, or a candidate with these tables."""
     read = [x.layout.schema_of(schema) for x in (await read_topology(Registry(log))).readable]
     return next((each for each in read if tables_name(each) == tables), read[0])
 

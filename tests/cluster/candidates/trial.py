@@ -139,7 +139,7 @@ class Trial:
 def open_trial(root: Path, *options: str) -> Iterator[Trial]:
     trial = Trial(root)
     try:
-        trial.run("up", "--cores=1", *trial.trainings[0].options, *options)
+        trial.run("up", *trial.trainings[0].options, *options)
         with graphtide.connect(trial.folder) as trial.client:
             yield trial
     finally:
