@@ -1,3 +1,4 @@
+import random
 from contextlib import suppress
 
 import pytest
@@ -6,7 +7,8 @@ from hypothesis import strategies as st
 
 from graphtide.metadata.topology import Design, Topology, TopologyConflict
 
-DESIGNS = st.builds(Design, st.integers(1, 2), st.integers(1, 3), st.sampled_from("ab"), st.just(4))
+SHAPES = st.integers(1, 2), st.integers(1, 3), st.sampled_from("ab"), st.just(4)
+DESIGNS = st.builds(Design, *SHAPES, name=st.just(""))
 STEPS = DESIGNS | st.sampled_from(["hand over", "joining", "retiring"])
 
 
@@ -35,6 +37,27 @@ def test_whatever_operators_do_one_design_serves_and_nothing_dropped_returns(fir
             assert not any(stale.has_dropped(layout.number) for layout in topology.layouts)
             assert not any(stale.has_retired(replica.number) for replica in topology.replicas)
         assert topology.has_dropped(0)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_whatever_becomes_of_candidates_topologies_are_ordered_and_each_name_has_one_set(seed):
+    chance = random.Random(seed)
+    topology = Topology().with_load_begun().with_first_replicas(Design(1, 1, "a", 4), 0)
+    for _ in range(200):
+        old, name = topology, chance.choice(["", "x", "y"])
+        design = Design(chance.randint(1, 2), chance.randint(1, 2), chance.choice("ab"), 4)
+        if name in old.candidates and not old.in_state("joining") and chance.random() < 0.4:
+            topology = chance.choice([old.promoting, old.retiring, old.lapsing])(name)
+        else:
+            step = chance.choice([design._replace(name=name), "hand over", "hand over", "retiring"])
+            with suppress(TopologyConflict):
+                topology = after(old, step)
+        assert topology.progress >= old.progress + (topology.serving != old.serving)
+        read = [topology.serving, *topology.candidates.values()]
+        assert all(each in topology.sets for each in read)
+        assert sum(map(len, read)) == len(topology.readable)
+        assert topology.promoted not in topology.candidates and not topology.serving[0].name
+        assert not any(old.has_dropped(layout.number) for layout in topology.layouts)
 
 
 def test_only_a_new_size_needs_a_new_layout_and_asking_again_changes_nothing():

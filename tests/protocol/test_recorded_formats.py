@@ -49,7 +49,7 @@ OTHER_STRUCTS = {
     *("_Settings", "_JetStream", "_SettingsReport"),
     *("_Segment", "Rates", "LogLocation", "_Envelope", "_Source", "_KeySchema", "_Field"),
     *("Change", "Transaction", "TransactionCommit"),
-    *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
+    *("ModelState", "ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }
 
 

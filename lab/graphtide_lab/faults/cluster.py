@@ -27,12 +27,16 @@ from graphtide_lab.faults.network import Network
 from graphtide_lab.faults.scenarios import ON_IMAGES
 from graphtide_lab.runners.chaos.recording import Clients
 from graphtide_lab.runners.chaos.stage import Failed, Stage
+from graphtide_lab.workloads.checked.social import save_model
 
 Status = dict[str, Any]  # as `status --json` prints it
 Node = dict[str, Any]  # one of its `nodes`
 
 PATIENCE_S = 120  # after which a run gives up. The judge allows less
-ROLES = ("worker", "relay", "log", "gateway", "sequencer", "order", "registry", "shard", "follower")
+ROLES = (
+    "worker", "relay", "log", "gateway", "sequencer", "order", "registry", "shard", "follower",
+    "candidate",
+)  # fmt: skip
 _SELF_CHECKS = ("failed_checks", "checksum_mismatches", "audit_findings", "disagreements")
 
 FAULTS: dict[str, Callable[..., None]] = {}
@@ -108,7 +112,11 @@ class Cluster(Stage):
 
     def choose(self, role: str, status: Status | None = None) -> Node:
         """In an election nobody leads, and then any log node will do."""
-        running: list[Node] = [node for node in (status or self.status())["nodes"] if node["pids"]]
+        status = status or self.status()
+        running: list[Node] = [node for node in status["nodes"] if node["pids"]]
+        if role == "candidate":
+            prefixes = tuple(f"worker-{each}-" for each in status["models"][1]["replicas"])
+            return random.choice([node for node in running if node["name"].startswith(prefixes)])
         if role in ("worker", "relay", "log", "gateway"):
             return random.choice([node for node in running if role in node["roles"]])
         logs = [node for node in running if "log" in node["roles"]]
@@ -186,6 +194,18 @@ class Cluster(Stage):
             with contextlib.suppress(FileNotFoundError):
                 shutil.copy(path, kept)
 
+    def new_model(self, widths: tuple[int, ...]) -> Path:
+        model = self.folder / f"model-{time.monotonic_ns()}.safetensors"
+        save_model(widths, model, self.scenario.keep)
+        return model
+
+    def add_candidate(self) -> None:
+        """It is wider than the first model."""
+        self.candidate = self.new_model((self.scenario.widths[0], 32, 24))
+        self.note("adding a candidate")
+        self.command("rollout", "--model", self.candidate, "--as", "candidate", "--timeout", 200)
+        self.note("added a candidate", self.candidate.name)
+
     def first_up(self, *options: object) -> None:
         self.command("up", *options)
 
@@ -209,6 +229,8 @@ class Cluster(Stage):
             time.sleep(3)
         if scenario.has(*ON_IMAGES, "keep_full"):
             self._give_disks()
+        if scenario.has("candidate"):
+            self.add_candidate()
         (self.folder / "gateway").write_text(self.status()["gateway_url"])
 
     def _placements(self) -> Iterator[str]:

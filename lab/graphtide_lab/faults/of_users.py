@@ -8,7 +8,6 @@ from graphtide_lab.faults.cluster import Cluster, fault, paused
 from graphtide_lab.faults.of_processes import pause
 from graphtide_lab.faults.places import Fleet
 from graphtide_lab.runners.chaos.clients import hostile
-from graphtide_lab.workloads.checked.social import save_model
 
 PAUSED = ("orders", "follows", "views", "ranker", "tokens")
 
@@ -25,11 +24,19 @@ def resize(cluster: Cluster, *options: str) -> None:
 @fault
 def rollout(cluster: Cluster, *widths: str) -> None:
     """Of a model with these widths. A worker is killed meanwhile."""
-    model = cluster.folder / f"model-{time.monotonic_ns()}.safetensors"
-    save_model(tuple(map(int, widths)), model, cluster.scenario.keep)
+    model = cluster.new_model(tuple(map(int, widths)))
     cluster.note("rolling out")
     _change(cluster, "rollout", "--model", model)
     cluster.note("rolled out", model.name)
+
+
+@fault
+def promote_candidate(cluster: Cluster) -> None:
+    """Then its name is given to another."""
+    cluster.note("rolling out")
+    cluster.command("promote", "candidate", "--timeout", 200)
+    cluster.note("rolled out", cluster.candidate.name)
+    cluster.add_candidate()
 
 
 @fault

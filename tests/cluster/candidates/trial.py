@@ -48,7 +48,8 @@ class Trial:
         random = self._random
         op = np.append(random.choice([Op.ADD_EDGE, Op.REMOVE_EDGE], edges), Op.SET_FEATURES)
         features = random.standard_normal((len(op), 16 if training else X), np.float32)
-        updates = Updates(op, *random.choice(IDS, (2, len(op))), features=features)
+        ends = np.sort(random.choice(IDS, (2, len(op))), axis=0)  # the graph is undirected
+        updates = Updates(op, *ends, features=features)
         tables = training and self.tables[training.name]
         self.position = self.client.write(updates, tables=tables, timeout=PATIENCE_S)
         self._history[self.position] = updates, training

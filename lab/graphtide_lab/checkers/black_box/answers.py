@@ -76,12 +76,15 @@ def once(case: Case) -> Iterator[str]:
 @rule()
 def exact(case: Case) -> Iterator[str]:
     """Every row, marked or not, at its position, and from the model that it should be."""
-    for note in case.noted("rolled out"):
-        name = model_name(case.folder / note.text)
-        until = min((n.ended for n in case.noted("rolling out", note.ended)), default=np.inf)
-        for read in case.record.reads:
-            if note.ended < read.began and read.ended < until and read.model != name:
-                yield f"{case.describe(read)} has the old model"
+    changes = ("rolling out", "rolled out", False), ("adding a candidate", "added a candidate", True)
+    for begun, done, is_named in changes:
+        reads = [read for read in case.record.reads if (read.client == "challenger") == is_named]
+        for note in case.noted(done):
+            name = model_name(case.folder / note.text)
+            until = min((n.ended for n in case.noted(begun, note.ended)), default=np.inf)
+            for read in reads:
+                if note.ended < read.began and read.ended < until and read.model != name:
+                    yield f"{case.describe(read)} has the old model"
     rows = defaultdict(list)
     for number, read in enumerate(case.record.reads, 1):
         for position in np.unique(read.positions):

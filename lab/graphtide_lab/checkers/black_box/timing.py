@@ -24,6 +24,7 @@ ONE_WORKER = re.compile(
     r"^(kill|pause|wipe|rewind|outage|stutter|stall|starve|hang|kill_program|lose_machine|harm\w*)"
     r" (worker|relay)|^two_workers|^restart_in_turn|^lose_(head|placer)"
 )
+OF_A_CANDIDATE = re.compile(r"\w+ candidate")
 WRONG_CLOCK = re.compile(r"(move|wrong)_clock \w+ -?\d+ [\w-]+")  # and no other fault
 LOST_LEADER = re.compile(r"(^|\+)(kill|pause|power|outage|wipe) (sequencer|order|registry|log)")
 TIMEOUT_SLACK_S = defaultdict(lambda: 5.0, steady=2.0, watcher=1.0, feast=1.0)  # by client
@@ -138,6 +139,17 @@ def quiet_is_quiet(case: Case) -> Iterator[str]:
 def second_replica_hides(case: Case) -> Iterator[str]:
     for each in case.episodes if re.search("--replicas [2-9]", case.scenario.up) else []:
         if ONE_WORKER.match(each.fault) and any(_trouble(case, each.began, each.until)):
+            yield cost(case, each)
+
+
+@rule(needs="watcher")
+def candidate_harms_nothing(case: Case) -> Iterator[str]:
+    """No read of the default fails or is marked, and no write is refused or waits for a second."""
+    for each in case.episodes:
+        span = each.began, each.until
+        if OF_A_CANDIDATE.fullmatch(each.fault) and (
+            any(_trouble(case, *span)) or _refused(case, *span) or wait(case, each) >= 1
+        ):
             yield cost(case, each)
 
 

@@ -37,6 +37,7 @@ PARTS = {  # a module is imported only by those that it is for
     "ranker": "readers.concurrent_reader",
     "search": "readers.concurrent_reader",
     "watcher": "readers.steady_reader",
+    "challenger": "readers.candidates_reader",
     "prober": "readers.prober",
     "crowd": "readers.crowding_reader",
     "stamps": "timed.stamping_writer",

@@ -42,6 +42,7 @@ class Caller:
     def __init__(self, stage: Stage, connect: Callable[..., Any], client: Any = None) -> None:
         self.stage, self.workload, self.recorder = stage, stage.workload, stage.recorder
         self.client, self._connect = client, connect
+        self.model: str | None = None  # that its reads name
         self.newest_position = 0  # of its own writes
         self.saved: set[Key] = set()
 
@@ -144,6 +145,8 @@ class Caller:
         types, began = self.workload.types(vertices), time.monotonic()
         asked = [(name, self.workload.ids(vertices[mask])) for name, mask in types]
         options: dict[str, Any] = {"at_least": at_least, "timeout": timeout_s}
+        if self.model:
+            options["model"] = self.model
         if assuming:
             options["assuming"] = self.workload.updates(assuming)
         calls = [self._ask(name, ids, among, options) for name, ids in asked]

@@ -69,6 +69,16 @@ async def steady_reader(caller: Caller) -> None:
                 await asyncio.sleep(0.025)
 
 
+@blocking
+async def candidates_reader(caller: Caller) -> None:
+    """It names the candidate, and now and then hands what it has seen to a new client."""
+    caller.model = "candidate"
+    async for turn in caller.turns(0.05):
+        await caller.read(caller.workload.to_read(40))
+        if turn % 50 == 0:
+            await caller.connect(caller.client.seen())
+
+
 @concurrent
 async def prober(caller: Caller) -> None:
     """Reads the same few vertices, each by itself, to show which of them cannot be read."""
