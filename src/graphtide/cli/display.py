@@ -15,8 +15,8 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from graphtide.cluster.status import ClusterStatus, NodeStatus
-from graphtide.metadata.worker_status import WorkerStatus, failing_sources, refusal_of
 from graphtide.metadata.summary import ModelState, ModelSummary
+from graphtide.metadata.worker_status import WorkerStatus, failing_sources, refusal_of
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.snapshots.copies import oldest_age_s
 from graphtide.system.progress import Report

@@ -47,7 +47,10 @@ def run_dying_ever_later(trial: Trial, wish: Wish, monkeypatch: pytest.MonkeyPat
             try:
                 local.replace(trial.folder, wish)
             except Killed:
-                if wish.retire and not bootstrap.ask_topology(resolve(trial.folder, None), PATIENCE).leaving:
+                if (
+                    wish.retire
+                    and not bootstrap.ask_topology(resolve(trial.folder, None), PATIENCE).leaving
+                ):
                     break  # it had nothing left to do but to say so
             else:
                 break
@@ -67,7 +70,9 @@ def test_rollout_promote_and_retire(tmp_path, monkeypatch):
             assert run_dying_ever_later(trial, rollout(new, "b"), monkeypatch) > 2
             local.replace(trial.folder, rollout(third, "c"))
         with trial.busy(None, "b", "c", rows_of=(old, new, third)):
-            log = next(each for each in local.status(trial.folder).nodes if "sequencer" in each.leads)
+            log = next(
+                each for each in local.status(trial.folder).nodes if "sequencer" in each.leads
+            )
             send(log.pids + trial.pids("c")[:2], signal.SIGKILL)
             assert workers() == 6
         with trial.busy(None, "b", "c", rows_of=(new, third)):

@@ -68,6 +68,8 @@ def backs_up(held: int, named: int) -> Callable[[Script], object]:
         ("kill_everything", 15.2, id, ["writes_resume"]),
         ("kill order log-0", 0.5, fails_at(10.1), ["quiet_is_quiet"]),
         ("pause worker worker-0", 0.5, fails_at(3), ["second_replica_hides"]),
+        ("pause candidate worker-2-0", 0.5, fails_at(3), ["candidate_harms_nothing"]),
+        ("pause candidate worker-2-0", 1.1, id, ["candidate_harms_nothing"]),
         ("harm_long order cut both log-0", 0.5, fails_at(5), ["stragglers_are_replaced"]),
         ("move_clock order -3 log-0", 1.1, id, ["clocks_do_nothing"]),
         ("kill order log-0", 0.5, logs("Traceback"), ["nothing_crashes"]),

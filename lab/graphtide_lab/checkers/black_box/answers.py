@@ -76,7 +76,10 @@ def once(case: Case) -> Iterator[str]:
 @rule()
 def exact(case: Case) -> Iterator[str]:
     """Every row, marked or not, at its position, and from the model that it should be."""
-    changes = ("rolling out", "rolled out", False), ("adding a candidate", "added a candidate", True)
+    changes = (
+        ("rolling out", "rolled out", False),
+        ("adding a candidate", "added a candidate", True),
+    )
     for begun, done, is_named in changes:
         reads = [read for read in case.record.reads if (read.client == "challenger") == is_named]
         for note in case.noted(done):

@@ -24,7 +24,7 @@ ONE_WORKER = re.compile(
     r"^(kill|pause|wipe|rewind|outage|stutter|stall|starve|hang|kill_program|lose_machine|harm\w*)"
     r" (worker|relay)|^two_workers|^restart_in_turn|^lose_(head|placer)"
 )
-OF_A_CANDIDATE = re.compile(r"\w+ candidate")
+OF_A_CANDIDATE = re.compile(r"\w+ candidate [\w-]+")
 WRONG_CLOCK = re.compile(r"(move|wrong)_clock \w+ -?\d+ [\w-]+")  # and no other fault
 LOST_LEADER = re.compile(r"(^|\+)(kill|pause|power|outage|wipe) (sequencer|order|registry|log)")
 TIMEOUT_SLACK_S = defaultdict(lambda: 5.0, steady=2.0, watcher=1.0, feast=1.0)  # by client
