@@ -51,10 +51,9 @@ def run_dying_ever_later(trial: Trial, wish: Wish, monkeypatch: pytest.MonkeyPat
                     wish.retire
                     and not bootstrap.ask_topology(resolve(trial.folder, None), PATIENCE).leaving
                 ):
-                    break  # it had nothing left to do but to say so
+                    return deaths  # it had nothing left to do but to say so
             else:
-                break
-    return deaths
+                return deaths
 
 
 def test_rollout_promote_and_retire(tmp_path, monkeypatch):
