@@ -20,6 +20,9 @@ BALLAST = np.full(1000, 10**12)  # a batch of 18 kB, which finds no edge
 
 
 def test_no_write_is_refused_and_only_one_with_tables_of_its_own_is_given_up(tmp_path, monkeypatch):
+    def trimmed() -> int:
+        return local.status(trial.folder).sequencer.trimmed_position
+
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "small_log"), prepend=os.pathsep)
     monkeypatch.setenv("LOG_ROOM", str(ROOM_BYTES))
     with open_trial(tmp_path, "--workers=1", "--snapshot-interval=0.5") as trial:
@@ -33,6 +36,8 @@ def test_no_write_is_refused_and_only_one_with_tables_of_its_own_is_given_up(tmp
         trial.add_model(model_name(file), weights, old)
         trial.run("rollout", "--model", tmp_path / "deeper", "--as=shared")
         trial.run("rollout", *new.options, "--as=own")
+        ended = trial.write()
+        eventually(lambda: trial.write() and trimmed() > ended, 120)
         with trial.paused("shared"), trial.paused("own"):
             for _ in range(2 * ROOM_BYTES // (18 * len(BALLAST))):
                 trial.client.remove_edges(BALLAST, BALLAST, timeout=5)

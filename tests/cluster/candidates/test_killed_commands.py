@@ -22,7 +22,7 @@ class Killed(Exception):
 
 def run_dying_ever_later(trial: Trial, wish: Wish, monkeypatch: pytest.MonkeyPatch) -> int:
     """Each run dies one step later than the last. Returns how many did."""
-    change, fit = replacement.change_topology, LocalNodes.fit
+    change, fit, deaths = replacement.change_topology, LocalNodes.fit, 0
 
     def step() -> None:
         if next(steps) == deaths:
@@ -42,17 +42,16 @@ def run_dying_ever_later(trial: Trial, wish: Wish, monkeypatch: pytest.MonkeyPat
         patch.setattr(LocalNodes, "fit", fit_and_die)
         patch.setattr(replacement, "FAREWELL_S", 1.0)
         patch.setattr(replacement._Replacement, "withdraw", lambda _: asyncio.sleep(0))
-        for deaths in itertools.count():
+        while True:
             steps = itertools.count()
             try:
                 local.replace(trial.folder, wish)
             except Killed:
-                if (
-                    wish.retire
-                    and not bootstrap.ask_topology(resolve(trial.folder, None), PATIENCE).leaving
-                ):
-                    return deaths  # it had nothing left to do but to say so
+                deaths += 1
             else:
+                return deaths
+            topology = bootstrap.ask_topology(resolve(trial.folder, None), PATIENCE)
+            if wish.retire and not topology.leaving:  # it had only to say that it was done
                 return deaths
 
 
