@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from graphtide.client.asynchronous import AsyncClient, connect_async
     from graphtide.client.blocking import Client, connect
+    from graphtide.client.feed.sent_rows import FeedChange
     from graphtide.client.read.bundle import ReadResult
     from graphtide.client.read.inspection import EdgesResult, FeaturesResult
     from graphtide.protocol.keep import Keep
@@ -29,6 +30,7 @@ __all__ = [
     "EdgesResult",
     "Error",
     "FeaturesResult",
+    "FeedChange",
     "InvalidInput",
     "Keep",
     "Op",
@@ -48,6 +50,7 @@ __all__ = [
 # Imported on first use: every supervisor imports this package, and has no need of NumPy.
 _MODULES = {
     "AsyncClient": "client.asynchronous",
+    "FeedChange": "client.feed.sent_rows",
     "Client": "client.blocking",
     "EdgesResult": "client.read.inspection",
     "FeaturesResult": "client.read.inspection",

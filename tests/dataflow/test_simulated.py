@@ -33,6 +33,7 @@ def test_random_trials_are_exact_and_reach_every_mechanism(first_seed):
     assert events["split"] > 0
     assert events["images in slices"] > 0
     assert events["dumps"] > 0
+    assert min(events["feed removals"], events["feeds that caught up"]) > 50
     assert events["shrunk caches"] > 50
 
 

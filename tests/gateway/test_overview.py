@@ -170,6 +170,12 @@ def test_the_smallest_caches_are_in_the_metrics() -> None:
     assert scrape(sample, ReplicaTotals())["cache_ratio",] == 0.25
 
 
+def test_the_feed_that_is_furthest_behind_is_in_the_metrics() -> None:
+    sample = healthy_sample(2, 1, 1.0)
+    sample.workers[1].feed_age_s = 7.5
+    assert scrape(sample, ReplicaTotals())["feed_through_age_seconds",] == 7.5
+
+
 def test_a_worker_near_a_limit_or_in_a_crash_loop_is_shown_before_writes_are_refused() -> None:
     sample = healthy_sample(2, 1, 1.0)
     sample.workers[0].fullness = {"memory": 0.5, "arcs": 0.25}

@@ -15,6 +15,8 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NoReturn, ParamSpec, Self, TypeVar
 
 from graphtide.client.discovery import locate_log
+from graphtide.client.feed.paging import AsyncChanges, PageFetcher
+from graphtide.client.feed.sent_rows import FeedQuery
 from graphtide.client.methods import Methods, Query, output_width, seconds
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.directory import ReadDirectory
@@ -22,7 +24,7 @@ from graphtide.client.read.follower import ReplicaSetFollower
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.queries import Questions
-from graphtide.client.read.reader import CLOSED
+from graphtide.client.read.reader import CLOSED, ReplicaSetReader
 from graphtide.client.read.slices import Slices
 from graphtide.client.target import Target, resolve
 from graphtide.log import connection
@@ -39,6 +41,7 @@ from graphtide.protocol.errors import (
     Unauthorized,
     Unavailable,
 )
+from graphtide.protocol.queries import admin_proof
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import KnownTables, checked_name, require_serving
 from graphtide.protocol.times import refuse_far_ahead
@@ -139,7 +142,9 @@ class _Session:
             await self.log.close()
 
 
-class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[FeaturesResult]]):
+class AsyncClient(
+    Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[FeaturesResult], AsyncChanges]
+):
     """Made by `connect_async`. Many calls may be in flight, all on the loop that connected it.
 
     Every method copies its arrays before it returns, so they may be reused at once.
@@ -329,6 +334,17 @@ class AsyncClient(Methods[Call[int], Call[ReadResult], Call[EdgesResult], Call[F
         return await self._ask(
             query, lambda questions, deadline: questions.features(*asked, deadline)
         )
+
+    def _changes(self, query: FeedQuery) -> AsyncChanges:
+        return AsyncChanges(self._page_fetcher(query))
+
+    def _page_fetcher(self, query: FeedQuery) -> PageFetcher:
+        def connection() -> tuple[Log, ReplicaSetReader]:
+            if (session := self._own_session()).is_replaced.is_set():
+                raise AnotherCluster
+            return session.log, session.follower.reader
+
+        return PageFetcher(query, self.schema, admin_proof(self._access.token), connection)
 
     async def _ask(self, query: Query, ask: Callable[[Questions, float], Call[Result]]) -> Result:
         follower, deadline = self._own_session().follower, time.monotonic() + query.timeout_s

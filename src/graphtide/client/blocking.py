@@ -15,6 +15,7 @@ from collections.abc import Callable
 from typing import Any, Self, TypeVar
 
 from graphtide.client.asynchronous import AsyncClient, Backlog, Call, Connecting, connect_async
+from graphtide.client.feed.sent_rows import Changing, FeedQuery, changes_from
 from graphtide.client.methods import Methods, Query
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult
@@ -37,7 +38,7 @@ _EXIT_PATIENCE_S = 2.0
 _running: dict[_LoopThread, Process] = {}
 
 
-class Client(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
+class Client(Methods[int, ReadResult, EdgesResult, FeaturesResult, Changing]):
     """A connection to a cluster, made by `connect`. Any number of threads may share one.
 
         with graphtide.connect("shop") as client:
@@ -115,6 +116,10 @@ class Client(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
 
     def _features(self, query: Query, width: int) -> FeaturesResult:
         return self._thread.run(self._client._features(query, width))
+
+    def _changes(self, query: FeedQuery) -> Changing:
+        fetcher = self._client._page_fetcher(query)
+        return changes_from(fetcher.sent, lambda: self._thread.run(fetcher.fetch()))
 
     @property
     def _type_widths(self) -> tuple[int, ...]:

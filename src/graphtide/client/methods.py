@@ -6,6 +6,7 @@ They check and copy what they are given, and hand it to those that each client h
 # Annotations stay as written, or `help` would spell out `ArrayLike` in hundreds of characters.
 from __future__ import annotations
 
+import math
 import numbers
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -14,6 +15,7 @@ from uuid import UUID
 
 import msgspec
 
+from graphtide.client.feed.sent_rows import FeedQuery
 from graphtide.client.inputs import ArrowTable, as_updates, tables_of
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
@@ -21,11 +23,13 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.id_columns import Ids
 from graphtide.protocol.queries import require_assumable
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.text_ids import from_rows
 from graphtide.protocol.times import NOT_MANUAL, Time, Times, as_time
 from graphtide.protocol.type_names import embedding_width, vertex_type_number
 from graphtide.protocol.updates import Batch, Op, Updates, check, check_ids, type_tables
 
 DEFAULT_TIMEOUT_S = 30.0
+DEFAULT_MOVED_BY = 0.01
 
 _NUMBER = float | numbers.Real  # the first is far quicker to test for
 _LAST_POSITION = 2**63 - 1
@@ -35,6 +39,7 @@ Position = TypeVar("Position")
 Result = TypeVar("Result")
 Edges = TypeVar("Edges")
 Features = TypeVar("Features")
+Feed = TypeVar("Feed")
 
 
 class WriteOptions(TypedDict, total=False):
@@ -58,7 +63,7 @@ class Query(msgspec.Struct, gc=False):
     model: str | None = None  # its name, unless it is the one that serves
 
 
-class Methods(ABC, Generic[Position, Result, Edges, Features]):
+class Methods(ABC, Generic[Position, Result, Edges, Features, Feed]):
     """A write gives a `Position` and a read a `Result`, or in asyncio something to await for it."""
 
     schema: Schema
@@ -244,6 +249,32 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
         query = self._query(ids, type, at_least, timeout, model)
         return self._features(query, int(type_tables(self.schema).feature_widths[query.type]))
 
+    def changes(
+        self,
+        type: str | None = None,
+        moved_by: float = DEFAULT_MOVED_BY,
+        *,
+        held: Ids = (),
+        timeout: float | None = None,
+    ) -> Feed:
+        """An endless iterator of `FeedChange`s. It begins with all vertices that `dump` would list.
+
+        A vertex comes again once it is over `moved_by` times the length of its last row away from
+        that. With 0, any change counts. While nothing changes, an empty one comes twice a second.
+        `held` are ids that you have from an earlier feed: those that have gone come as `removed`.
+
+        It needs the admin token, and keeps each vertex's last row in memory. It waits through any
+        fault, unless it is given a `timeout`: then it raises `Unavailable` after so long a silence.
+        """
+        number = vertex_type_number(type, self.schema)
+        if self.schema.is_typed:
+            embedding_width(number, self._type_widths, self.schema)
+        if not isinstance(moved_by, _NUMBER) or not 0 <= moved_by < math.inf:
+            raise InvalidInput(f"moved_by must be a fraction, such as 0.01, not {moved_by!r}")
+        named = from_rows(check_ids(held, self.schema, number), self.schema)
+        timeout_s = seconds(math.inf if timeout is None else timeout)
+        return self._changes(FeedQuery(number, float(moved_by), named, timeout_s))
+
     def _query(
         self,
         ids: Ids,
@@ -285,6 +316,9 @@ class Methods(ABC, Generic[Position, Result, Edges, Features]):
 
     @abstractmethod
     def _features(self, query: Query, width: int) -> Features: ...
+
+    @abstractmethod
+    def _changes(self, query: FeedQuery) -> Feed: ...
 
 
 def output_width(query: Query, widths: tuple[int, ...], schema: Schema) -> int:

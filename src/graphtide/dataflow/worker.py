@@ -39,6 +39,7 @@ from graphtide.dataflow.progress import WindowPlan, WorkerReport, agree
 from graphtide.dataflow.recovery import RecoveryLevel, introduce_to_newcomers, newcomers
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.serving.dump import Dump, Gathered, Sink
+from graphtide.dataflow.serving.pages import Pager
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import MEMO_BYTES, View
 from graphtide.dataflow.split_latest import SplitLatest
@@ -58,6 +59,7 @@ from graphtide.kernels.threads import Pool
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.pages import FeedPage, PageRequest
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import are_additions
@@ -204,6 +206,7 @@ class Worker:
         self._audit_reader = Reader(model, hub_order, pool, 0)
         self._dump_reader = Reader(model, hub_order, pool, 0)
         self.dump: Dump | None = None
+        self.pager = Pager(self.graph, self._dump_reader)
         self._view: View | None = None  # the published one
         *blank_rows, self._blank_embeddings = blank_outputs(model)
         if self.graph.latest:  # its lists are not symmetric, and are cheap to fold
@@ -302,6 +305,12 @@ class Worker:
             self.dump.end()
             self.dump = None
 
+    def page(self, request: PageRequest, most_cells: int) -> tuple[FeedPage, int] | None:
+        """As `Pager.page`, between windows. None if the graph is not the one that is published."""
+        if self.recovering or self._view is None or self.exact_position is None:
+            return None
+        return self.pager.page(request, self.exact_position, self._view, most_cells)
+
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin an epoch: go back in the log to the graph that is furthest behind."""
         self.graph.pool.abandon()  # what was left of the interrupted round
@@ -381,6 +390,10 @@ class Worker:
         self.vertex_cuts.survey(self._changes)
         if not self.recovering:  # or every vertex might seem to have changed
             self.tally.note_window(self._changes.touched)
+        if self.recovering or self._view is None:
+            self.pager.note_change()
+        if self.graph.workers > 1:
+            self.pager.note_peers(any(len(layer.rows.changed) for layer in self.layers))
         self._publish()
         self._sweep()
         if passed and self.exact_position is not None:
@@ -475,7 +488,9 @@ class Worker:
                     self._keeps_view()
             self.counters.records += len(routed.records)
             self.tally.note_records(routed.records)
+            self.pager.note_records(routed.records)
         for _ in self.graph.expire_in_slices(plan.clock, self._changes):
+            self.pager.note_change()
             self._keeps_view()
         self.additions += sum(int(are_additions(each).sum()) for each in ops)
         self.counters.missed_removals = self.graph.missed_removals

@@ -297,6 +297,9 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     least = min((each.cache_fraction for each in sample.workers), default=1)
     about = "The least share of their full size that any worker has memory for in its caches."
     yield _gauge("cache_ratio", about, least)
+    oldest_s = max((each.feed_age_s for each in sample.workers), default=0)
+    about = "The greatest age of `through` among the feeds that are being read."
+    yield _gauge("feed_through_age_seconds", about, oldest_s)
     yield _gauge("vertices", "Vertices held by one replica.", seen.vertices)
     yield _gauge("hubs", "Hubs among them.", seen.hubs)
     yield _gauge("split_vertices", "Hubs among them that are split.", seen.split_vertices)

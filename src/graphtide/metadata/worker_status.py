@@ -86,6 +86,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     largest_hubs: dict[int, int] = {}  # degrees, by id
     hub_texts: dict[int, str] = {}  # of those ids that are keys
     edge_ends: int = 0  # a replica's add up to twice its edges
+    feed_age_s: float = 0.0  # of `through`: the greatest among the feeds that it has lately served
     snapshots_saved: int = 0
     save_failure: str | None = None  # why its last save failed, unless one has succeeded since
     delete_failure: str | None = None  # why it could not delete old snapshots from the bucket

@@ -48,7 +48,7 @@ class CpuUse(msgspec.Struct):
 
     windows: float = 0.0
     reads: float = 0.0
-    chores: float = 0.0  # snapshots, dumps and audits
+    chores: float = 0.0  # snapshots, dumps, feeds and audits
     other: float = 0.0  # mostly fetching the log, and reads with `assuming`
     read_share: float = 1.0  # of each core, that reads may take now
     # Windows want all that they may have, as they also do near the rated load. Or reads queue.

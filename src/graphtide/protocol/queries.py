@@ -1,4 +1,4 @@
-"""The wire format of *questions*: reads with `assuming`, and looks at stored edges and features.
+"""The wire format of *questions*: reads with `assuming`, stored edges and features, and the feed.
 
 They have connections of their own to the port of reads, so no ordinary read waits behind one. The
 greeting is that of reads, with `ASKS` added to the replica. A question is a `HEADER` and a body.
@@ -60,6 +60,7 @@ class Topic(IntEnum):
     ASSUMING = 0  # a batch. The reply has float32 [ids, width]
     EDGES = 1  # the limit, and the proof. The reply is an `EdgeList`
     FEATURES = 2  # the proof. The reply has float32 [ids, their type's width]
+    PAGE = 3  # no ids, but a `PageRequest`, and the proof. The reply is a `FeedPage`
 
 
 class QueryOutcome(IntEnum):

@@ -24,6 +24,15 @@ import numpy as np
 import torch
 
 from graphtide.client.asynchronous import Backlog
+from graphtide.client.feed.paging import PAUSE_S
+from graphtide.client.feed.sent_rows import (
+    Changing,
+    FeedQuery,
+    FeedSource,
+    Pages,
+    SentRows,
+    changes_from,
+)
 from graphtide.client.methods import Methods, Query, output_width
 from graphtide.client.read.bundle import ReadResult, result_at
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult, edges_result
@@ -42,9 +51,11 @@ from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
 from graphtide.protocol.model_names import unknown_model
+from graphtide.protocol.pages import MAX_PAGE_BYTES, NEVER, FeedPage, PageCursor, PageRequest
 from graphtide.protocol.queries import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.table_names import require_serving, tables_name
+from graphtide.protocol.text_ids import NO_WORDS
 from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far_ahead, time_text
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
@@ -54,6 +65,7 @@ from graphtide.pyg.vertex_ids import GivenIds, VertexIds
 
 # Loading the kernels of overlays takes as long as so many windows, and compiling them far longer.
 WINDOWS_BEFORE_HOLDING = 100
+CELLS_IN_A_PAGE = 1 << 21  # of a feed. Other calls wait meanwhile
 
 T = TypeVar("T")
 
@@ -118,7 +130,7 @@ class _Write:
     position: int = 0  # once it has one
 
 
-class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
+class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult, Changing]):
     """Made by `serve`. Any number of threads may share it, and take turns."""
 
     def __init__(self, exported: Exported, graph: list[Batch], clock: ClockMode) -> None:
@@ -259,6 +271,28 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult]):
             query, lambda worker, base: stored_features(base, worker.graph, query.type, query.ids)
         )
         return FeaturesResult(features, np.full(len(features), position))
+
+    def _changes(self, query: FeedQuery) -> Changing:
+        looking = Query(NO_WORDS, query.type, 0, query.timeout_s)
+        width = self._type_widths[query.type] if self.schema.is_typed else self.embedding_width
+        cursor, caught_up_at = PageCursor(), NEVER
+
+        def make_page(worker: Worker, _: Base) -> FeedPage:
+            worker.pager.is_listened_to = True
+            request = PageRequest(cursor, query.type, MAX_PAGE_BYTES, time.monotonic())
+            made = worker.page(request, CELLS_IN_A_PAGE)
+            assert made is not None
+            return made[0]
+
+        def fetch() -> Pages:
+            nonlocal cursor, caught_up_at
+            if caught_up_at == self._feed.end:
+                time.sleep(PAUSE_S)
+            page = self._look(looking, make_page)[0]
+            cursor, caught_up_at = page.cursor, page.through
+            return FeedSource(self._model_name, None, width), {0: page.since(self._start)}
+
+        return changes_from(SentRows(query, self.schema), fetch)
 
     def _look(
         self,

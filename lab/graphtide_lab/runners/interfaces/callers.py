@@ -38,7 +38,7 @@ class PythonCaller:
     """`finish` turns what the client's methods return into their results."""
 
     def __init__(
-        self, client: Methods[Any, Any, Any, Any], finish: Callable[[Any], Any] = lambda it: it
+        self, client: Methods[Any, Any, Any, Any, Any], finish: Callable[[Any], Any] = lambda it: it
     ) -> None:
         self._client, self._finish = client, finish
 

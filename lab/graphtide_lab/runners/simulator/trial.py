@@ -27,6 +27,7 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import MAX_ID, Batch, Op, Updates, check
 from graphtide_lab.checkers.oracle import Oracle, Reference
 from graphtide_lab.checkers.program_oracle import ProgramOracle
+from graphtide_lab.runners.simulator.following import FeedConsumer
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica, fine_pool
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
@@ -34,6 +35,7 @@ from graphtide_lab.runners.simulator.spelling import Spelling
 from graphtide_lab.runners.simulator.times import with_times
 
 _MOST_STEPS = 3_000_000
+_MOST_PAGES = 1000
 _MANY = 255
 _CACHE_FRACTIONS = (1, 1, 1, 0.8, 0.5, 0.2, 0.05, 0)
 
@@ -245,6 +247,8 @@ class Trial:
         self._dumps: dict[Worker, Dump] = {}
         self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
         self._memory = random.Random(seed + 0.75)  # likewise
+        followed = setup.workers, setup.partitioner, self._spelling, self._ids, self._references
+        self._consumer = FeedConsumer(seed, model, *followed)
         self._split_list = SplitList()
         self._marked_by = (0, 0)  # an edit of that list, and the log's end just after it
         self._seen: dict[Worker, int] = {}
@@ -272,6 +276,7 @@ class Trial:
                 raise Violation("the replica stopped making progress")
         for worker in self.replica.workers:
             self._check(worker)
+        self._finish_feed()
 
     def run_and_count(self) -> Counter[str]:
         """As `run`. Returns how often each thing happened."""
@@ -354,10 +359,22 @@ class Trial:
             self._resize_caches(worker)
         if is_news and not worker.recovering:
             self._advance_dump(worker)
+            self._consumer.visit(worker)
         if self._setup.tuning.giant_length and self._chance.random() < 0.1 / self._setup.workers**2:
             self._extend_split_list(worker)
         if self._setup.unsplits and self._chores.random() < 0.05 / self._setup.workers**2:
             self._shorten_split_list(worker)
+
+    def _finish_feed(self) -> None:
+        consumer, end = self._consumer, len(self.replica.log.batches)
+        for _ in range(_MOST_PAGES):
+            for worker in self.replica.workers:
+                consumer.take_page(worker, ANY_AMOUNT)
+            if consumer.through == end:
+                break
+        if consumer.problem or consumer.through < end:
+            raise Violation(consumer.problem or "the feed never caught up")
+        self.events += consumer.events
 
     def _resize_caches(self, worker: Worker) -> None:
         fraction = self._memory.choice(_CACHE_FRACTIONS)

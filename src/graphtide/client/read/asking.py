@@ -28,6 +28,7 @@ UNFIT_FOR_S = 1.0
 MAX_OPEN = 256  # questions on one link
 RELAYS_TRIED = 2
 
+_NO_WORKER = "it has no worker"
 _CHECKS_AT_ONCE = 10
 _OPEN_PER_FREE_PLACE = 6  # in one lane, where those of the asking origin count twice
 
@@ -150,6 +151,16 @@ class Asker:
             self._inquiries.remove(inquiry)
             inquiry.end()
 
+    async def ask_worker(self, question: QueryRequest, replica: int) -> QueryReply:
+        """One attempt at one worker. It ends with the reply, or with the connection."""
+        address = self._workers.get((replica, question.partition))
+        link = self._link(replica, question.partition, address) if address else None
+        if not (link and link.can_be_asked(question)):
+            return QueryReply.failure(QueryOutcome.LATER, link.trouble if link else _NO_WORKER)
+        replies = asyncio.Queue[QueryReply]()
+        link.ask(question, replies.put_nowait)
+        return await replies.get()
+
     def close(self, error: Callable[[], Exception]) -> None:
         """Fail the questions in flight and all later ones with such an error."""
         self._closed_with = error
@@ -255,4 +266,4 @@ class _Inquiry:
             reason = reply.body.decode(errors="replace") if reply else "it has not answered yet"
             return f"{host_and_port(*link.address)}: {link.trouble or reason}"
 
-        return "; ".join(map(state, dict.fromkeys(self._links()))) or "it has no worker"
+        return "; ".join(map(state, dict.fromkeys(self._links()))) or _NO_WORKER

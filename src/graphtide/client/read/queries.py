@@ -46,6 +46,11 @@ _ERRORS: dict[int, type[Error]] = {
 }
 
 
+def raise_if_refused(reply: QueryReply) -> None:
+    if reply.outcome != QueryOutcome.DONE:
+        raise _ERRORS.get(reply.outcome, Unavailable)(reply.body.decode(errors="replace"))
+
+
 class Questions:
     """Ids are checked, and deadlines are by `time.monotonic`."""
 
@@ -143,11 +148,10 @@ class Questions:
         at_least = max(question.at_least, self._seen[furthest])
         question = question._replace(at_least=at_least, range=furthest, origin=ORIGIN.get())
         reply = await self.asker.ask(question, deadline)
-        if reply.outcome != QueryOutcome.DONE:
-            reason = reply.body.decode(errors="replace")
-            if reply.outcome == QueryOutcome.LATER:
-                reason = f"the read timed out waiting for partition {question.partition} ({reason})"
-            raise _ERRORS.get(reply.outcome, Unavailable)(reason)
+        if reply.outcome == QueryOutcome.LATER:
+            waited = f"partition {question.partition} ({reply.body.decode(errors='replace')})"
+            raise Unavailable(f"the read timed out waiting for {waited}")
+        raise_if_refused(reply)
         for each in ranges:
             self._seen.lift(each, reply.position)
         return reply

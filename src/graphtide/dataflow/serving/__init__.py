@@ -48,11 +48,12 @@ Reads, which take no lock against a window (`view`):
 
 `edges` and `features` are answered only while the worker is quiet (`inspection`).
 
-Dumps, audits and streamed snapshots run on the dataflow's own thread, between windows:
+Dumps, the feed, audits and streamed snapshots run on the dataflow's own thread, between windows:
 
     a dump            Copies the hubs' embeddings at once, and uses no slot after that. It keeps
                       old rows, and folds a vertex before its old list is freed. No number is
                       released meanwhile (`dump`).
+    the feed          Makes each page at once, from the published view and the graph (`pages`).
     an audit          Ends the quiet, and writes only as a window does.
     a snapshot        Reads the graph itself, and is told of every later change. No number that it
                       has named is released (`graph.snapshot.writing`).

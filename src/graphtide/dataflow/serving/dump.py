@@ -32,7 +32,7 @@ from graphtide.protocol.schema import TYPE_SHIFT
 Sink = Callable[[Int64s, Float32s], None]  # is given ids and their embeddings, which it may keep
 
 _VERTICES_IN_A_SLICE = 1 << 12  # at most, for each core
-_CELLS_FOR_AN_OUTPUT = 16  # that take about as long
+CELLS_FOR_AN_OUTPUT = 16  # that take about as long
 _BYTES_FOR_A_NUMBER = 5  # whether it is due, and where its old row is
 _USED_AT_FIRST, _USED_BY_THE_END = 0.3, 0.6  # of its memory. The rest is for one very busy window
 _LEAST_KEPT = 0.1  # of all rows. With less memory, even an ordinary window might not fit
@@ -125,11 +125,11 @@ class Dump:
 
     def advance(self, view: View, most_cells: int) -> int:
         """Fold a slice, given the view that is published now. Returns the cells that it cost."""
-        first, count = self._next, min(self._slice, 1 + most_cells // _CELLS_FOR_AN_OUTPUT)
+        first, count = self._next, min(self._slice, 1 + most_cells // CELLS_FOR_AN_OUTPUT)
         self._next += count * len(self._is_due) // max(1, self.total)
         due = first + np.flatnonzero(self._is_due[first : self._next])
         lengths = uncompiled(length_of)(view.inputs.lists.heads.take(due))
-        cells = (lengths + _CELLS_FOR_AN_OUTPUT).cumsum()
+        cells = (lengths + CELLS_FOR_AN_OUTPUT).cumsum()
         count = min(count, max(1, int(cells.searchsorted(most_cells, "right"))))
         if count < len(due):
             due, self._next = due[:count], int(due[count])

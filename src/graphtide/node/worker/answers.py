@@ -2,7 +2,8 @@
 
 Most reads with `assuming` take a tenth of a millisecond, and are answered on the event loop,
 whether or not a window is running. Any other question goes to a thread, which answers it between
-two windows. That thread rests in proportion to how long it has held the windows up.
+two windows. That thread rests in proportion to how long it has held the windows up. Pages of the
+feed are a chore of the dataflow's own thread (`page_requests`).
 
 Callers take turns at that thread. So do each caller's topics and sizes of question, since a gateway
 or a relay is one caller for many. Within those, so do the origins that it asks for.
@@ -27,10 +28,12 @@ from graphtide.node.reads.query_connections import QuestionDesk
 from graphtide.node.startup import crash
 from graphtide.node.worker.fair_queue import FairQueue
 from graphtide.node.worker.freshness import FRESH_FOR_S
+from graphtide.node.worker.page_requests import PageRequests
 from graphtide.node.worker.view import ServedView
 from graphtide.protocol import queries
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import Error, InvalidInput, Unauthorized
+from graphtide.protocol.pages import PageRequest
 from graphtide.protocol.queries import (
     HOLD_S,
     PROOF_BYTES,
@@ -48,6 +51,7 @@ SHARE_OF_TIME = 0.25  # for which the thread may hold up windows
 LONGEST_VISIT_S = 0.02  # after which it takes no further question until it has let a window by
 
 _BURST_S = 0.2
+_NOT_SHOWN = "it is still loading, or disagrees with another replica"
 _NO_TIME = "it has had no time between two windows"
 
 _Compute = Callable[[Base], bytes | None]
@@ -63,8 +67,15 @@ class Answerer:
     """Make it on the event loop, and give it questions there."""
 
     def __init__(
-        self, worker: Worker, model: Model, view: ServedView, token: str, desk: QuestionDesk
+        self,
+        worker: Worker,
+        model: Model,
+        view: ServedView,
+        token: str,
+        desk: QuestionDesk,
+        pages: PageRequests | None = None,
     ) -> None:
+        self._pages = pages or PageRequests(worker)
         self._publication, self._graph, self._view = worker.publication, worker.graph, view
         self._proof = queries.admin_proof(token)
         self._loop, self._desk = asyncio.get_running_loop(), desk
@@ -96,7 +107,7 @@ class Answerer:
     def _begin(self, job: _Job) -> None:
         position, needed = self._view.published, job.question.at_least
         if position is None or self._view.is_withheld:
-            job.reply(_later("it is still loading, or disagrees with another replica"))
+            job.reply(_later(_NOT_SHOWN))
         elif position >= needed:
             self._answer(job, STALE * (self._view.lag_s() > FRESH_FOR_S))
         elif time.monotonic() > job.until_s:
@@ -107,6 +118,9 @@ class Answerer:
 
     def _answer(self, job: _Job, mark: int) -> None:
         try:
+            if job.question.topic == Topic.PAGE:
+                self._pass_on_page_request(job, mark)
+                return
             quickly, patiently = self._parse(job.question)
         except Error as error:
             job.reply(_refusal(error))
@@ -122,6 +136,18 @@ class Answerer:
         place = job.question.lane, job.question.origin
         self._slow.put(*place, (job, mark, patiently))
         self._loop.call_later(job.until_s - time.monotonic(), self._put_off, *place, job.until_s)
+
+    def _pass_on_page_request(self, job: _Job, mark: int) -> None:
+        def reply(answer: QueryReply) -> None:
+            job.reply(_later(_NOT_SHOWN) if self._view.is_withheld else answer._replace(mark=mark))
+
+        request = PageRequest.decode(self._without_proof(job.question.body))
+        self._pages.take(request, job.question.caller, reply)
+
+    def _without_proof(self, body: bytes) -> bytes:
+        if not hmac.compare_digest(body[-PROOF_BYTES:], self._proof):
+            raise Unauthorized("this needs the admin token")
+        return body[:-PROOF_BYTES]
 
     def _put_off(self, lane: Hashable, origin: int, until_s: float) -> None:
         """On time, so that the caller has asked again by the end of the thread's rest."""
@@ -141,14 +167,13 @@ class Answerer:
             quickly = partial(_assume, self._of_loop.read_quickly, graph, ids, batch)
             patiently = partial(_assume, read, graph, ids, batch)
             return None if has_kept(batch.features) else quickly, patiently
-        if not hmac.compare_digest(rest[-PROOF_BYTES:], self._proof):
-            raise Unauthorized("this needs the admin token")
+        rest = self._without_proof(rest)
         if question.topic == Topic.FEATURES:
             if (graph.partitioner.owners(ids, graph.workers) != graph.worker).any():
                 raise InvalidInput("an id belongs to another partition")
             vertex_type = int(graph.widths.types_of(keys_in(ids))[0])
             return None, lambda base: stored_features(base, graph, vertex_type, ids).tobytes()
-        limit = int.from_bytes(rest[:-PROOF_BYTES], "little")
+        limit = int.from_bytes(rest, "little")
         return None, lambda base: stored_edges(base, graph, ids, limit).encode()
 
     def _run(self) -> None:

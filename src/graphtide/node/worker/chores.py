@@ -1,4 +1,4 @@
-"""What the dataflow thread does between windows: audits, and copies for snapshots and dumps.
+"""What the dataflow thread does between windows: audits, the feed, snapshots and dumps.
 
 Copies are made in steps of a few milliseconds, until the deadline that the driver gives. Only a
 dump that is running out of memory goes beyond it, since it would otherwise have to be given up.
@@ -12,8 +12,10 @@ from graphtide.dataflow.ports import AUDIT
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.snapshot.writing import Save
+from graphtide.metadata.worker_totals import REST
 from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Copy, Dumps
+from graphtide.node.worker.page_requests import PageRequests
 from graphtide.node.worker.snapshot_stream import Outflow
 
 STEP_S = 0.01  # of a dump, which takes one after every window however late that is
@@ -29,6 +31,8 @@ class Chores:
         self.outflow: Outflow | None = None  # any thread may set it, to ask for a snapshot
         self.dump_memory_bytes = 0  # likewise
         self._worker, self._dumps, self._on_phase = worker, dumps, on_phase
+        self.pages = PageRequests(worker)
+        self._deadline_s = 0.0  # of the chores after the last window
         self._saving: tuple[Outflow, Save] | None = None
         self._dumping: tuple[Copy, Dump] | None = None
         self._step_cells, self._has_overrun = FIRST_STEP_CELLS, False
@@ -41,9 +45,23 @@ class Chores:
     def work_until(self, deadline_s: float) -> None:
         """To be called after every window. It returns early if there is nothing more to do."""
         self.audit()
+        self._deadline_s = deadline_s
+        self.pages.age()
+        if self.pages.wait(0):
+            self._on_phase("feed")
+            self.pages.answer_until((time.monotonic() + deadline_s) / 2)
         # A snapshot leaves a dump half of the time.
         self._save_if_asked((time.monotonic() + deadline_s) / 2 if self._dumping else deadline_s)
         self._dump_if_agreed(deadline_s)
+
+    def pause(self, pause_s: float) -> None:
+        """Sleep for up to so long, and answer a feed meanwhile if the chores have time left."""
+        if time.monotonic() >= self._deadline_s:
+            time.sleep(pause_s)
+        elif self.pages.wait(pause_s):
+            self._on_phase("feed")
+            self.pages.answer_until(self._deadline_s)
+            self._on_phase(REST)
 
     def audit(self) -> None:
         """The one that the last window has asked for, if any. It cannot be put off."""

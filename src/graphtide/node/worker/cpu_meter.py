@@ -10,7 +10,7 @@ from graphtide.node.worker.threads import RunQueues, cpu_s
 from graphtide.node.worker.view import ServedView
 
 LOOK_EVERY_S = 0.1
-CHORES = "audit", "snapshot", "dump", "statistics"  # among the phases
+CHORES = "audit", "feed", "snapshot", "dump", "statistics"  # among the phases
 
 
 class CpuMeter:

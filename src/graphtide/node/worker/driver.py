@@ -41,6 +41,7 @@ HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
 # With nothing new in its feed a worker still opens a window this often, for a peer may want one.
 IDLE_WINDOW_INTERVAL_S = 0.25
+SWEEPING_PAUSE_S = 0.002
 
 logger = logging.getLogger(__name__)
 
@@ -126,7 +127,7 @@ class Driver:
     def _advance(self, mesh: Mesh) -> None:
         """One window, the chores after it, and the rest before the next."""
         if isinstance(self.feed, LogFeed) and not self.worker.is_auditing:
-            self.feed.wait(self.worker.position, IDLE_WINDOW_INTERVAL_S)
+            self._await_batches(self.feed)
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
         chores_s = 0.0 if self._catches_up(cost_s) else self.allowance.chores_s(cost_s)
@@ -140,7 +141,15 @@ class Driver:
         # Log readers set the pace. The others wait for them in the next window's first round.
         is_pressed = self.worker.is_cut_short
         if isinstance(self.feed, LogFeed) and not (self.feed.offer().behind or is_pressed):
-            rest(ended_s + self.allowance.rest_s(cost_s), self.is_hurried)
+            rest(ended_s + self.allowance.rest_s(cost_s), self.is_hurried, self.chores.pause)
+
+    def _await_batches(self, feed: LogFeed) -> None:
+        until_s, position = time.monotonic() + IDLE_WINDOW_INTERVAL_S, self.worker.position
+        while self.chores.pages.is_sweeping and time.monotonic() < until_s:
+            if feed.wait(position, 0):
+                return
+            self.chores.pause(SWEEPING_PAUSE_S)
+        feed.wait(position, max(0.0, until_s - time.monotonic()))
 
     def _catches_up(self, cost_s: float) -> bool:
         """After a setback, limit the next window, and say whether batches still queue for that.
@@ -208,10 +217,12 @@ class Driver:
         self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
 
 
-def rest(until_s: float, is_hurried: Callable[[], bool]) -> None:
+def rest(
+    until_s: float, is_hurried: Callable[[], bool], pause: Callable[[float], None] = time.sleep
+) -> None:
     """It ends early for reads that have lost a replica which was ahead, and wait for this one."""
     while (left_s := until_s - time.monotonic()) > 0:
-        time.sleep(min(left_s, budget.LEAST_REST_S))
+        pause(min(left_s, budget.LEAST_REST_S))
         if is_hurried():
             return
 

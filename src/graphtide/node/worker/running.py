@@ -92,10 +92,10 @@ class RunningWorker:
         self._registry = Registry(log)
         if replica.workers > 1 and config.cores == 1:
             thread.always_insist()
-        self._answer_reads(model, worker)
         self._dumps = Dumps(log, assignment, view.lag_s, config.cache_folder)
         feed, on_published = self._open_feed(worker), held.server.notify_published
         self.driver = Driver(worker, feed, thread, on_published, self._dumps)
+        self._answer_reads(model, worker)
         self.driver.is_hurried = held.server.threads.take_hurry
         self.epochs = Epochs(held.ownership, held.rendezvous, self.driver, log)
         self._turns = RebuildTurns(log, assignment.replica, worker, self.driver.traffic)
@@ -168,6 +168,7 @@ class RunningWorker:
         status.room = room.additions if (room := self._capacity.room) else None
         status.largest_hubs, status.edge_ends = self.driver.largest_hubs, self.driver.edge_ends
         status.hub_texts = self.driver.hub_texts
+        status.feed_age_s = self.driver.chores.pages.through_age_s()
         status.snapshots_saved = self._snapshotter.saved
         status.save_failure, status.delete_failure = self._copies.failures()
         status.audits = list(worker.audits)
@@ -188,7 +189,8 @@ class RunningWorker:
     def _answer_reads(self, model: Model, worker: Worker) -> None:
         server = self._held.server
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
-        answerer = Answerer(worker, model, self._view, self._held.config.token, server.desk)
+        token, pages = self._held.config.token, self.driver.chores.pages
+        answerer = Answerer(worker, model, self._view, token, server.desk, pages)
         server.on_question, server.on_publication = answerer.handle, answerer.review
 
     def _open_feed(self, worker: Worker) -> LogFeed | EmptyFeed:

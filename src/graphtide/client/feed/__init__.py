@@ -1,0 +1,1 @@
+"""The feed of changed embeddings, as its consumer sees it."""
