@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators.hub_marks import extend_list
 from graphtide.graph.adjacency.cells import Adjacency, length_of
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Int64s
 
@@ -41,4 +41,7 @@ def nominate(nominees: Nominees, lists: Adjacency, folded: Int64s, edition: int)
         chance = (vertex * 0x85EBCA6B + edition * 0x9E3779B1 & 0xFFFFFFFF) * nominees.price >> 32
         folded[np.uint64(count)] = vertex
         count += (length >= nominees.least_length) & (length > chance)
-    extend_list(nominees.listed, folded[:count])
+    if count:
+        first = 1 + fetch_add(nominees.listed, 0, count)
+        for i in range(min(count, len(nominees.listed) - first)):
+            nominees.listed[first + i] = folded[i]

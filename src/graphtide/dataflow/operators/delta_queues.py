@@ -56,7 +56,8 @@ _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 
 class Outbox(NamedTuple):
     queues: Queues  # the owners of hubs, and then as many of cached vertices if there are any
-    hubs: HubSet  # its members are all the targets
+    targets: Members  # of both kinds
+    hubs: HubSet
     table: IdTable
     sought: Int64s  # [threads, 3, `LOOKED_UP_AT_ONCE`]: working space
     arcs: Int64s  # [threads, 5, cells]: likewise
@@ -82,19 +83,21 @@ def _address(outbox: Outbox, thread: int, count: int) -> None:
     space = outbox.sought[thread]
     places, numbers, found = space[0], space[1], space[2]
     for first in range(0, count, LOOKED_UP_AT_ONCE):
-        some, cached = min(LOOKED_UP_AT_ONCE, count - first), 0
+        some, hubs = min(LOOKED_UP_AT_ONCE, count - first), 0
         for i in range(some):
-            later = box[np.uint64(min(first + i + 2 * _AHEAD, count - 1) * width)]
-            prefetch(slots, later >> SLOT_SHIFT & FIELD_MASK)
-            numbers[i] = box[np.uint64((first + i) * width)] >> SLOT_SHIFT & FIELD_MASK
-            found[i] = slots[np.uint64(numbers[i])]
-        for i in range(some):
-            _give_slot(outbox, thread, first + i, found[i], 0)
-            places[np.uint64(cached)], numbers[np.uint64(cached)] = first + i, numbers[i]
-            cached += found[i] == 0
-        look_up_present(outbox.table, numbers[:cached], found[:cached])
-        for i in range(cached):
-            _give_slot(outbox, thread, places[i], found[i], 1)
+            found[i] = box[np.uint64((first + i) * width)] >> SLOT_SHIFT & FIELD_MASK
+            prefetch_member(outbox.hubs.members, found[i])
+        for i in range(some):  # hubs go to the front, and the others to the back
+            front, back = np.uint64(hubs), np.uint64(some - 1 - i + hubs)
+            places[front], numbers[front] = places[back], numbers[back] = first + i, found[i]
+            hubs += is_member(outbox.hubs.members, found[i])
+        for number in numbers[:hubs]:
+            prefetch(slots, number)
+        look_up_present(outbox.table, numbers[hubs:some], found[hubs:some])
+        for i in range(hubs):
+            _give_slot(outbox, thread, places[i], slots[np.uint64(numbers[i])], 0)
+        for i in range(hubs, some):
+            _give_slot(outbox, thread, places[np.uint64(i)], found[np.uint64(i)], 1)
 
 
 @kernel
@@ -113,12 +116,12 @@ def queue_arcs(
                 prefetch(hubs.vertices, arcs.vertices[later])
                 hub = hubs.vertices[hub]
             else:
-                prefetch_member(hubs.members, arcs.vertices[later])
+                prefetch_member(outbox.targets, arcs.vertices[later])
             entry = arcs.keys[i] << COPY_BITS | abs(copies)
             kind = CAME if copies > 0 else WENT
             box[at + width - 1] = address_of(arcs.attributes, i)
             box[at], box[at + 1] = hub << SLOT_SHIFT | kind, entry
-            count += is_member(hubs.members, hub) & (copies != 0)
+            count += is_member(outbox.targets, hub) & (copies != 0)
         for i in range(count):
             prefetch(undo_slots, box[min(i + _AHEAD, count - 1) * width + 1] >> NUMBER_SHIFT)
             box[i * width] |= np.int64(undo_slots[box[i * width + 1] >> NUMBER_SHIFT]) << UNDO_SHIFT
@@ -173,7 +176,7 @@ def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int, are_used
 
     It sets `are_used` for their pairs, modulo `LISTS_AT_ONCE`.
     """
-    arcs, targets, kept = outbox.arcs[thread], outbox.hubs.members, 0
+    arcs, targets, kept = outbox.arcs[thread], outbox.targets, 0
     box, width = outbox.queues.boxes[thread], outbox.queues.width
     entries, senders, attributes, places = arcs[0], arcs[1], arcs[2], arcs[3]
     for i in range(listed):

@@ -10,7 +10,7 @@ the same memory.
 """
 
 from collections.abc import Callable
-from functools import cached_property, partial
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -54,11 +54,11 @@ from graphtide.kernels.queues import RUN, Queues, empty_queues
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Floats, Int64s
 
-QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
+QUEUED_DELTAS = 1 << 19  # for each core, before they are applied
 
 
 _ARCS_AT_ONCE = 1 << 11
-_PAIRS_BYTES = 2 << 20  # for each core
+_PAIRS_BYTES = 4 << 20  # for each core
 _MOST_WIDENED = 8
 _DELTAS_FOR_A_THREAD = 1 << 10
 _STEPS_FOR_AN_OWNER = 128
@@ -155,7 +155,8 @@ class Deltas:
 
         return Outbox(
             self._queues._replace(owners=owners << bool(targets.cached)),
-            targets.hubs.hubs._replace(members=targets.members),
+            targets.members,
+            targets.hubs.hubs,
             targets.table,
             self._sought,
             self._arcs,
@@ -195,31 +196,27 @@ class Deltas:
     def _deliver(
         self, targets: Targets, outbox: Outbox, runs: int, count: int, rows: DifferenceRows | None
     ) -> None:
-        queues = outbox.queues._replace(owners=outbox.owners)
-        apply = partial(self._apply_differences, rows) if rows else self._apply
-        apply(targets.hubs, queues, runs, count)
-        if targets.cached and count:
-            starts = queues.starts[:runs, outbox.owners : 2 * outbox.owners + 1].copy()
-            count = int((starts[:, -1] - starts[:, 0]).sum()) // queues.width
-            apply(targets.cached, queues._replace(starts=starts), runs, count)
+        queues = outbox.queues._replace(starts=outbox.queues.starts[:runs])
+        if count and rows:
+            self._apply_differences(rows, targets, queues._replace(owners=outbox.owners))
+        elif count:
+            self._apply(targets, queues, count)
 
-    def _apply(self, receivers: Receivers, queues: Queues, runs: int, count: int) -> None:
-        if count:
-            self._share(
-                apply_queued, queues, runs, count, receivers, self._room_for_pairs(receivers)[0]
-            )
+    def _apply(self, targets: Targets, queues: Queues, count: int) -> None:
+        hubs, cached = targets.hubs, targets.cached or targets.hubs
+        of_hubs, pairs = queues.owners >> bool(targets.cached), self._room_for_pairs(hubs)[0]
+        self._share(apply_queued, queues, count, hubs, cached, of_hubs, pairs)
 
-    def _apply_differences(
-        self, rows: DifferenceRows, receivers: Receivers, queues: Queues, runs: int, count: int
-    ) -> None:
-        if count:
-            room = self._differences.room_for_sorting(receivers)
-            self._share(apply_sorted, queues, runs, count, receivers, rows, *room)
+    def _apply_differences(self, rows: DifferenceRows, targets: Targets, queues: Queues) -> None:
+        for kind, receivers in enumerate(filter(None, (targets.hubs, targets.cached))):
+            starts = queues.starts[:, kind * queues.owners : (kind + 1) * queues.owners + 1].copy()
+            if count := int((starts[:, -1] - starts[:, 0]).sum()) // queues.width:
+                given = receivers, rows, *self._differences.room_for_sorting(receivers)
+                self._share(apply_sorted, queues._replace(starts=starts), count, *given)
 
     def _share(
-        self, kernel: Callable[..., int], queues: Queues, runs: int, count: int, *given: object
+        self, kernel: Callable[..., int], queues: Queues, count: int, *given: object
     ) -> None:
         each = max(1, queues.owners * _DELTAS_FOR_A_THREAD // count)
-        arguments = *given, queues._replace(starts=queues.starts[:runs])
-        applied = self._graph.pool.share(queues.owners, 1, kernel, *arguments, per_thread=each)
+        applied = self._graph.pool.share(queues.owners, 1, kernel, *given, queues, per_thread=each)
         self._counters.deltas += sum(applied)

@@ -14,10 +14,10 @@ import numpy as np
 from graphtide.dataflow.operators.aggregators import sums
 from graphtide.dataflow.operators.aggregators.messages import ArcMessage, prefetch_wide, tag_of
 from graphtide.dataflow.operators.delta_queues import FIELD_MASK, SLOT_SHIFT, UNDO_SHIFT
-from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, Marks, extend_list
 from graphtide.dataflow.operators.receivers import Receivers
 from graphtide.graph.adjacency.entries import MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.columns import Column, Reservation
+from graphtide.graph.number_sets import include, is_member
 from graphtide.graph.rows import Versions, published_address
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
@@ -275,7 +275,7 @@ def _add_up(receivers: Receivers, rows: DifferenceRows, space: _Space) -> int:
     first = applied = 0
     for i, slot in enumerate(slots):
         prefetch_wide(state.low, slots[min(i + _RECEIVERS_AHEAD, len(slots) - 1)])
-        while first < ends[i] and marks.by_slot[slot] != marks.stamp + SCANNED:
+        while first < ends[i] and not is_member(marks.scanned, slot):
             stop = min(first + _ADDED_AT_ONCE, ends[i])
             for at in range(first, stop):
                 _prefetch_difference(aggregation, rows, deltas[np.uint64(at + _DELTAS_AHEAD)])
@@ -289,17 +289,14 @@ def _add_up(receivers: Receivers, rows: DifferenceRows, space: _Space) -> int:
 
 
 @inline
-def _mark_due(receivers: Receivers, marks: Marks, space: _Space) -> None:
-    """And charge them for their deltas. It overwrites the slots."""
-    new = first = 0
+def _mark_due(receivers: Receivers, space: _Space) -> None:
+    """And charge them for their deltas."""
+    first = 0
     for i, slot in enumerate(space.slots):
-        mark, space.slots[np.uint64(new)] = marks.by_slot[slot], slot
-        marks.by_slot[slot] = max(mark, marks.stamp + DUE)
-        new += mark < marks.stamp
+        include(receivers.marks.due, slot)
         if len(receivers.debts):
             receivers.debts[slot] += receivers.delta_cost * (space.ends[i] - first)
         first = space.ends[i]
-    extend_list(marks.marked_list, space.slots[:new])
 
 
 @kernel
@@ -320,5 +317,5 @@ def apply_sorted(
             found = _Space(space.deltas, space.slots[:count], space.ends, space.total)
             _sort(queues, owners.start, range(first, run), tallies, found)
             applied += _add_up(receivers, rows, found)
-            _mark_due(receivers, receivers.marks, found)
+            _mark_due(receivers, found)
     return applied

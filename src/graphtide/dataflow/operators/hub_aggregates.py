@@ -70,9 +70,7 @@ class HubAggregates:
             self._hubs,
             self._others,
             self._floors,
-            self._gates,
-            self._is_large,
-        ]
+        ] + [self._gates, self._is_large] * (cached is None)
 
     @property
     def totals(self) -> Totals:
@@ -222,7 +220,7 @@ def apply_delta(
 def prefetch_rankings(aggregation: Aggregation, state: HubState, slot: int) -> None:
     """Start fetching what `finish_delta` needs besides."""
     cells = extrema.cell_of(aggregation, aggregation.relations, 0, 0)
-    prefetch(state.is_large, slot)
+    prefetch(state.is_large, min(slot, len(state.is_large)))
     prefetch_columns(state.rankings.maxima, slot, cells)
     prefetch_columns(state.rankings.others, slot, OTHERS * cells)
     prefetch_columns(state.rankings.floors, slot, cells)
@@ -246,7 +244,7 @@ def finish_delta(
     relation = aggregation.relation_of[np.uint64(arc.key & TAG_MASK)] + 0
     before, after = _message(aggregation, old, arc), _message(aggregation, new, arc)
     is_lost = runners_up.change(aggregation, state.rankings, slot, relation, before, after, copies)
-    if not state.is_large[slot]:
+    if len(state.is_large) == 0 or not state.is_large[slot]:
         runners_up.raise_gates(aggregation, state.rankings, state.gates, slot, relation)
     elif new and has_bounds(lists, lists.heads[state.vertices[slot]]):
         head = lists.heads[state.vertices[slot]]

@@ -25,7 +25,7 @@ class HubState(NamedTuple):
     rankings: Rankings
     gates: Floats
     bounds: Floats
-    is_large: Bools  # when it was last scanned
+    is_large: Bools  # when it was last scanned; or none, where all lists are short
     vertices: Int64s
 
 

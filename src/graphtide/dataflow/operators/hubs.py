@@ -21,7 +21,7 @@ from graphtide.dataflow.operators.cache import Cache
 from graphtide.dataflow.operators.deltas import Deltas, Targets
 from graphtide.dataflow.operators.differences import relative_price
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
-from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
+from graphtide.dataflow.operators.hub_marks import HubMarks
 from graphtide.dataflow.operators.receivers import Receivers
 from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.dataflow.operators.transposed_scan import TransposedScan
@@ -97,13 +97,11 @@ class HubUpdate:
         self._early_rows = EARLY_ROWS * graph.pool.cores
         members = graph.hub_set(are_parts=group.are_parts)
         hubs.extend_to(len(members.vertices))
-        self._marks = group.marks.begin(len(members.vertices))
-        self._scanned = self._marks.marked
+        marks = group.marks.begin(len(members.vertices))
         senders = (inputs.weights.aggregation, inputs.lists, inputs.versions)
-        self._receivers = Receivers(members, hubs.state, self._marks, *senders, cache.debts[:0], 0)
+        self._receivers = Receivers(members, hubs.state, marks, *senders, cache.debts[:0], 0)
         table, links = cache.members.index.table, [graph.neighbours.links] * graph.has_links
         self._targets = Targets(self._receivers, None, members.members, table, links)
-        self._cached_scanned = self._scanned
         if len(cached := cache.members) and not group.are_parts:
             marks = group.cached_marks.begin(len(cached.vertices))
             members = HubSet(cached.numbers.members, cached.vertices, members.slots[:0])
@@ -118,9 +116,10 @@ class HubUpdate:
     def scan(self, vertices: Int64s) -> None:
         """Before any delta: the hubs among these distinct vertices will be scanned instead."""
         if self._arcs is not None and len(vertices):
-            self._scanned = self._mark(self._receivers, vertices, SCANNED)
-            if self._targets.cached:
-                self._cached_scanned = self._mark(self._targets.cached, vertices, SCANNED)
+            group, (hubs, cached, _, table, *_) = self._group, self._targets
+            group.marks.mark(hubs.hubs, table, vertices, are_scanned=True)
+            if cached:
+                group.cached_marks.mark(cached.hubs, table, vertices, are_scanned=True)
 
     def start_early(self) -> None:
         """Unless the last window was far too dense for it. No thread may be writing a row."""
@@ -139,7 +138,7 @@ class HubUpdate:
     def finish(self, changed: Int64s) -> Int64s:
         """Given all rows that the window has changed.
 
-        Returns the slots whose totals or own rows may differ, which last until the next update.
+        Returns the slots whose totals or own rows may differ.
         """
         hubs, inputs, density = self._hubs, self._inputs, self._density
         self._push(self._take(math.inf) if self._has_pushed else changed)
@@ -150,32 +149,28 @@ class HubUpdate:
             arcs = transposed.run(inputs, hubs.totals, slots) if transposed else 0
             self._group.counters.arcs_scanned += arcs
             return slots if arcs else hubs.rescan(inputs, slots)
-        return self._complete(hubs, self._receivers, self._scanned, changed)
+        marks = self._group.marks
+        hubs.rescan(inputs, marks.scanned.numbers(self._graph.pool))
+        return self._complete(hubs, self._receivers, marks, changed)
 
     def finish_cached(self, changed: Int64s) -> Int64s:
         """The same for the cached vertices, after `finish`."""
         cache, receivers = self._cache, self._targets.cached
         if receivers is None:
             return changed[:0]
-        scanned = cache.members.slots() if self._arcs is None else self._cached_scanned
+        marks, is_dense = self._group.cached_marks, self._arcs is None
+        scanned = cache.members.slots() if is_dense else marks.scanned.numbers(self._graph.pool)
         cache.charge_scans(scanned)
-        if self._arcs is None:
-            return cache.aggregates.rescan(self._inputs, scanned)
-        return self._complete(cache.aggregates, receivers, scanned, changed)
+        cache.aggregates.rescan(self._inputs, scanned)
+        return scanned if is_dense else self._complete(cache.aggregates, receivers, marks, changed)
 
     def _complete(
-        self, aggregates: HubAggregates, receivers: Receivers, scanned: Int64s, changed: Int64s
+        self, aggregates: HubAggregates, receivers: Receivers, marks: HubMarks, changed: Int64s
     ) -> Int64s:
-        if len(receivers.marks.lost):
-            aggregates.repair(self._inputs, receivers.marks.lost)
-        aggregates.rescan(self._inputs, scanned)
-        return self._mark(receivers, changed, DUE)
-
-    def _mark(self, receivers: Receivers, vertices: Int64s, state: int) -> Int64s:
-        """Returns all slots that are marked so far."""
-        table = self._targets.table
-        self._group.marks.mark(receivers.marks, receivers.hubs, table, vertices, state)
-        return receivers.marks.marked
+        if len(lost := marks.lost.numbers(self._graph.pool)):
+            aggregates.repair(self._inputs, lost)
+        marks.mark(receivers.hubs, self._targets.table, changed, are_scanned=False)
+        return marks.due.numbers(self._graph.pool)
 
     def _take(self, rows: float) -> Int64s:
         """At least so many rows of the backlog, or all."""

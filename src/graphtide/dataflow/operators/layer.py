@@ -174,7 +174,7 @@ class Layer:
             update, is_incremental = self._begin_update(self.owned_hubs, changes), False
         self.compute_hubs(slots := update.finish(self.rows.changed))
         if self.changed_slots is not None:
-            self.changed_slots.append(slots.copy())
+            self.changed_slots.append(slots)
         self.compute_cached(cached := update.finish_cached(self.rows.changed))
         self.cache.review(cached)
         self.compute_cached(self.cache.admit(self.inputs))

@@ -19,10 +19,11 @@ from graphtide.dataflow.operators.hub_aggregates import (
     prefetch_rankings,
     prefetch_state,
 )
-from graphtide.dataflow.operators.hub_marks import DUE, LOST, SCANNED, Marks, extend_list
+from graphtide.dataflow.operators.hub_marks import Marks
 from graphtide.dataflow.operators.hub_state import HubState
 from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
+from graphtide.graph.number_sets import include, is_member, prefetch_member
 from graphtide.graph.rows import Versions, address_in
 from graphtide.graph.views import HubSet
 from graphtide.kernels.compiling import inline, kernel
@@ -55,27 +56,8 @@ class Receivers(NamedTuple):
 
 
 @inline
-def _mark_due(receivers: Receivers, deltas: Int64s, width: int, space: Int32s) -> int:
-    """And drop the deltas of hubs that will be scanned. Returns how many are left."""
-    marks, debts = receivers.marks, receivers.debts
-    by_slot, kept, new = marks.by_slot, 0, 0
-    for i in range(len(deltas) // width):
-        at = i * width
-        later = deltas[np.uint64(min(at + 2 * _AHEAD * width, len(deltas) - width))]
-        prefetch(by_slot, later >> SLOT_SHIFT & FIELD_MASK)
-        slot = np.uint64(deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK)
-        mark, space[np.uint64(new)] = by_slot[slot], slot
-        by_slot[slot] = max(mark, marks.stamp + DUE)
-        new += mark < marks.stamp
-        if len(debts):
-            prefetch(debts, later >> SLOT_SHIFT & FIELD_MASK)
-            debts[slot] += receivers.delta_cost
-        if mark != marks.stamp + SCANNED:
-            for word in range(width if kept < at else 0):
-                deltas[np.uint64(kept + word)] = deltas[np.uint64(at + word)]
-            kept += width
-    extend_list(marks.marked_list, space[:new])  # type: ignore[arg-type]
-    return kept // width
+def _slot_at(deltas: Int64s, at: int) -> int:
+    return deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK  # type: ignore[no-any-return]
 
 
 @inline
@@ -101,7 +83,11 @@ def _prefetch_delta(
     for line in range(CACHE_LINE_BYTES, bytes_read(aggregation), CACHE_LINE_BYTES):
         prefetch_at(old + line)
         prefetch_at(new + line)
-    prefetch_state(aggregation, receivers.state, word >> SLOT_SHIFT & FIELD_MASK)
+    slot = _slot_at(deltas, at)
+    prefetch_state(aggregation, receivers.state, slot)
+    if len(receivers.debts):
+        prefetch(receivers.debts, slot)
+        prefetch_member(receivers.marks.due, slot)
 
 
 @inline
@@ -110,7 +96,7 @@ def _unpack(
 ) -> tuple[int, int, Arc, int, int, int]:
     """The last arguments of `apply_delta`."""
     versions, word, entry = receivers.versions, deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
-    slot, own = word >> SLOT_SHIFT & FIELD_MASK, 0
+    slot, own = _slot_at(deltas, at), 0
     old, new = _rows_of(versions, pairs, word, entry)
     if word & PUSHED != PUSHED:
         old, new = (0, old) if word & CAME else (old, 0)
@@ -130,35 +116,44 @@ def _apply_some(
     space: Int32s,
 ) -> int:
     state, marks, lists = receivers.state, receivers.marks, receivers.lists
-    count = _mark_due(receivers, deltas, width, space)
+    count, skipped = len(deltas) // width, 0
     for i in range(min(_AHEAD, count)):
         _prefetch_delta(aggregation, receivers, pairs, deltas, i * width)
     for first in range(0, count, _DELTAS_AT_ONCE):
-        unfinished = lost = 0
-        for i in range(first, min(first + _DELTAS_AT_ONCE, count)):
+        some, unfinished = range(first, min(first + _DELTAS_AT_ONCE, count)), 0
+        for i in some:
             later = min(i + _AHEAD, count - 1)
             _prefetch_delta(aggregation, receivers, pairs, deltas, later * width)
-            space[np.uint64(unfinished)] = i * width
             delta = _unpack(receivers, pairs, deltas, i * width, width)
+            if is_member(marks.scanned, delta[0]):
+                skipped += 1
+                continue
+            if len(receivers.debts):
+                receivers.debts[np.uint64(delta[0])] += receivers.delta_cost
+            space[np.uint64(unfinished)] = i * width
             unfinished += apply_delta(aggregation, lists, state, *delta)
         for at in space[:unfinished]:
-            prefetch_rankings(aggregation, state, deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK)
+            prefetch_rankings(aggregation, state, _slot_at(deltas, at))
+        for i in some:
+            include(marks.due, _slot_at(deltas, i * width))
         for i in range(unfinished):
             delta = _unpack(receivers, pairs, deltas, np.int64(space[i]), width)  # type: ignore[arg-type]
-            is_lost = finish_delta(aggregation, lists, state, *delta)
-            if is_lost and marks.by_slot[delta[0]] != marks.stamp + LOST:
-                marks.by_slot[delta[0]], space[lost] = marks.stamp + LOST, delta[0]
-                lost += 1
-        extend_list(marks.lost_list, space[:lost])  # type: ignore[arg-type]
-    return count
+            if finish_delta(aggregation, lists, state, *delta):
+                include(marks.lost, delta[0])
+    return count - skipped
 
 
 @kernel
-def apply_queued(work: Work, receivers: Receivers, pairs: Floats, queues: Queues) -> int:
-    """Returns how many it applied."""
-    aggregation, space, applied = receivers.aggregation, queues.addressees[work.thread], 0
+def apply_queued(
+    work: Work, hubs: Receivers, cached: Receivers, of_hubs: int, pairs: Floats, queues: Queues
+) -> int:
+    """So many owners are `of_hubs`, and any others of the `cached`. Returns how many it applied.
+
+    A giant's owner has the most to do, so it is well that those come first.
+    """
+    aggregation, space, applied = hubs.aggregation, queues.addressees[work.thread], 0
     for owners in claims(work):
-        run = 0
+        receivers, run = hubs if owners.start < of_hubs else cached, 0
         while run < len(queues.starts):
             deltas, run = receive(queues, work.thread, owners.start, run)
             if is_one_line(aggregation) and queues.width == 2:

@@ -291,7 +291,7 @@ def _join(
     """Set a hub's state from all its pieces' findings. Says whether a maximum is still lost."""
     slot, is_large, is_lost = piece.slot, piece.first_bound >= 0, False
     if not is_repair:
-        state.is_large[slot] = is_large
+        state.is_large[slot : slot + 1] = is_large
         aggregators.clear(aggregation, state.totals, slot)
         for row in rows:
             aggregators.merge(aggregation, state.totals, slot, found.totals, row)
