@@ -192,13 +192,14 @@ def test_merged_parts_have_the_bits_of_one_scan(messages):
         assert messages.state(OTHER) == messages.state(SCANNED)
 
 
-def ranked_afresh(messages, held):
+def ranked_afresh(messages, held, is_lean):
     """The rankings and gates of these (sender, arc, copies), in row `OTHER`."""
     messages.scan(PART, np.arange(0))
     maxima = messages.totals.maxima
     maxima[OTHER] = maxima[PART]
     strips = maxima.reshape(3, maxima.shape[1] // LANES, LANES)
     others = strips.repeat(runners_up.OTHERS, axis=1).reshape(3, -1)
+    others = np.zeros(strips.shape[:2], maxima.dtype) if is_lean else others
     rankings, gates = runners_up.Rankings(maxima, others, maxima.copy()), maxima.copy()
     for sender, arc, copies in held:
         delta = messages.message(None, arc), messages.message(sender, arc), copies
@@ -206,10 +207,11 @@ def ranked_afresh(messages, held):
     return rankings, gates
 
 
-def test_deltas_have_the_bits_of_a_scan_or_say_that_they_lost_them(messages):
+@pytest.mark.parametrize("is_lean", [False, True], ids=["three places", "lean"])
+def test_deltas_have_the_bits_of_a_scan_or_say_that_they_lost_them(messages, is_lean):
     random, totals, held, losses = messages.random, messages.totals, [], 0
     messages.scan(OTHER, np.arange(0))
-    rankings, gates = ranked_afresh(messages, held)
+    rankings, gates = ranked_afresh(messages, held, is_lean)
     for step in range(2 * MESSAGES):
         takes = held and random.random() < (0.3 if step < MESSAGES else 1)
         old, arc, copies = (
@@ -226,7 +228,7 @@ def test_deltas_have_the_bits_of_a_scan_or_say_that_they_lost_them(messages):
         assert (totals.maxima[OTHER] == totals.maxima[SCANNED])[~lost].all()
         assert old is not None or not (says_lost or lost.any())
         if lost.any():
-            (rankings, gates), losses = ranked_afresh(messages, held), losses + 1
+            (rankings, gates), losses = ranked_afresh(messages, held, is_lean), losses + 1
         if says_lost:
             assert messages.aggregation.attends
             assert messages.state(OTHER) != messages.state(SCANNED)

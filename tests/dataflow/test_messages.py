@@ -151,7 +151,7 @@ def compute_parts_before_the_query_has_arrived(monkeypatch):
 def go_on_without_the_top_bin(monkeypatch):
     push = HubUpdate._push
     monkeypatch.setattr(
-        HubUpdate, "_push", lambda *given: [push(*given), given[0]._marks.lost_list.fill(0)]
+        HubUpdate, "_push", lambda *given: [push(*given), given[0]._group.marks.lost.clear()]
     )
 
 

@@ -36,6 +36,7 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.features import PlainFeatures
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import Index
+from graphtide.graph.number_sets import NumberSet
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import VertexRows
 from graphtide.kernels.compiling import uncompiled
@@ -114,8 +115,11 @@ def keep_the_embedding_of_a_demoted_hub(publish, outputs, slots, vertices):
 
 
 def use_the_marks_of_the_last_update(begin, marks, slots):
-    marks._stamp = 0
-    return begin(marks, slots)
+    """For dropping deltas. The hubs that it scanned are not scanned again."""
+    stale = NumberSet()
+    stale.extend_to(len(marks.scanned.members.bits) * 64 + slots)
+    stale.add(marks.scanned.numbers(marks._pool))
+    return begin(marks, slots)._replace(scanned=stale.members)
 
 
 def introduce_nothing_to_one_worker(introductions, changes):
@@ -162,10 +166,10 @@ def leave_the_last_row_in_the_undo_log(settle, rows):
     settle(rows)
 
 
-def never_raise_a_bound(apply, deltas, receivers, *arguments):
-    before = receivers.state.bounds.copy()
-    apply(deltas, receivers, *arguments)
-    np.minimum(before, receivers.state.bounds, out=receivers.state.bounds)
+def never_raise_a_bound(apply, deltas, targets, *arguments):
+    before = (bounds := targets.hubs.state.bounds).copy()
+    apply(deltas, targets, *arguments)
+    np.minimum(before, bounds, out=bounds)
 
 
 def bound_a_segment_without_its_second_leaf(rescan, hubs, inputs, slots):

@@ -136,15 +136,15 @@ def test_a_planted_delta_is_caught(monkeypatch, times, seed):
     """The victim is a hub that takes deltas: any other is scanned in that window."""
     apply, planted = Deltas._apply, []
 
-    def faulty(deltas, receivers, queues, runs, count):
+    def faulty(deltas, targets, queues, count):
         if count and not planted:
-            queued, (rows, undo, slots) = Queued(receivers, queues, runs), receivers.versions[:3]
+            queued, (rows, undo, slots) = Queued(targets, queues), targets.hubs.versions[:3]
             old, new = undo[slots[queued.senders] - 1], rows[queued.senders]
             is_large = (np.abs(old - new) > 0.1).any(axis=1)
             if (victims := np.flatnonzero(queued.are_pushes & queued.are_taken & is_large)).size:
                 planted.append(victims[0])
-                queues, runs, count = queued.with_one_repeated(victims[0], times)
-        apply(deltas, receivers, queues, runs, count)
+                queued.repeat(victims[0], times)
+        apply(deltas, targets, queues, count)
 
     monkeypatch.setattr(Deltas, "_apply", faulty)
     with pytest.raises(Violation, match="are wrong at position"):  # by a read, not by an audit

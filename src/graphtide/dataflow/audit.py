@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.rounds import Round
+from graphtide.dataflow.exchange.routing import scrambled
 from graphtide.dataflow.operators.hub_aggregates import HubAggregates
 from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.layer import Layer
@@ -25,12 +26,17 @@ from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import degrees_of
 from graphtide.graph.views import HUB, OWNED
-from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import prefetch_row
+from graphtide.kernels.threads import Work, claims
+from graphtide.protocol.arrays import Float32s, Int32s, Int64s
 
 CACHED_BYTES_AT_ONCE = 1 << 22
 
-_DIGESTED_AT_ONCE = 1 << 13
-_HUBS_COMPARED = 32  # at once, since the reserve has only one copy of their totals
+_SELECTED_AT_ONCE, _DIGESTED_AT_ONCE = 1 << 16, 1 << 10
+_AHEAD = 16
+# Hubs are compared in parts, since the reserve has only one copy of their totals.
+_MOST_PARTS, _LEAST_PART_BYTES = 32, 1 << 18
 
 
 class StripeAudit:
@@ -109,7 +115,7 @@ def _check_kept(
     before = state(slice(None))
     aggregates.rescan(layer.inputs, slots)
     compute()
-    size = max(_HUBS_COMPARED, len(slots) // _HUBS_COMPARED)
+    size = 1 + max(_LEAST_PART_BYTES // aggregates.hub_bytes, len(slots) // _MOST_PARTS)
     return sum(count_changed(slice(first, first + size)) for first in range(0, len(slots), size))
 
 
@@ -120,16 +126,37 @@ def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32
         live = vertices[some].compress(graph.are_live(vertices[some]))
         return live, graph.ids.take(live)
 
-    def add_up(some: slice) -> int:
-        features = graph.features.array.view(np.float32).take(live[some], axis=0)
-        rows = np.hstack([features[:, : graph.width], embeddings[some]])  # or halves, if encoded
-        summary = np.einsum("vw,w->v", rows.view(np.int32), np.arange(1, 2 * rows.shape[1], 2))
-        summary ^= scramble(degrees[some]).view(np.int64)
-        return int(scramble(summary ^ scramble(keys[some]).view(np.int64)).sum())
-
     if len(vertices) == 0:
         return 0
-    live, ids = np.hstack(graph.pool.map(len(vertices), _DIGESTED_AT_ONCE, select))
-    embeddings, degrees, scramble = read(ids), degrees_of(graph, live), graph.partitioner.scramble
-    keys = graph.names.keys_of(ids)
-    return sum(graph.pool.map(len(live), _DIGESTED_AT_ONCE, add_up)) % 2**63
+    live, ids = np.hstack(graph.pool.map(len(vertices), _SELECTED_AT_ONCE, select))
+    features = graph.features.array.view(np.int32)  # or halves, if encoded
+    embeddings = np.require(read(ids), None, ["C", "W"]).view(np.int32)
+    of_each = live, embeddings, degrees_of(graph, live), graph.names.keys_of(ids)
+    given = features, min(graph.width, features.shape[1]), *of_each, graph.partitioner.multipliers
+    return sum(graph.pool.share(len(live), _DIGESTED_AT_ONCE, _add_up, *given)) % 2**63
+
+
+@kernel
+def _add_up(
+    work: Work,
+    features: Int32s,
+    width: int,
+    vertices: Int64s,
+    embeddings: Int32s,
+    degrees: Int64s,
+    keys: Int64s,
+    multipliers: tuple[np.uint64, ...],
+) -> int:
+    """All but the features are by place."""
+    total = 0
+    for some in claims(work):
+        for i in some:
+            prefetch_row(features, vertices[min(i + _AHEAD, some.stop - 1)])
+            summary = 0
+            for column in range(width):
+                summary += features[vertices[i], column] * (2 * column + 1)
+            for column in range(embeddings.shape[1]):
+                summary += embeddings[i, column] * (2 * (width + column) + 1)
+            others = scrambled(degrees[i], multipliers) ^ scrambled(keys[i], multipliers)
+            total += int(np.int64(scrambled(summary ^ int(np.int64(others)), multipliers)))
+    return total

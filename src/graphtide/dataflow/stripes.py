@@ -7,15 +7,14 @@ before it.
 """
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.ports import Audit
-from graphtide.graph.columns import distinct, room_for
+from graphtide.graph.columns import distinct
+from graphtide.graph.number_sets import Members, NumberSet, include_word
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import OWNED
-from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
@@ -25,8 +24,8 @@ Keys = NDArray[np.uint16]
 
 _KEYS, _KEYS_IN_A_BAND = 1 << 16, 1 << 10
 _MOST_NEW = 1 / 16  # of the numbers, between two audits. Beyond that the bands are listed afresh
-_VERTICES_AT_ONCE = 1 << 16
-_FLAGS_SKIPPED = 512  # at once
+_FLAGS_SKIPPED = 512  # at once, as one run
+_RUNS_AT_ONCE = 128
 
 
 class _Band:
@@ -34,7 +33,7 @@ class _Band:
 
     def __init__(self, first: int) -> None:
         self.keys, self.reached = range(first, first + _KEYS_IN_A_BAND), 0
-        self.parts: list[tuple[Int32s, Keys]] = []
+        self.parts: list[tuple[Int32s, Keys]] = []  # by key, counted from the band's first
 
 
 class Stripes:
@@ -78,10 +77,14 @@ class Stripes:
             found = _search(graph, band.keys, range(band.reached, goal))
             found, band.reached = np.concatenate([found, *self._new]), max(band.reached, goal)
             theirs = _keys_of(graph, graph.ids.take(found))
-            if (are_in := _are_within(theirs, band.keys)).any():
-                band.parts.append((found[are_in].astype(np.int32), theirs[are_in]))
+            if len(places := np.flatnonzero(_are_within(theirs, band.keys))):
+                places = places[theirs[places].argsort(kind="stable")]
+                band.parts.append(
+                    (found[places].astype(np.int32), theirs[places] - band.keys.start)
+                )
         self._new, self._room = [], int(_MOST_NEW * count)
-        listed = [some.compress(_are_within(theirs, keys)) for some, theirs in self._bands[0].parts]
+        bounds = np.array([keys.start - first, keys.stop - first], np.uint16)
+        listed = [some[slice(*at.searchsorted(bounds))] for some, at in self._bands[0].parts]
         numbers: Int64s = np.concatenate([np.zeros(0, np.int64), *listed])
         are_still_in = _are_within(_keys_of(graph, graph.ids.take(numbers)), keys)
         return numbers.compress(are_still_in & (graph.flags.take(numbers) & OWNED != 0))
@@ -97,29 +100,28 @@ def _are_within(keys: Keys, wanted: range) -> Bools:
 
 
 def _search(graph: Partition, keys: range, numbers: range) -> Int64s:
-    """Those of these numbers that are owned and have these keys, in no order."""
-    some, count = slice(numbers.start, numbers.stop), np.zeros(1, np.int64)
-    found: Int64s = room_for(1 + len(numbers), graph.ids)
+    """Those of these numbers that are owned and have these keys."""
+    some, found = slice(numbers.start, numbers.stop), NumberSet()
+    found.extend_to(len(numbers))
     wanted = graph.partitioner.multipliers, (keys.start, keys.stop)
-    arguments = graph.ids[some], graph.flags[some], *wanted, found, count
-    graph.pool.share(len(numbers), _VERTICES_AT_ONCE, _list_owned, *arguments)
-    return found[: int(count[0])] + numbers.start
+    arguments = graph.ids[some], graph.flags[some], *wanted, found.members
+    graph.pool.share(-(-len(numbers) // _FLAGS_SKIPPED), _RUNS_AT_ONCE, _find_owned, *arguments)
+    return found.numbers(graph.pool) + numbers.start
 
 
 @kernel
-def _list_owned(
+def _find_owned(
     work: Work,
     ids: Int64s,
     flags: Bytes,
     multipliers: tuple[np.uint64, ...],
     keys: tuple[int, int],
-    found: Int64s,
-    count: Int64s,
+    found: Members,
 ) -> None:
     """Among many workers nearly all numbers are mirrors', which come in long runs."""
     for some in claims(work):
-        for first in range(some.start, some.stop, _FLAGS_SKIPPED):
-            stop, kinds = min(first + _FLAGS_SKIPPED, some.stop), np.uint8(0)
+        for first in range(some.start * _FLAGS_SKIPPED, some.stop * _FLAGS_SKIPPED, _FLAGS_SKIPPED):
+            stop, kinds = min(first + _FLAGS_SKIPPED, len(ids)), np.uint8(0)
             for i in range(first, stop):
                 kinds = np.uint8(kinds | flags[np.uint64(i)])
             for run in range(first, stop if kinds & OWNED else first, 64):
@@ -128,6 +130,4 @@ def _list_owned(
                     key = owner_of(ids[np.uint64(i)], multipliers, 1 << 32) & _KEYS - 1
                     is_in = (keys[0] <= key) & (key < keys[1]) & (flags[np.uint64(i)] & OWNED != 0)
                     members |= np.uint64(is_in) << np.uint64(i - run)
-                while members:
-                    found[fetch_add(count, 0, 1)] = run + np.int64(trailing_zeros(members))
-                    members &= members - np.uint64(1)
+                include_word(found, run, np.int64(members))  # type: ignore[arg-type]

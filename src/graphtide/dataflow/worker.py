@@ -22,6 +22,8 @@ from functools import partial
 from itertools import compress
 from typing import NamedTuple
 
+import numpy as np
+
 from graphtide.dataflow.audit import StripeAudit
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.grid import MOST_DIRECT, Grid
@@ -475,8 +477,9 @@ class Worker:
         end = plan.end
         if end >= self.position:
             self.is_ahead = plan.is_ahead
-        ops = [batches.between(self.position, end).updates.op for batches in feed.take(end)]
-        self.counters.updates += sum(map(len, ops))
+        taken = (batches.between(self.position, end).updates.op for batches in feed.take(end))
+        ops = np.frombuffer(b"".join(each.tobytes() for each in taken), np.uint8)  # with the GIL
+        self.counters.updates += len(ops)
         for routed in self._router.release_in_parts(self.position, end):
             if not len(routed.records):
                 continue
@@ -492,7 +495,7 @@ class Worker:
         for _ in self.graph.expire_in_slices(plan.clock, self._changes):
             self.pager.note_change()
             self._keeps_view()
-        self.additions += sum(int(are_additions(each).sum()) for each in ops)
+        self.additions += int(np.count_nonzero(are_additions(ops)))
         self.counters.missed_removals = self.graph.missed_removals
         self.counters.too_old_edges = self.graph.too_old_edges
         self.counters.expired_edges = self.graph.expired_edges

@@ -10,9 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.graph.adjacency.cells import length_of
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import DETAIL, kind_in, ops_of
-from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.compiling import kernel, uncompiled
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Work, claims
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import KINDS, MAX_VERTEX_TYPES, TYPE_SHIFT
 from graphtide.protocol.updates import are_edges
@@ -20,7 +23,8 @@ from graphtide.protocol.updates import are_edges
 LOST_EDGES = "removed vertices and expired edges"
 
 _SAMPLED_RECORDS = 512  # at a time. Edges cost alike, so a sample will do
-_FIRST = np.zeros(1, np.int64)
+_ROWS_AT_ONCE = 1 << 12
+_AHEAD = 32
 
 
 class WorkByWrite(NamedTuple):
@@ -53,10 +57,13 @@ class WriteTally:
         self._bereft += max(0, len(touched) - self._window_edges)
         self._window_edges = 0
         if len(changed):
-            changed = np.append(changed[changed > 0], graph.features.changed_among(_FIRST))
-            types = graph.ids[changed] >> TYPE_SHIFT if graph.schema.is_typed else 0 * changed
-            np.add.at(self._featured, types, 1)
-            np.add.at(self._reached, types, 1 + graph.lengths(changed))
+            found = np.zeros((graph.pool.cores, 2, MAX_VERTEX_TYPES), np.int64)
+            ids = graph.ids if graph.schema.is_typed else graph.ids[:0]
+            given = changed, ids, graph.adjacency.heads
+            graph.pool.share(len(changed), _ROWS_AT_ONCE, _count_reached, *given, found)
+            featured, reached = found.sum(axis=0)
+            self._featured += featured
+            self._reached += reached
 
     def take(self) -> WorkByWrite:
         """What has been noted since the last call."""
@@ -70,3 +77,17 @@ class WriteTally:
             records[name], rows[name] = int(self._featured[number]), int(self._reached[number])
         self._edges[:] = self._featured[:] = self._reached[:] = self._bereft = 0
         return WorkByWrite(+records, +rows)
+
+
+@kernel
+def _count_reached(work: Work, changed: Int64s, ids: Int64s, heads: Int64s, found: Int64s) -> None:
+    """By type, if there are `ids`: the vertices other than 0, and those with their neighbours."""
+    featured, reached = found[work.thread, 0], found[work.thread, 1]
+    for some in claims(work):
+        for i in some:
+            prefetch(heads, changed[min(i + _AHEAD, some.stop - 1)])
+            vertex, vertex_type = changed[i], 0
+            if len(ids):
+                vertex_type = max(0, ids[vertex]) >> TYPE_SHIFT
+            featured[vertex_type] += vertex != 0
+            reached[vertex_type] += (vertex != 0) + length_of(heads[vertex])

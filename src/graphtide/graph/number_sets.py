@@ -72,7 +72,13 @@ def exclude(members: Members, number: int) -> None:
 @inline
 def include_in_shard(members: Members, number: int) -> None:
     """Quicker, while each thread adds only to its own `shard_of`, which has whole words."""
-    members.bits[np.uint64(number >> _WORD_SHIFT)] |= 1 << (number & _BIT_MASK)
+    include_word(members, number, 1 << (number & _BIT_MASK))
+
+
+@inline
+def include_word(members: Members, number: int, bits: int) -> None:
+    """Likewise, for any of the 64 numbers that share a word with this one."""
+    members.bits[np.uint64(number >> _WORD_SHIFT)] |= bits
     _flag_block(members, number, True)
 
 

@@ -350,12 +350,18 @@ def _deal(addressed: _Addressed, workers: int, pool: Pool) -> list[Table]:
 
 
 @inline
+def scrambled(number: int, multipliers: tuple[np.uint64, ...]) -> np.uint64:
+    """As `Partitioner.scramble`."""
+    half, bits = np.uint64(32), np.uint64(number) * multipliers[0]
+    bits = (bits ^ (bits >> half)) * multipliers[1]
+    return (bits ^ (bits >> half)) * multipliers[2]
+
+
+@inline
 def owner_of(vertex_id: int, multipliers: tuple[np.uint64, ...], workers: int) -> int:
     """As `Partitioner.owners`."""
-    half, bits = np.uint64(32), np.uint64(vertex_id) * multipliers[0]
-    bits = (bits ^ (bits >> half)) * multipliers[1]
-    bits = (bits ^ (bits >> half)) * multipliers[2]
-    return np.int64((bits >> half) * np.uint64(workers) >> half)  # type: ignore[return-value]
+    half = np.uint64(32)
+    return np.int64((scrambled(vertex_id, multipliers) >> half) * np.uint64(workers) >> half)  # type: ignore[return-value]
 
 
 @kernel

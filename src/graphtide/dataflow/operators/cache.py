@@ -54,14 +54,14 @@ _SHED_SHARE, _SHED_ANYWAY = 1 / 16, 1 << 12  # of the members, or so many for ea
 # so many windows.
 _BATCH, _MOST_WAITED = 1 / 24, 8
 _UNREAD_DEBT = 1.5  # folds, of a vertex with which the last layer begins
-_SLOT_BYTES = 44  # besides aggregates and outputs: in the index, the debts and the marks
+_SLOT_BYTES = 24  # besides aggregates and outputs: in the index, the debts and the marks
 _LAST_LAYERS_PART = 0.52  # of the memory, if there are other layers
 # In a hidden layer every use brings a delta, so it saves less than a read does.
 _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
 # With wide rows, memory is not what limits the last layer's cache. A vertex that is admitted after
 # one chance read costs three folds before it has left again, so it must have been read more often.
 _WIDE_LINES, _WIDE_PRICE = 4, 32
-_NEIGHBOURS_SAMPLED = 32
+_NEIGHBOURS_SAMPLED, _NEIGHBOURS_AT_ONCE = 32, 8
 _LISTS_SAMPLED = 1 << 16
 _NOMINEES_AT_ONCE = 64
 _SLOTS_AT_ONCE = 1 << 13
@@ -200,7 +200,7 @@ class Cache:
         if is_first:
             nominees, most_arcs = self._longest_lists(), self._graph.arc_count
         elif self.nominees.listed[0] > len(self.members) * _BATCH * (self._waited < _MOST_WAITED):
-            nominees, self._waited = distinct(self.nominees.take()), 0
+            nominees, self._waited = self.nominees.take(), 0
             most_arcs = _ARCS_ADMITTED * self._graph.pool.cores
         else:
             return _NONE
@@ -271,14 +271,15 @@ class Cache:
         """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
         graph, savings = self._graph, np.empty_like(nominees)
         evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots
-        arguments = (*evidence, self.tuning[1:4], nominees, savings)
+        space = np.empty((graph.pool.cores, _NOMINEES_AT_ONCE), np.int64)
+        arguments = (*evidence, self.tuning[1:4], nominees, savings, space)
         graph.pool.share(len(nominees), _NOMINEES_AT_ONCE, _appraise, *arguments)
         return savings
 
     def _choose(self, nominees: Int64s, savings: Int64s, most_arcs: int) -> Int64s:
-        ranked = np.sort(savings << NUMBER_SHIFT | nominees)[::-1][: np.count_nonzero(savings)]
-        if len(ranked) == 0:
+        if len(worthy := np.flatnonzero(savings > 0)) == 0:
             return _NONE
+        ranked = distinct(savings[worthy] << NUMBER_SHIFT | nominees[worthy])[::-1]
         savings, room = ranked >> NUMBER_SHIFT, self.room
         count = int(savings.cumsum().searchsorted(most_arcs, "right"))
         if count > room:
@@ -317,10 +318,11 @@ def _appraise(
     costs: tuple[int, int, int],
     nominees: Int64s,
     savings: Int64s,
+    space: Int64s,
 ) -> None:
     """Unless the list is long, a neighbour that is a hub counts as two deltas: its row may well
     change in a busier window than this, and it needs a link."""
-    output_cost, delta_cost, long_length = costs
+    (output_cost, delta_cost, long_length), deltas = costs, space[work.thread]
     for some in claims(work):
         for i in some:
             prefetch(lists.heads, nominees[i])
@@ -330,15 +332,21 @@ def _appraise(
             may_join = flags[nominees[i]] == OWNED and not is_member(keepers, nominees[i])
             savings[i] = lists.heads[nominees[i]] * may_join
             prefetch_block(lists, savings[i], _NEIGHBOURS_SAMPLED)
+        deltas[:] = 0
+        for first in range(0, _NEIGHBOURS_SAMPLED, _NEIGHBOURS_AT_ONCE):  # most fail in the first
+            for block in savings[some.start : some.stop]:
+                for cell in range(first, min(first + _NEIGHBOURS_AT_ONCE, length_of(block))):
+                    prefetch(undo_slots, entry_at(lists, block, cell) >> NUMBER_SHIFT)
+                    prefetch(flags, entry_at(lists, block, cell) >> NUMBER_SHIFT)
+            for at, i in enumerate(some):
+                block, length = savings[i], length_of(savings[i])
+                of_hub, sampled = 2 * (length <= long_length), min(length, _NEIGHBOURS_SAMPLED)
+                for cell in range(first, min(first + _NEIGHBOURS_AT_ONCE, length)):
+                    sender = np.uint64(entry_at(lists, block, cell) >> NUMBER_SHIFT)
+                    deltas[at] += (undo_slots[sender] != 0) + of_hub * (flags[sender] & HUB != 0)
+                savings[i] *= (length - output_cost) * sampled >= delta_cost * deltas[at] * length
         for i in some:
-            block, deltas = savings[i], 0
-            length, sampled = length_of(block), min(length_of(block), _NEIGHBOURS_SAMPLED)
-            of_hub = 2 * (length <= long_length)
-            for cell in range(sampled):
-                neighbour = np.uint64(entry_at(lists, block, cell) >> NUMBER_SHIFT)
-                deltas += (undo_slots[neighbour] != 0) + of_hub * (flags[neighbour] & HUB != 0)
-            repays = (length - output_cost) * sampled >= delta_cost * deltas * length
-            savings[i] = length * repays
+            savings[i] = length_of(savings[i])
 
 
 @kernel

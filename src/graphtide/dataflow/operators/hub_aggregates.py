@@ -17,7 +17,7 @@ from graphtide.dataflow.operators.aggregators import (
     runners_up,
 )
 from graphtide.dataflow.operators.aggregators.messages import ArcMessage
-from graphtide.dataflow.operators.aggregators.runners_up import OTHERS, Rankings
+from graphtide.dataflow.operators.aggregators.runners_up import Rankings, others_width
 from graphtide.dataflow.operators.hub_state import (
     HubState,
     bound_of,
@@ -33,7 +33,7 @@ from graphtide.graph.columns import Column
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline, uncompiled
-from graphtide.kernels.lanes import prefetch, prefetch_columns
+from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import PerThread
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Bools, Int64s
@@ -47,6 +47,7 @@ class HubAggregates:
     """Those of the graph's hubs, or of the `cached` vertices.
 
     A slot's state means nothing until it has been scanned, nor once its list is rehashed.
+    See `runners_up` for what `is_lean`.
     """
 
     def __init__(
@@ -56,6 +57,8 @@ class HubAggregates:
         scratch: PerThread,
         counters: Counters,
         cached: CachedVertices | None = None,
+        *,
+        is_lean: bool = False,
     ) -> None:
         self._graph, self._scratch, self._counters, self._cached = graph, scratch, counters, cached
         self._hubs, self._pieces = TotalsTable(aggregation), TotalsTable(aggregation)
@@ -64,7 +67,8 @@ class HubAggregates:
         self._floors, self._pieces_floors = (Column(row_type, width) for _ in range(2))
         # No short list is large, so its gates are always its floors.
         self._gates = Column(row_type, width) if cached is None else self._floors
-        self._others, self._pieces_others = (Column(row_type, OTHERS * width) for _ in range(2))
+        self._others = Column(row_type, others_width(width, is_lean=is_lean))
+        self._pieces_others = Column(row_type, others_width(width, is_lean=False))
         self._is_large = Column(np.bool_)
         self._by_slot: list[TotalsTable | Column] = [
             self._hubs,
@@ -217,13 +221,10 @@ def apply_delta(
 
 
 @inline
-def prefetch_rankings(aggregation: Aggregation, state: HubState, slot: int) -> None:
+def prefetch_rankings(state: HubState, slot: int) -> None:
     """Start fetching what `finish_delta` needs besides."""
-    cells = extrema.cell_of(aggregation, aggregation.relations, 0, 0)
     prefetch(state.is_large, min(slot, len(state.is_large)))
-    prefetch_columns(state.rankings.maxima, slot, cells)
-    prefetch_columns(state.rankings.others, slot, OTHERS * cells)
-    prefetch_columns(state.rankings.floors, slot, cells)
+    runners_up.prefetch_ranking(state.rankings, slot)
 
 
 @inline

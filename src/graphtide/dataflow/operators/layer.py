@@ -230,7 +230,10 @@ class Layer:
 
     def _empty_cache(self, tuning: CacheTuning) -> Cache:
         graph, weights, cached = self._graph, self._weights, CachedVertices(self._graph)
-        kept = HubAggregates(weights.aggregation, graph, self._scratch, self._counters, cached)
+        # Features seldom change, so that layer gains more by room for further vertices.
+        is_lean = self._upstream is None and self.outputs is not None
+        given = weights.aggregation, graph, self._scratch, self._counters, cached
+        kept = HubAggregates(*given, is_lean=is_lean)
         embeddings = None if self.outputs else HubOutputs(weights)
         return Cache(graph, cached, kept, embeddings, tuning)
 

@@ -133,7 +133,7 @@ def _apply_some(
             space[np.uint64(unfinished)] = i * width
             unfinished += apply_delta(aggregation, lists, state, *delta)
         for at in space[:unfinished]:
-            prefetch_rankings(aggregation, state, _slot_at(deltas, at))
+            prefetch_rankings(state, _slot_at(deltas, at))
         for i in some:
             include(marks.due, _slot_at(deltas, i * width))
         for i in range(unfinished):

@@ -310,7 +310,8 @@ def _join(
         new = trimmed(with_floor(new, gate), identity)
         new = _better(old, new) if is_repair else new
         set_ranking(state.rankings, slot, cell, new)
-        store(state.gates, slot, cell, gate if is_large else new.floor)
+        floor = load(state.rankings.floors, slot, cell)
+        store(state.gates, slot, cell, gate if is_large else floor)
         is_lost |= any_lane(lost_lanes(new))
     return is_lost
 

@@ -27,7 +27,7 @@ from graphtide.graph.adjacency.arcs import (
     empty_attributes,
     is_wanted,
 )
-from graphtide.graph.adjacency.blocks import MOST_REPEATS
+from graphtide.graph.adjacency.blocks import MOST_REPEATS, is_full, most_repeats
 from graphtide.graph.adjacency.busy_lists import (
     ARCS_FOR_THREADS,
     BusyLists,
@@ -419,9 +419,10 @@ def _is_same_block(head: int, other: int) -> bool:
 def _prefetch_for(heap: Heap, arcs: Arcs, i: int) -> None:
     lists = heap.lists
     block = block_for(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
-    prefetch_block(lists, block, WIDE)  # even an addition reads it all, if it must move
+    is_appended = (arcs.copies[i] > 0) & (most_repeats(lists) > 1) & (not is_full(lists, block))
+    prefetch_block(lists, block * (not is_appended), WIDE)
     prefetch(lists.words, start_of(block) + length_of(block) * stride_of(lists, block))
-    prefetch_release(heap, block)
+    prefetch_release(heap, block * (not is_appended))
 
 
 @inline

@@ -23,15 +23,15 @@ def plant(applications: int) -> None:
 
     apply, calls = Deltas._apply, itertools.count()
 
-    def apply_with_bug(deltas, receivers, queues, runs, count):
+    def apply_with_bug(deltas, targets, queues, count):
         if count:
-            queued = Queued(receivers, queues, runs)
+            queued, receivers = Queued(targets, queues), targets.hubs
             is_on_hub = deltas._graph.lengths(receivers.hubs.vertices[queued.slots]) > HUB_ARCS
             shows = receivers.versions.rows[queued.senders].any(axis=1) & ~queued.are_pushes
             victims = np.flatnonzero(is_on_hub & shows & queued.are_taken)
             if len(victims) and next(calls) % CALLS_PER_MISTAKE == 0:
-                queues, runs, count = queued.with_one_repeated(victims[0], applications)
-        apply(deltas, receivers, queues, runs, count)
+                queued.repeat(victims[0], applications)
+        apply(deltas, targets, queues, count)
 
     Deltas._apply = apply_with_bug
     # A slow machine makes large windows, which are dense and have no delta to get wrong.

@@ -12,15 +12,35 @@ A lane's *gate* is at most its floor. A delta that stays below the gates reads n
     floors  as the rows [strips, LANES]
     gates   as the rows [strips, LANES]
 
+A *lean* ranking has two places, and half the size. Its floor is raised to the second, so that one
+number holds both. Then `others` has only a number for each strip, with a bit for each lane in which
+a message is known to be at the floor. It is lost three times as often.
+
 All but the maxima depend on the order of events, so nothing may compare or send them.
 """
 
 from typing import NamedTuple
 
+import numpy as np
+
 from graphtide.dataflow.operators.aggregators.extrema import candidate, cell_of, identity_of
 from graphtide.dataflow.operators.aggregators.messages import ArcMessage
 from graphtide.kernels.compiling import inline
-from graphtide.kernels.lanes import LANES, Lanes, any_lane, load, maximum, minimum, store, where
+from graphtide.kernels.lanes import (
+    LANES,
+    Lanes,
+    any_lane,
+    lane_bits,
+    lane_numbers,
+    load,
+    maximum,
+    minimum,
+    prefetch_row,
+    splat,
+    splat_like,
+    store,
+    where,
+)
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Floats
 
@@ -51,22 +71,45 @@ def vacant(identity: Lanes) -> RunnersUp:
     return RunnersUp(identity, identity, identity, identity)
 
 
+def others_width(maxima: int, *, is_lean: bool) -> int:
+    """That of the `others` for so many."""
+    return maxima // LANES if is_lean else OTHERS * maxima
+
+
+@inline
+def _is_lean(rankings: Rankings) -> bool:
+    return rankings.others.shape[1] < rankings.maxima.shape[1]  # type: ignore[no-any-return]
+
+
 @inline
 def ranking_at(rankings: Rankings, row: int, cell: int) -> RunnersUp:
     """Given the cell of its maxima."""
     others, at = rankings.others, OTHERS * cell
-    second, third = load(others, row, at), load(others, row, at + LANES)
-    floor = load(rankings.floors, row, cell)
-    return RunnersUp(load(rankings.maxima, row, cell), second, third, floor)
+    first, floor = load(rankings.maxima, row, cell), load(rankings.floors, row, cell)
+    if _is_lean(rankings):
+        bits, none = splat(np.int64(others[row, cell // LANES])), splat_like(floor, -np.inf)
+        are_held = bits >> lane_numbers() & splat(1) != splat(0)
+        return RunnersUp(first, where(are_held, floor, none), none, floor)
+    return RunnersUp(first, load(others, row, at), load(others, row, at + LANES), floor)
 
 
 @inline
 def set_ranking(rankings: Rankings, row: int, cell: int, ranking: RunnersUp) -> None:
-    """The reverse of `ranking_at`."""
+    """The reverse of `ranking_at`. A lean one forgets what it has no room for."""
     store(rankings.maxima, row, cell, ranking.first)
+    if _is_lean(rankings):
+        rankings.others[row, cell // LANES] = lane_bits(ranking.second >= ranking.floor)
+        store(rankings.floors, row, cell, maximum(ranking.second, ranking.floor))
+        return
     store(rankings.others, row, OTHERS * cell, ranking.second)
     store(rankings.others, row, OTHERS * cell + LANES, ranking.third)
     store(rankings.floors, row, cell, ranking.floor)
+
+
+@inline
+def prefetch_ranking(rankings: Rankings, row: int) -> None:
+    for each in rankings:
+        prefetch_row(each, row)
 
 
 @inline
