@@ -54,12 +54,13 @@ from graphtide.kernels.queues import RUN, Queues, empty_queues
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Floats, Int64s
 
-QUEUED_DELTAS = 1 << 19  # for each core, before they are applied
+QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
 
 
 _ARCS_AT_ONCE = 1 << 11
-_PAIRS_BYTES = 4 << 20  # for each core
+_PAIRS_BYTES = 2 << 20  # for each core
 _MOST_WIDENED = 8
+_CELLS_FOR_A_PASS, _MOST_LENGTHENED = 1 << 27, 3  # the cells are for each core
 _DELTAS_FOR_A_THREAD = 1 << 10
 _STEPS_FOR_AN_OWNER = 128
 _OWNERS_FOR_A_CORE = 8  # so that a giant's owner does not hold up the rest
@@ -79,14 +80,6 @@ class Targets(NamedTuple):
     sources: Members = EVERY_LIST  # of the cached vertices, if there are any
 
 
-def _widening(aggregation: Aggregation) -> int:
-    """So many times as many pairs' bytes go into a pass, and half as many times the deltas.
-
-    A pass of differences fetches each receiver's sums once, so where they are wide it is long.
-    """
-    return min(words_of(aggregation) // LANES, _MOST_WIDENED) if only_sums(aggregation) else 1
-
-
 class Deltas:
     """The queues of one update at a time."""
 
@@ -102,12 +95,12 @@ class Deltas:
 
     def size_bytes(self, deltas: int, row_bytes: int, aggregation: Aggregation) -> int:
         """What the queues take in a window with so many, for one layer."""
-        cores, widening = self._graph.pool.cores, _widening(aggregation)
-        boxed, queued = min(deltas, RUN) * cores, self._most_queued(widening) + self._overrun
-        of_pairs = min(_PAIRS_BYTES * cores, 2 * deltas * row_bytes)
+        cores, (pairs_bytes, limit) = self._graph.pool.cores, self._pass_for(aggregation)
+        boxed, queued = min(deltas, RUN) * cores, limit + self._overrun
+        of_pairs = min(pairs_bytes, 2 * deltas * row_bytes)
         if only_sums(aggregation):  # a sender has one, or a hub one for each block of its links
             senders = min(deltas, len(self._graph.ids) + deltas // LANES)
-            low_bytes = min(_PAIRS_BYTES * cores * widening, 4 * words_of(aggregation) * senders)
+            low_bytes = min(pairs_bytes, 4 * words_of(aggregation) * senders)
             of_pairs = self._differences.size_bytes(deltas, low_bytes)
         return 8 * self._width * (min(deltas, queued) + 2 * boxed) + of_pairs
 
@@ -139,11 +132,19 @@ class Deltas:
     def _queues(self) -> Queues:
         cores = self._graph.pool.cores
         owners = 2 * max(_LEAST_OWNERS, cores, min(_OWNERS_FOR_A_CORE * cores, _MOST_OWNERS))
-        room = self._most_queued(_MOST_WIDENED) + self._overrun
+        room = self._limit * max(_MOST_WIDENED // 2, _MOST_LENGTHENED) + self._overrun
         return empty_queues(room, room // _ARCS_AT_ONCE, owners, self._width, cores)
 
-    def _most_queued(self, widening: int) -> int:
-        return self._limit * max(1, widening // 2)
+    def _pass_for(self, aggregation: Aggregation) -> tuple[int, int]:
+        """The most bytes of pairs in one, and the most deltas.
+
+        A pass of differences fetches each receiver's sums once, so where they are wide it is long.
+        Any pass ends with waiting for the last thread, so a large graph has longer ones too.
+        """
+        cores = self._graph.pool.cores
+        times = min(1 + self._graph.cell_count // (cores * _CELLS_FOR_A_PASS), _MOST_LENGTHENED)
+        width = min(words_of(aggregation) // LANES, _MOST_WIDENED) if only_sums(aggregation) else 1
+        return _PAIRS_BYTES * cores * max(times, width), self._limit * max(times, width // 2)
 
     def _outbox(self, targets: Targets, steps: int) -> Outbox:
         owners = 1 + steps // self._graph.pool.grain(_STEPS_FOR_AN_OWNER)
@@ -163,14 +164,14 @@ class Deltas:
             owners,
             (shift_for(targets.hubs), shift_for(targets.cached or targets.hubs)),
             np.zeros(PAIRS_TAKEN + 1, np.int64),
-            self._most_queued(_widening(targets.hubs.aggregation)),
+            self._pass_for(targets.hubs.aggregation)[1],
             self._most_pairs(targets.hubs),
         )
 
     def _most_pairs(self, receivers: Receivers) -> int:
-        aggregation, size_bytes = receivers.aggregation, _PAIRS_BYTES * self._graph.pool.cores
+        aggregation, size_bytes = receivers.aggregation, self._pass_for(receivers.aggregation)[0]
         if only_sums(aggregation):
-            return 1 + size_bytes * _widening(aggregation) // (4 * words_of(aggregation))
+            return 1 + size_bytes // (4 * words_of(aggregation))
         return 1 + size_bytes // (2 * receivers.versions.rows.strides[0])
 
     def _room_for_pairs(self, receivers: Receivers) -> tuple[Floats, Int64s]:

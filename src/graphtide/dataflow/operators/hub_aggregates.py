@@ -74,7 +74,8 @@ class HubAggregates:
             self._hubs,
             self._others,
             self._floors,
-        ] + [self._gates, self._is_large] * (cached is None)
+            *([self._gates, self._is_large] if cached is None else []),
+        ]
 
     @property
     def totals(self) -> Totals:
