@@ -1,4 +1,4 @@
-"""The programs that .ci/packages installs from conda-forge: PostgreSQL 18 and Prometheus."""
+"""The programs that .ci/packages installs from conda-forge, such as PostgreSQL 18 and Valkey."""
 
 from pathlib import Path
 

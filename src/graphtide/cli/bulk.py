@@ -5,6 +5,7 @@ import logging
 import re
 import signal
 import time
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -16,6 +17,7 @@ from graphtide.cli import parsing
 from graphtide.cli.column_uses import UsePrinter
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
+from graphtide.protocol.pages import DEFAULT_MOVED_BY
 from graphtide.protocol.table_names import NAME_LENGTH, NAME_PATTERN
 from graphtide.protocol.tokens import Role
 from graphtide.tables.column_choices import ColumnChoices
@@ -178,6 +180,11 @@ def require_parquet_name(file: Path, what: str) -> None:
         raise typer.BadParameter(f"{what} is a Parquet file: call it NAME.parquet, not {file}")
 
 
+def _log_to_terminal() -> None:
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
+    logging.getLogger("graphtide.connectors").setLevel(logging.INFO)
+
+
 def _follow(
     cluster: Access,
     mapping: Path,
@@ -191,8 +198,7 @@ def _follow(
     from graphtide.connectors.follow import STATE, FollowOptions, follow
     from graphtide.connectors.mapping import read_mapping
 
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
-    logging.getLogger("graphtide.connectors").setLevel(logging.INFO)
+    _log_to_terminal()
     address = parsing.addresses(metrics, METRICS_PORT)[0] if metrics else None
     options = FollowOptions(
         batch_rows, rate, dead_letter, address, state or mapping.parent / STATE, tables
@@ -273,6 +279,50 @@ def dump(
     with progress_bar("copying the embeddings", PLAIN_PROGRESS_S) as report:
         dumped = asyncio.run(run(report))
     typer.echo(f"Wrote {dumped.rows:,} embeddings at position {dumped.position} to {file}.")
+
+
+def publish(
+    to: Annotated[
+        str,
+        typer.Option(
+            envvar="GRAPHTIDE_PUBLISH_TO",
+            metavar="URL",
+            help="redis://HOST?prefix=P, postgresql://HOST/DB?table=T or kafka://HOST/TOPIC.",
+        ),
+    ],
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    only_type: Annotated[
+        str | None, typer.Option("--type", help="In a graph with types: the one to publish.")
+    ] = None,
+    moved_by: Annotated[
+        float, typer.Option(help="Write a row again once it has moved by this part of its length.")
+    ] = DEFAULT_MOVED_BY,
+    take_over: Annotated[
+        bool, typer.Option("--take-over", help="Replace what another cluster has published there.")
+    ] = False,
+    metrics: Annotated[
+        str | None, typer.Option(help="Serve metrics here.", metavar="HOST[:PORT]")
+    ] = None,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Keep the embeddings in Redis, Valkey, a pgvector table or a Kafka topic up to date.
+
+    It runs until it is stopped. Whatever stops it, run the same command again.
+    """
+    from graphtide.client.blocking import connect
+    from graphtide.connectors.metrics_port import serving_metrics
+    from graphtide.connectors.publish.publisher import Publisher
+
+    _log_to_terminal()
+    cluster = shared.access(folder, log, token)
+    with connect(cluster.urls, token=cluster.token) as client, ExitStack() as stack:
+        publisher = Publisher(client, only_type, moved_by, to, take_over)
+        if metrics:
+            address = parsing.addresses(metrics, METRICS_PORT)[0]
+            stack.enter_context(serving_metrics(publisher.metrics, cluster.token, *address))
+        publisher.run()
 
 
 def backup(

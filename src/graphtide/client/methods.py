@@ -21,6 +21,7 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.id_columns import Ids
+from graphtide.protocol.pages import DEFAULT_MOVED_BY
 from graphtide.protocol.queries import require_assumable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.text_ids import from_rows
@@ -29,7 +30,6 @@ from graphtide.protocol.type_names import embedding_width, vertex_type_number
 from graphtide.protocol.updates import Batch, Op, Updates, check, check_ids, type_tables
 
 DEFAULT_TIMEOUT_S = 30.0
-DEFAULT_MOVED_BY = 0.01
 
 _NUMBER = float | numbers.Real  # the first is far quicker to test for
 _LAST_POSITION = 2**63 - 1

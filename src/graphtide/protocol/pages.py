@@ -14,6 +14,7 @@ from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.text_ids import NO_WORDS, NamedIds
 
+DEFAULT_MOVED_BY = 0.01
 MAX_PAGE_BYTES = 8 << 20
 NEVER = -1  # in place of a position
 
