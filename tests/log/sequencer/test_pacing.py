@@ -4,7 +4,7 @@ import itertools
 import math
 import random
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -35,6 +35,7 @@ class Replica:
     cost: Cost
     noise: float = 0.08
     published: int = 0
+    giants_s: dict[int, float] = field(default_factory=dict)  # what they cost, by position
     _applying: int = 0
     _ends_s: float = 0.0
 
@@ -43,7 +44,8 @@ class Replica:
             self.published, self._applying = self._applying, len(totals) - 1
             if size_bytes := totals[self._applying] - totals[self.published]:
                 cost_s = self.cost(size_bytes, now_s) * rng.lognormvariate(0, self.noise)
-                self._ends_s = now_s + cost_s - TICK_S / 2
+                giants = (at for at in self.giants_s if self.published < at <= self._applying)
+                self._ends_s = now_s + cost_s + sum(map(self.giants_s.get, giants)) - TICK_S / 2
 
 
 @dataclass
@@ -83,12 +85,13 @@ def run(
     seed: int = 0,
     ticks_per_report: int = 4,
     batches: int = 1,  # in each tick
+    giants: Mapping[int, float] = {},  # what each costs, by the second in which it is sent
 ) -> Run:
     """Writers send `offered` bytes a second, whatever the answers."""
     found, rng, state = Run(), random.Random(seed), SequencerState([0])
     totals, saved_s, offsets = [0], [0.0], itertools.count()
     held: deque[tuple[float, float, int]] = deque()  # since when, until when, and bytes
-    limit = HoldLimit()
+    limit, giants_s = HoldLimit(), dict[int, float]()  # by offset
     stored: dict[int, tuple[Location, float, float]] = {}  # since when it waits, and when it asks
     for tick in range(int(SECONDS / TICK_S)):
         now_s = tick * TICK_S
@@ -120,6 +123,10 @@ def run(
             location = Location(0, (offset := next(offsets)), 0, size_bytes)
             leader.note_stored(location, now_s, [0])
             stored[offset], share_bytes = (location, since_s, now_s), share_bytes - size_bytes
+        if now_s in giants:
+            location = Location(0, (offset := next(offsets)), 0, 100)
+            leader.note_stored(location, now_s, [0], {0: b""})
+            stored[offset], giants_s[offset] = (location, math.inf, now_s), giants[now_s]
         for offset, (location, _, asks_s) in stored.items():
             if asks_s <= now_s:
                 claims = [Claim(0, Identity(WRITER, offset), None, is_bookmarked)]
@@ -132,6 +139,8 @@ def run(
                 totals.append(totals[-1] + location.size_bytes)
                 saved_s.append(now_s)
                 found.saved.append((now_s, location.size_bytes, now_s - since_s))
+                if offset in giants_s:
+                    replicas[0].giants_s[outcome.position] = giants_s[offset]
             elif now_s - since_s > 2 * MAX_HELD_S:
                 found.note_refusal(since_s, now_s)
                 admission.note_withdrawn(Identity(WRITER, offset))

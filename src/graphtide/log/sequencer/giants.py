@@ -25,14 +25,14 @@ class GiantTurns:
     def __init__(self, position: int) -> None:
         self._awaited: int | None = position  # that the workers must reach
         self._is_catching_up = False  # they have applied the batch itself
-        self._has_accepted = False
+        self._is_unapplied = False  # the last that this sequencer accepted
         self.has_round = False  # as `EarlyRounds.is_at_work` says
         self._asked_s: dict[Identity, float] = {}  # in order of arrival
 
     @property
     def is_at_work(self) -> bool:
-        """Whether a giant batch is known to explain the workers' lag."""
-        return self.has_round or (self._has_accepted and not self.is_free)
+        """Whether the workers are known to have a giant batch before them."""
+        return self.has_round or self._is_unapplied
 
     @property
     def is_free(self) -> bool:
@@ -43,6 +43,7 @@ class GiantTurns:
         """They have reached one position, if any replica is whole, and the log another."""
         if applied is None or self._awaited is None:
             return
+        self._is_unapplied &= applied < self._awaited
         if applied >= end or (self._is_catching_up and applied >= self._awaited):
             self._awaited = None
         elif applied >= self._awaited:
@@ -60,7 +61,7 @@ class GiantTurns:
 
     def note_accepted(self, identity: Identity, position: int) -> None:
         self.leave(identity)
-        self._awaited, self._is_catching_up, self._has_accepted = position, False, True
+        self._awaited, self._is_catching_up, self._is_unapplied = position, False, True
 
     def leave(self, identity: Identity) -> None:
         """The batch needs no place any more."""

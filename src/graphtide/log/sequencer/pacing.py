@@ -6,7 +6,8 @@ have done since they last reported. So an overload is accepted evenly, at the ra
 applied, and workers that are stuck get two windows' work at most.
 
 A load that the workers keep up with has its long windows too, and must not wait for those. So the
-rule has slack, until the load has made rows stale, or writes queue up behind a long window.
+rule has slack, until the load has made rows stale, or writes queue up behind a long window. The
+time that a giant batch takes adds to that slack, and is then slowly taken away again.
 
 What has to wait does so in order, and keeps its place for as long as its writer keeps asking.
 Small record batches pass that queue, as long as little of the backlog has come that way.
@@ -27,7 +28,8 @@ QUEUE_S = 0.5  # of the workers' time, that all writers together should have sto
 FULL_QUEUE_S = 1.5  # writers are then told to store no more
 LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no place
 SLACK_S = 0.5  # more work that may be ahead of a batch, unless the workers are overloaded
-GIANT_SLACK_S = 3.7  # instead, until they have caught up after a giant batch
+GIANT_S = 5.0  # the most that giant batches add to that
+CATCHING_UP_SHARE = 0.15  # of the workers' time, that then goes to working it off
 PASSING_SHARE = 0.1  # of a window, that may pass the queue. For stuck workers, of their backlog
 OUTAGE_S = 10.0  # for which an overload's pace is kept while no replica is whole: a restart's time
 
@@ -48,6 +50,7 @@ class _Replica:
     def __init__(self, cost: WindowCost) -> None:
         self.cost = cost
         self.applied: Applied | None = None  # None if it has not been reporting
+        self.excused_s = 0.0  # of the work ahead of it, that is due to giant batches
         self._began_s = 0.0  # when it last moved on, or had nothing to do
         self._is_timed = False  # whether its present window began then
         self._began_bytes = 0  # the log's size then, beyond which that window does not go
@@ -68,17 +71,25 @@ class _Replica:
             self._began_bytes = size_bytes
         return window
 
-    def most_bytes(self, slack_s: float, now_s: float) -> float:
+    def excuse(self, window: Window) -> None:
+        """It had a giant batch, whose cost is not in its bytes."""
+        unexplained_s = window.took_s - window.size_bytes / self.cost.bytes_per_s(SLACK_S)
+        self.excused_s = min(self.excused_s + max(0.0, unexplained_s), GIANT_S)
+
+    def most_bytes(self, now_s: float, has_giant: bool, has_slack: bool) -> float:
         """That the log may have now. If a window is far overdue, no work can be priced."""
-        ahead_s = self.cost.window_s + slack_s
-        if now_s - self._began_s > 2 * (self.cost.window_s + max(slack_s, SLACK_S)):
-            return -math.inf
         assert self.applied is not None
-        rate = self.cost.bytes_per_s(min(slack_s, SLACK_S))
-        done_bytes = self.applied.size_bytes + rate * min(now_s - self._began_s, ahead_s)
-        if not slack_s:  # or a window that is slow would be followed by one that is large
-            done_bytes = min(done_bytes, self._began_bytes)
-        return done_bytes + rate * ahead_s
+        window_s, running_s = self.cost.window_s, now_s - self._began_s
+        if running_s > 2 * (window_s + SLACK_S) + GIANT_S * has_giant:
+            return -math.inf
+        if has_slack:
+            done_s = min(running_s, window_s + SLACK_S + GIANT_S * has_giant)
+            work_s = done_s + window_s + SLACK_S + self.excused_s
+            return self.applied.size_bytes + self.cost.bytes_per_s(SLACK_S) * work_s
+        rate = self.cost.bytes_per_s()
+        done_bytes = self.applied.size_bytes + rate * min(running_s, window_s)
+        # No more than it holds, or a window that is slow would be followed by one that is large.
+        return min(done_bytes, self._began_bytes) + rate * window_s
 
 
 @dataclass(slots=True)
@@ -100,6 +111,7 @@ class WritePacer:
         self._size_bytes = 0  # of the log, before this cut
         self._free_bytes = self._free_slack_bytes = math.inf  # for this cut, without and with slack
         self._had_queue = False  # when the last window ended
+        self._had_giant = False  # before the last cut
         self._places: dict[Location, _Place] = {}  # in order of arrival
         self._withdrawn: set[Identity] = set()  # since the last cut
         self._taken: set[Location] = set()  # by this cut
@@ -149,9 +161,10 @@ class WritePacer:
             if now_s - each.asked_s < _PLACE_LIFE_S and each.claim.identity not in self._withdrawn
         }
         self._withdrawn.clear()
+        elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
         for number, replica in self._replicas.items():
             replica.applied = replica.applied if number in applied else None
-        elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
+            replica.excused_s = max(0.0, replica.excused_s - CATCHING_UP_SHARE * elapsed_s)
         if applied:
             self._follow(applied, now_s, has_giant)
         elif self.outlasts_faults and now_s - self._reported_s < OUTAGE_S:
@@ -241,22 +254,22 @@ class WritePacer:
                 cost = WindowCost(self.bytes_per_s, is_guess=not self.measured_bytes_per_s)
                 self._replicas[number] = _Replica(cost)
             replica = self._replicas[number]
-            window = replica.note(so_far, self._size_bytes, now_s)
-            # A giant's cost is not in its bytes.
-            if window and not (has_giant and window.took_s > replica.cost.window_s):
-                replica.cost.note_window(window, is_full, self._has_queue)
+            if window := replica.note(so_far, self._size_bytes, now_s):
                 ended[number] = window
-        slack_s = GIANT_SLACK_S if has_giant else SLACK_S
-        number = max(applied, key=lambda key: self._replicas[key].most_bytes(slack_s, now_s))
-        best = self._replicas[number]
+                if self._had_giant and window.took_s > replica.cost.window_s:
+                    replica.excuse(window)
+                else:
+                    replica.cost.note_window(window, is_full, self._has_queue)
+        number = max(applied, key=lambda at: self._replicas[at].most_bytes(now_s, has_giant, True))
+        best, self._had_giant, self._reported_s = self._replicas[number], has_giant, now_s
         self._cost, self._applied_bytes = best.cost, max(applied.values()).size_bytes
-        self._free_bytes, self._reported_s = best.most_bytes(0.0, now_s) - self._size_bytes, now_s
         if window := ended.get(number):
             long_s = best.cost.window_s / (2 if self._had_queue else 1)  # if the queue has lasted
             self._had_queue = self._has_queue
             is_flooded = self._had_queue and window.took_s > long_s
-            if is_flooded or window.lag_s > PROMISE_S:
+            if is_flooded or (window.lag_s > PROMISE_S and not best.excused_s):
                 self._overloaded_until_s = now_s + _CALM_S
-        if self.is_overloaded and not has_giant:
-            slack_s = 0.0
-        self._free_slack_bytes = best.most_bytes(slack_s, now_s) - self._size_bytes
+        self._free_bytes, self._free_slack_bytes = (
+            best.most_bytes(now_s, has_giant, has_slack) - self._size_bytes
+            for has_slack in (False, not self.is_overloaded)
+        )
