@@ -208,6 +208,30 @@ def test_a_load_that_leaves_rows_fresh_is_not_held_back(rate, cost, cores):
     assert found.longest_wait_s() < 0.2 and found.longest_wait_s(3) == 0
 
 
+def large_rig(size_bytes: float, at_s: float) -> float:
+    return 0.2 + size_bytes / 27e6 + 0.1 * (at_s % 2 < 0.8)  # the last is for audits
+
+
+@pytest.mark.parametrize(
+    ("giants", "least_fresh"),
+    [(dict.fromkeys(range(1, 60, 2), 0.3), 0.95), ({12: 0.3, 20: 0.4, 25: 3, 31: 0.3}, 0.9)],
+)
+def test_giants_do_not_let_an_overload_in(giants, least_fresh):
+    found = run(lambda _: 38e6, Replica(large_rig), cores=21, giants=giants)
+    assert found.fresh(5.5) > least_fresh and found.rate(10) > 0.75 * fresh_rate(large_rig)
+
+
+@pytest.mark.parametrize(("rate", "giants"), [(17e6, {25: 2}), (14e6, {20: 3, 21: 3, 22: 3})])
+def test_nor_do_they_hold_back_a_load_that_fits(rate, giants):
+    found = run(lambda _: rate, Replica(large_rig), cores=21, giants=giants)
+    assert found.longest_wait_s(10) == 0 and found.fresh(50) == 1
+
+
+def test_a_low_first_guess_is_not_taken_for_an_overload():
+    found = run(lambda _: 4.5e6, Replica(linear(15e6, 0.6), noise=0))
+    assert not found.refused_s and found.longest_wait_s(5) == 0
+
+
 def test_nor_are_the_longest_windows_that_do():
     found = run(lambda _: 75e6, Replica(lambda *_: 0.95, noise=0), cores=160)
     assert not found.refused_s and found.longest_wait_s() == 0

@@ -19,6 +19,7 @@ class ModelWorker:
 
     writes: float
     reads: float
+    fixed_s: float = 0.002  # of each window
     totals: CpuTotals = START
     budget: CpuBudget = field(default_factory=lambda: CpuBudget(1, START, has_peers=False))
     published_s: float = 0.0  # the log's time that reads see
@@ -39,7 +40,7 @@ class ModelWorker:
 
     def _step(self, now_s: float) -> None:
         if self.left_s <= 0 and now_s >= self.next_s:
-            self.left_s, self.began_s = 0.002 + self.writes * (now_s - self.began_s), now_s
+            self.left_s, self.began_s = self.fixed_s + self.writes * (now_s - self.began_s), now_s
         working_s = STEP_S * (self.left_s > 0)
         reads_s = min(self.reads, self.budget.read_share) * STEP_S
         reads_s = min(reads_s, STEP_S - NICED_SHARE * working_s)
@@ -77,12 +78,19 @@ def test_rows_stay_fresh_when_writes_jump_during_a_flood_of_reads():
     assert worker.run(10) < FRESH_FOR_S
 
 
-@pytest.mark.parametrize(("writes", "reads"), [(0.05, 0.8), (0.3, 0.5), (0.65, 0.33), (3, 0.24)])
+@pytest.mark.parametrize(("writes", "reads"), [(0.05, 0.8), (0.3, 0.5), (0.65, 0.33), (3, 0.32)])
 def test_reads_that_fit_or_that_are_assured_are_never_held_back(writes, reads):
     worker = ModelWorker(writes, reads)
     worker.run(30)
     assert worker.totals.queued_ids == 0
     assert worker.budget.use.short == ["windows"] * (writes > 1)
+
+
+@pytest.mark.parametrize(("fixed_s", "reads"), [(0.2, 0.55), (0.3, 0.43), (0.6, 0.32), (1.5, 0.32)])
+def test_windows_with_a_fixed_cost_do_not_get_reads_refused_that_fit_beside_them(fixed_s, reads):
+    worker = ModelWorker(0.02, 4 if reads > 1 / 3 else reads, fixed_s)
+    worker.run(20)
+    assert worker.totals.reads_s > 0.999 * reads * 20
 
 
 def test_a_flood_of_reads_stands_back_for_a_dear_window_and_so_few_are_marked():
@@ -93,10 +101,10 @@ def test_a_flood_of_reads_stands_back_for_a_dear_window_and_so_few_are_marked():
     assert worker.marked_s < 0.01 * worker.totals.reads_s
 
 
-def test_a_flood_of_reads_keeps_a_quarter_however_stale_the_rows_are():
+def test_a_flood_of_reads_keeps_its_third_however_stale_the_rows_are():
     worker = ModelWorker(writes=3, reads=4)
     worker.run(30)
-    assert worker.totals.reads_s > 0.245 * 30
+    assert worker.totals.reads_s > 0.32 * 30
 
 
 def spending(seconds: int, **each_second: float) -> CpuTotals:

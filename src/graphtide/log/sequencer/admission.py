@@ -255,7 +255,7 @@ class Admission:
         is_scarce = self.pacer.is_overloaded or self.pacer.queue_s > QUEUE_S
         if not (is_scarce and (writers := self._paced.count(now_s))):
             return ANY_ROOM
-        return int(self.pacer.bytes_per_s * QUEUE_S / writers)
+        return int(self.pacer.stored_bytes / writers)
 
     @property
     def _replica_cores(self) -> int:

@@ -36,6 +36,7 @@ OUTAGE_S = 10.0  # for which an overload's pace is kept while no replica is whol
 _CALM_S = 2.0  # without a wait, after which an overload is over
 _REPORTS_APART_S = 0.1  # so no shorter window can be timed
 _PLACE_LIFE_S = 1.0  # of silence from its writer
+_CUTS_FOR_A_WRITE = 3  # as long as so many take, it is being stored and committed
 _PAUSES_S = 0.02, 0.25  # the least and the most, before a writer asks again
 
 
@@ -111,6 +112,7 @@ class WritePacer:
         self._size_bytes = 0  # of the log, before this cut
         self._free_bytes = self._free_slack_bytes = math.inf  # for this cut, without and with slack
         self._had_queue = False  # when the last window ended
+        self._cut_s = 0.0  # from the one before to this
         self._had_giant = False  # before the last cut
         self._places: dict[Location, _Place] = {}  # in order of arrival
         self._withdrawn: set[Identity] = set()  # since the last cut
@@ -162,6 +164,7 @@ class WritePacer:
         }
         self._withdrawn.clear()
         elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
+        self._cut_s = min(elapsed_s, QUEUE_S)
         for number, replica in self._replicas.items():
             replica.applied = replica.applied if number in applied else None
             replica.excused_s = max(0.0, replica.excused_s - CATCHING_UP_SHARE * elapsed_s)
@@ -195,6 +198,11 @@ class WritePacer:
     def batch_bytes(self) -> int:
         """That a source should put in one batch: two fit in a window."""
         return ANY_ROOM if self._free_bytes == math.inf else int(self._window_bytes / 2)
+
+    @property
+    def stored_bytes(self) -> float:
+        """That all writers together should have on their way or waiting. A slow log takes more."""
+        return self.bytes_per_s * (QUEUE_S + _CUTS_FOR_A_WRITE * self._cut_s)
 
     def spare_bytes(self, writers: int) -> int:
         """What each of so many writers may send past the queue. Some is left for one more."""
@@ -249,6 +257,7 @@ class WritePacer:
         """The replica with most room for work decides, so one that lags holds nobody up."""
         is_full = bool(self._places) and (self.is_overloaded or not self._has_queue)  # no slack
         ended: dict[int, Window] = {}  # by replica
+        before_bytes_per_s = self.bytes_per_s
         for number, so_far in applied.items():
             if number not in self._replicas:
                 cost = WindowCost(self.bytes_per_s, is_guess=not self.measured_bytes_per_s)
@@ -265,7 +274,8 @@ class WritePacer:
         self._cost, self._applied_bytes = best.cost, max(applied.values()).size_bytes
         if window := ended.get(number):
             long_s = best.cost.window_s / (2 if self._had_queue else 1)  # if the queue has lasted
-            self._had_queue = self._has_queue
+            was_misjudged = self.bytes_per_s > 2 * before_bytes_per_s and not self.is_overloaded
+            self._had_queue = self._has_queue and not was_misjudged
             is_flooded = self._had_queue and window.took_s > long_s
             if is_flooded or (window.lag_s > PROMISE_S and not best.excused_s):
                 self._overloaded_until_s = now_s + _CALM_S

@@ -25,7 +25,7 @@ _SETTLED_WINDOWS = 3  # full ones in a row, after which a lag is due to the aim 
 _LEAP = 3.0  # over the last window, in time and in time for each byte
 _RESTING_S = 0.55  # a shorter window may have been stretched by a rest, or by reads
 _LEAST_WORK_S = 0.2  # that a window spends on its bytes
-_LONGEST_FRESH_S = 0.95
+_HOPELESS_S = 0.85  # of fixed time. A fit overstates that where updates coalesce
 _WINDOWS = 6  # that are remembered
 _AGEING = 0.7  # of a window's weight, with each later one
 # Of the fixed time, in windows. The second is for full ones, whose sizes differ mostly by chance.
@@ -93,8 +93,8 @@ class WindowCost:
     def window_s(self) -> float:
         """To aim at. If even an empty one is too long for fresh rows, half its time is for work."""
         fixed_s = self._line.fixed_s
-        is_hopeless = fixed_s + _LEAST_WORK_S > _LONGEST_FRESH_S
-        return max(self._aim.window_s, 2 * fixed_s if is_hopeless else fixed_s + _LEAST_WORK_S)
+        work_s = fixed_s if fixed_s > _HOPELESS_S else _LEAST_WORK_S
+        return max(self._aim.window_s, fixed_s + work_s)
 
     def bytes_per_s(self, slack_s: float = 0.0) -> float:
         """With windows that are so much longer than the aim."""

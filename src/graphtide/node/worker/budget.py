@@ -6,9 +6,9 @@ core. Windows with time to spare rest, which leaves the cores to reads and chore
 next coalesce more. Clients refuse the reads that do not fit, and the sequencer refuses the writes.
 See journal/one-cpu-budget.md.
 
-One window can cost many times the last, as when a hub gets new features. Reads that have been
-taking most of their third, or more, then stand back until the rows are fresh: their answers would
-be marked. They still get a quarter over any few seconds.
+One window can cost many times the last, as when a hub gets new features. Reads that have lately
+taken more than their third then stand back, since their answers would be marked. They give back
+only that excess, so reads that fit in a third are answered however stale the rows are.
 
 Nothing here reads a clock.
 """
@@ -19,11 +19,13 @@ from typing import NamedTuple
 
 from graphtide.metadata.worker_totals import CpuUse
 
-LAG_GOAL_S = 1.0  # windows that reads hold up then last about 0.4 s, below the sequencer's aim
+# Windows that reads hold up last 0.4 of the goal, which is below the sequencer's aim. A window's cost
+# adds to it: it may cost that whatever it holds, and then running often would only refuse reads.
+LAG_GOAL_S = 1.0
 NEARLY_STALE_S = 1.7
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
 LEAST_READ_SHARE_AMONG_PEERS = 1 / 2  # since a sixth may go to messages: see `reads.pausing`
-ASSURED_PART, STANDING_BACK_PART = 0.75, 0.3  # of that least share: on average, and at any moment
+STANDING_BACK_PART = 0.3  # of that least share
 # From the start of a window to the next, at most, if it has time to spare: for a rest, and for
 # chores. The sequencer would take longer ones for an overload.
 EASY_PERIOD_S, CHORES_PERIOD_S = 0.4, 0.7
@@ -86,7 +88,7 @@ class CpuBudget:
         self._window_s = 0.0  # what that window cost each core
 
     def update(self, totals: CpuTotals, lag_s: float) -> None:
-        """Keep for the next window the share with which it would end before `LAG_GOAL_S`."""
+        """Keep for the next window the share with which it would end before the lag's goal."""
         if windows := totals.windows - self._published.windows:
             spent_s = totals.windows_s - self._published.windows_s
             self._window_s, self._published = spent_s / windows / self._cores, totals
@@ -94,7 +96,8 @@ class CpuBudget:
         # Or what was spent long ago, or over a long quiet, would count.
         lately_s = (totals.windows_s - self._looks[0].totals.windows_s) / self._cores
         cost_s = max(0.0, min(max(self._window_s, running_s), lately_s))
-        needed = cost_s / (LAG_GOAL_S - lag_s) if lag_s < LAG_GOAL_S else 1.0
+        goal_s = min(LAG_GOAL_S + cost_s, NEARLY_STALE_S)
+        needed = cost_s / (goal_s - lag_s) if lag_s < goal_s else 1.0
         last = self._looks[-1].totals
         wanted_s = totals.dataflow_s + totals.denied_s - last.dataflow_s - last.denied_s
         wanted = wanted_s / (totals.clock_s - last.clock_s) / self._cores
@@ -126,7 +129,7 @@ class CpuBudget:
 
     def _has_had_assured_reads(self) -> bool:
         spent = self._lately_spent()
-        return spent.reads_s > ASSURED_PART * self._least * self._cores * spent.clock_s
+        return spent.reads_s > self._least * self._cores * spent.clock_s
 
     def _lately_spent(self) -> CpuTotals:
         first, last = self._looks[0].totals, self._looks[-1].totals
