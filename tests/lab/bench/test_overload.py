@@ -83,7 +83,7 @@ def test_the_clients_offer_each_seconds_rates():
 
 
 def test_cases_are_chosen_by_name():
-    assert len(cases.chosen_cases(["*"])) == 42
+    assert len(cases.chosen_cases(["*"])) == 44
     names = [each.name for each in cases.chosen_cases(["128-dump", "16-*-4x-cold"])]
     assert names == ["16-writes-4x-cold", "16-reads-4x-cold", "16-both-4x-cold", "128-dump"]
     with pytest.raises(InvalidInput, match="no case is called 64-dump"):

@@ -227,9 +227,9 @@ def test_nor_do_they_hold_back_a_load_that_fits(rate, giants):
     assert found.longest_wait_s(10) == 0 and found.fresh(50) == 1
 
 
-def test_a_low_first_guess_is_not_taken_for_an_overload():
+def test_even_windows_with_a_high_fixed_cost_soon_get_as_long_as_a_load_needs():
     found = run(lambda _: 4.5e6, Replica(linear(15e6, 0.6), noise=0))
-    assert not found.refused_s and found.longest_wait_s(5) == 0
+    assert not found.refused_s and found.longest_wait_s(20) == 0
 
 
 def test_nor_are_the_longest_windows_that_do():

@@ -50,8 +50,9 @@ class OverloadCase(NamedTuple):
 
     @property
     def name(self) -> str:
-        rest = self.chore or f"{self.flood}-{self.times:g}x-{self.state}"
-        return f"{self.width}-{rest}"
+        if self.chore:
+            return f"{self.width}-{self.chore}" + "-full" * (self.state is WorkerState.FULL)
+        return f"{self.width}-{self.flood}-{self.times:g}x-{self.state}"
 
 
 class Mix(msgspec.Struct, frozen=True):
@@ -101,6 +102,10 @@ def chosen_cases(patterns: list[str]) -> list[OverloadCase]:
     every += [
         OverloadCase(width, Flood.BOTH, BUSY, chore=chore)
         for width, chore in product(WIDTHS, ChoreCommand)
+    ]
+    every += [
+        OverloadCase(width, Flood.BOTH, BUSY, WorkerState.FULL, ChoreCommand.DUMP)
+        for width in WIDTHS
     ]
     for pattern in patterns:
         if not any(fnmatchcase(case.name, pattern) for case in every):

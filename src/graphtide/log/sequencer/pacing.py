@@ -257,7 +257,6 @@ class WritePacer:
         """The replica with most room for work decides, so one that lags holds nobody up."""
         is_full = bool(self._places) and (self.is_overloaded or not self._has_queue)  # no slack
         ended: dict[int, Window] = {}  # by replica
-        before_bytes_per_s = self.bytes_per_s
         for number, so_far in applied.items():
             if number not in self._replicas:
                 cost = WindowCost(self.bytes_per_s, is_guess=not self.measured_bytes_per_s)
@@ -274,8 +273,7 @@ class WritePacer:
         self._cost, self._applied_bytes = best.cost, max(applied.values()).size_bytes
         if window := ended.get(number):
             long_s = best.cost.window_s / (2 if self._had_queue else 1)  # if the queue has lasted
-            was_misjudged = self.bytes_per_s > 2 * before_bytes_per_s and not self.is_overloaded
-            self._had_queue = self._has_queue and not was_misjudged
+            self._had_queue = self._has_queue
             is_flooded = self._had_queue and window.took_s > long_s
             if is_flooded or (window.lag_s > PROMISE_S and not best.excused_s):
                 self._overloaded_until_s = now_s + _CALM_S

@@ -48,6 +48,7 @@ class FreshAim:
 
     def __init__(self) -> None:
         self._ratio, self._variance = _FIRST_LAG_RATIO, _FIRST_DEVIATION**2  # of lag to aim
+        self._lags = 1  # that those are from. The guess counts as one
         self._aims_s: deque[float] = deque(maxlen=_SETTLED_WINDOWS)  # of full windows in a row
 
     @property
@@ -65,8 +66,10 @@ class FreshAim:
         if len(self._aims_s) == _SETTLED_WINDOWS:
             ratio = 2 * lag_s / (self._aims_s[0] + self._aims_s[1])
             error = max(ratio - self._ratio, -_MOST_RELIEF)
-            self._ratio += _LEARNING * error
-            self._variance += _LEARNING * (error**2 - self._variance)
+            self._lags += 1
+            weight = max(_LEARNING, 1 / self._lags)
+            self._ratio += weight * error
+            self._variance += weight * (error**2 - self._variance)
 
 
 class _Line(NamedTuple):
