@@ -19,8 +19,8 @@ from typing import NamedTuple
 
 from graphtide.metadata.worker_totals import CpuUse
 
-# Windows that reads hold up last 0.4 of the goal, which is below the sequencer's aim. A window's cost
-# adds to it: it may cost that whatever it holds, and then running often would only refuse reads.
+# Windows that reads hold up last 0.4 of the goal, below the sequencer's aim. A window's cost adds
+# to the goal: it may cost that whatever it holds, and then running often would only refuse reads.
 LAG_GOAL_S = 1.0
 NEARLY_STALE_S = 1.7
 LEAST_READ_SHARE = 1 / 3  # a rated load's reads take less, so they are never held back
