@@ -11,6 +11,7 @@ from graphtide.cli.main import app
 from graphtide.cluster.capacity import planning
 from graphtide.cluster.capacity.planning import MachineSize, plan
 from graphtide.cluster.capacity.work import Demand, work
+from graphtide.dataflow.worker import Worker
 from graphtide.metadata.worker_status import MEMORY, refusing_at
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program, stand_in
@@ -187,3 +188,29 @@ def test_latest_caps_the_arcs_that_are_scanned_and_times_take_memory():
     plain, kept = (planning.estimate(each, 1, SMALL) for each in (demand, capped))
     assert kept.busy_cores < plain.busy_cores
     assert kept.memory_gib - plain.memory_gib == pytest.approx(2 * 200e6 * 8 / 2**30)
+
+
+def test_the_long_lists_of_a_wide_model_are_told_and_planned_as_its_cache_holds_them():
+    model = load_model(save_program(FAMILIES["patched"]()))
+    cost = cost_of(model)
+    slot_bytes = Worker(model, 0, 1, None).layers[-1].cache.slot_bytes
+    assert cost.entry_bytes == pytest.approx(slot_bytes, rel=0.1)
+    assert f"many arcs takes {cost.entry_bytes:,} more" in str(cost)
+    dense = Demand(1e6, 2e9, 1, 1, 16, cost)  # so every list is long
+    without = dense._replace(model=cost._replace(entry_bytes=0))
+    with_gib, without_gib = (planning.estimate(it, 1, SMALL).memory_gib for it in (dense, without))
+    assert with_gib - without_gib == pytest.approx(1e6 * cost.entry_bytes / 2**30, rel=0.01)
+
+
+def test_ids_that_are_text_are_told_and_planned(tmp_path):
+    def gib(*options):
+        words = "plan --vertices 100M --edges 1B --updates 1k --reads 1k --cores 16"
+        output = CliRunner().invoke(app, [*words.split(), *options]).output
+        return float(re.search(r"([\d.]+) GiB, with a reserve", output)[1])
+
+    assert gib("--id-bytes", "100") - gib() == pytest.approx(100e6 * 112 / 2**30, abs=0.1)
+    (plain := tmp_path / "plain").write_bytes(stand_in())
+    (named := tmp_path / "named").write_bytes(with_text_ids(stand_in()))
+    more_gib = gib("--model", str(named)) - gib("--model", str(plain))
+    assert more_gib == pytest.approx(100e6 * 48 / 2**30, abs=0.1)
+    assert "48 for a UUID" in str(cost_of(load_model(named.read_bytes())))

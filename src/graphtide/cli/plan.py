@@ -40,6 +40,12 @@ def plan(
         Path | None,
         typer.Option(help="A model file, in place of --width.", exists=True, dir_okay=False),
     ] = None,
+    id_bytes: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=255, help="Of the mean id, if ids are text (default: a UUID's, by --model)."
+        ),
+    ] = None,
     cores: Annotated[
         int | None, typer.Option(min=1, help="Of each machine (default: chosen).")
     ] = None,
@@ -50,14 +56,15 @@ def plan(
     """Project the machines that a graph needs, from measurements of a marketplace."""
     from graphtide.cluster.capacity import planning
     from graphtide.cluster.capacity.work import Demand
-    from graphtide.model.cost import cost_of
+    from graphtide.model.cost import UUID_BYTES, cost_of
     from graphtide.model.files import load_model
 
-    demand = Demand(vertices, edges, updates, reads, width)
+    demand = Demand(vertices, edges, updates, reads, width, id_bytes=id_bytes or 0)
     if model:
         loaded = load_model(model.read_bytes())
         cost, schema = cost_of(loaded), loaded.schema
-        demand = demand._replace(model=cost, has_times=schema.has_times)
+        id_bytes = id_bytes or UUID_BYTES * cost.has_text_ids
+        demand = demand._replace(model=cost, has_times=schema.has_times, id_bytes=id_bytes)
         if cost.is_capped:
             demand = demand._replace(latest=sum(rule.latest for rule in schema.keep))
             typer.echo("The gain from `latest` is counted from the arcs that it leaves out.")

@@ -58,6 +58,7 @@ from graphtide.graph.snapshot.writing import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.graph.widths import Widths
 from graphtide.kernels.threads import Pool
+from graphtide.model.cost import cost_of, halvings_of_a_long_list
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -125,9 +126,9 @@ def hub_order_for(model: Model, *, is_whole: bool) -> int:
     other copies are asked for: see journal/last-layer-in-slices.md. Not so if arcs have a payload,
     which makes a long list slow to search and copy.
     """
-    lines = model.layers[-1].aggregation.cache_lines
+    halvings = halvings_of_a_long_list(cost_of(model).layers[-1].read_bytes)
     is_sliced = is_whole and not Widths.of(model.schema).payload
-    order, limits = HUB_ORDER - (lines >= 4) - (lines >= 8), limits_of(model)
+    order, limits = HUB_ORDER - halvings, limits_of(model)
     if limits and limits.longest <= 1 << order:  # no fold is long, whatever is stored
         return HUB_ORDER
     return order + _WHOLE_COPY_ORDER * is_sliced

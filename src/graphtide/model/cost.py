@@ -8,6 +8,7 @@ from graphtide.model.update import Code, Instruction, Routine, UpdateProgram
 from graphtide.model.weights import Model, Weights
 
 STAND_IN_BYTES = 128  # of a vertex's rows, at the width for which loads are rated
+UUID_BYTES = 36  # as text
 
 # Publishing a float64 takes as long as about so many multiplications: journal/multiply-when-read.md
 _PRICE_OF_AN_AGGREGATE = 64
@@ -31,6 +32,8 @@ class Cost(NamedTuple):
     feature_bytes: int  # that the owner holds beside its rows, if there is an encoder
     is_capped: bool = False  # `latest` limits every type of edge, so no vertex gathers many rows
     patched_bytes: int = 0  # of the sums or pre-activations that a whole copy keeps for a vertex
+    entry_bytes: int = 0  # of a hub or a cached vertex, where the last layer publishes aggregates
+    has_text_ids: bool = False
 
     @property
     def mirror_bytes(self) -> int:
@@ -49,6 +52,10 @@ class Cost(NamedTuple):
         ]
         if self.patched_bytes:
             lines[0] += f" A whole copy keeps {self.patched_bytes:,} more, to patch them."
+        if self.entry_bytes and not self.is_capped:
+            lines[0] += f" One with many arcs takes {self.entry_bytes:,} more, in the last layer."
+        if self.has_text_ids:
+            lines[0] += f" Its id takes more if it is text: {name_bytes(UUID_BYTES)} for a UUID."
         if len(self.layers) > 2 and not self.is_capped:
             lines.append(
                 f"It takes {len(self.layers)} rounds of messages, so where the graph has hubs, "
@@ -64,7 +71,20 @@ def cost_of(model: Model) -> Cost:
     feature_bytes = 4 * model.schema.width if model.encoder else 0
     is_capped = model.schema.has_times and all(rule.latest for rule in model.schema.keep)
     patched_bytes = sum(8 * each.width for each in model.patchings if each)
-    return Cost(tuple(map(_layer_cost, model.layers)), feature_bytes, is_capped, patched_bytes)
+    layers, last = tuple(map(_layer_cost, model.layers)), model.layers[-1]
+    words = last.aggregation.relations * layers[-1].words + 2 * last.update.own_column
+    entry_bytes, has_text_ids = 8 * words * updates_on_reading(last), bool(model.schema.text_types)
+    return Cost(layers, feature_bytes, is_capped, patched_bytes, entry_bytes, has_text_ids)
+
+
+def name_bytes(text_bytes: int) -> int:
+    """What a worker holds for an id that is text of this length: whole words, and their place."""
+    return -(-text_bytes // 8) * 8 + 8 if text_bytes else 0
+
+
+def halvings_of_a_long_list(read_bytes: int) -> int:
+    """Beside narrow rows', given what the last layer fetches for each arc."""
+    return (read_bytes >= 4 * CACHE_LINE_BYTES) + (read_bytes >= 8 * CACHE_LINE_BYTES)
 
 
 def updates_on_reading(last: Weights) -> bool:

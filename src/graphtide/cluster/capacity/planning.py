@@ -4,7 +4,8 @@ import math
 from typing import NamedTuple
 
 from graphtide.cluster.capacity import prices
-from graphtide.cluster.capacity.work import Demand, work_by_layer
+from graphtide.cluster.capacity.work import Demand, count_long_lists, work_by_layer
+from graphtide.model.cost import name_bytes
 from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
@@ -65,8 +66,10 @@ def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
         for priced in (prices.MEMORY_BYTES, prices.RECEIVED_BYTES, prices.CPU_SECONDS)
     )
     memory += prices.IDLE_BYTES + works[0].arcs * prices.TIME_BYTES * demand.has_times
-    if demand.model and workers == 1:
+    memory += works[0].vertices * name_bytes(demand.id_bytes)
+    if demand.model and workers == 1:  # among peers, the price of mirrors dwarfs these
         memory += works[0].vertices * demand.model.patched_bytes
+        memory += count_long_lists(demand, demand.model) * demand.model.entry_bytes
     cores *= max(1.0, memory / prices.FITTED_BYTES) ** prices.SIZE_EXPONENT
     cores += prices.UPKEEP_CORES * machine.cores + received * prices.NETWORK_SECONDS
     busy = max(cores, prices.LEAST_CORES) / machine.speed

@@ -12,7 +12,7 @@ import numpy as np
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.vertex_cut import giant_length
-from graphtide.model.cost import Cost
+from graphtide.model.cost import Cost, halvings_of_a_long_list
 from graphtide.protocol.arrays import Float64s
 
 LISTING_FRACTION = 1 / 6  # of all vertices
@@ -34,6 +34,7 @@ class Demand(NamedTuple):
     model: Cost | None = None
     has_times: bool = False  # the model has `keep`
     latest: float = math.inf  # the most arcs that any vertex aggregates
+    id_bytes: int = 0  # of the mean id, if ids are text
 
 
 class WorkerLoad(NamedTuple):
@@ -94,6 +95,13 @@ def work_by_layer(demand: Demand, workers: int, window_s: float) -> list[WorkerL
         records_per_second=(2 - FEATURE_FRACTION) * demand.updates_per_second / workers,
     )
     return works
+
+
+def count_long_lists(demand: Demand, model: Cost) -> float:
+    """The vertices for which the last layer always has room, as hubs or in its cache."""
+    counts, degrees = _degree_classes(demand)
+    length = 1 << HUB_ORDER - halvings_of_a_long_list(model.layers[-1].read_bytes)
+    return float(counts[np.minimum(degrees, demand.latest) > length].sum())
 
 
 def _mirrors_by_class(demand: Demand, workers: int) -> tuple[Float64s, Float64s]:
