@@ -14,15 +14,20 @@ from subprocess import PIPE
 import numpy as np
 import pytest
 
+from graphtide import Op, Updates
+from graphtide.dataflow.operators.cache import CacheTuning
+from graphtide.dataflow.worker import Tuning
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.reads import threads
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.source import ViewSource, compile_source
 from graphtide.node.worker import freshness
+from graphtide.node.worker.threads import cpu_s
 from graphtide.node.worker.view import ServedView
 from graphtide.protocol import reads
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.reads import MAX_IDS, REQUEST, STALE, UNPUBLISHED, Answer
+from graphtide.protocol.updates import check
 from graphtide.system.tls import client_context
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import churn
@@ -110,6 +115,37 @@ async def test_reads_are_exact_and_in_order_while_windows_run(cores, token):
         for _ in rig.batches[1:]:
             await asyncio.to_thread(rig.advance)
         assert rig.server.counters.reads > len(rig.batches)
+
+
+@on_loop
+async def test_other_threads_help_with_a_dear_read():
+    model, random = load_model(stand_in(128)), np.random.default_rng(0)
+    compile_source(model)
+    replica, view = Replica(model, 1, 0, Tuning(memo_bytes=0, cache=CacheTuning(0))), ServedView()
+    view.worker = worker = replica.workers[0]
+    server = ReadServer(lambda: view.published, TOKEN, (0, 0), 1, UNKEYED, 128, 3)
+    ViewSource(worker.reader, view.fresh_until_s, server.threads)
+    replica.log.batches = [
+        check(Updates(Op.SET_FEATURES, IDS, features=random.random((len(IDS), 128))), model.schema),
+        check(Updates(Op.ADD_EDGE, *random.choice(IDS, (2, 200 * len(IDS)))), model.schema),
+    ]
+    replica.run_until_quiet()
+    view.record_read_index(freshness.boot_time_s(), 2)
+    client = RawClient(await asyncio.open_connection("127.0.0.1", await server.start("127.0.0.1")))
+    try:
+        client.writer.write(reads.encode_greeting(TOKEN, 0, 0))
+        await client.answer()
+        for _ in range(50):  # helpers need free cores, which a crowded machine seldom has
+            began_s = np.array([*map(cpu_s, server.threads.native_ids)])
+            client.writer.write(reads.encode_read(ids := random.choice(IDS, MAX_IDS - 1)))
+            assert (await client.answer())[2] == worker.read(ids)[1].tobytes()
+            spent_s = np.array([*map(cpu_s, server.threads.native_ids)]) - began_s
+            if spent_s.max() < 0.7 * spent_s.sum():
+                return
+        pytest.fail("one thread did nearly all of each read")
+    finally:
+        server.close()
+        client.writer.transport.abort()
 
 
 @on_loop

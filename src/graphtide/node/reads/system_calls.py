@@ -16,6 +16,7 @@ call = c_call(None)  # for one that returns an `int`
 clock_gettime = c_call("clock_gettime")
 epoll_ctl = c_call("epoll_ctl")
 epoll_wait = c_call("epoll_wait")
+eventfd_write = c_call("eventfd_write")
 errno_location = c_call("__errno_location", 64)
 poll = c_call("poll")
 read = c_call("read")

@@ -7,6 +7,9 @@ Connections take *turns*, in the order in which they became ready. A turn answer
 in a buffer that just holds the largest one, so no client holds up another for longer than that. A
 connection whose answers have not all left is not read from, which bounds its memory. One thread at
 a time has a connection, which keeps its answers in order.
+
+A dear turn rings its thread's *bell*, which queues like a connection. Threads that come for that
+help the source with the turn's ids. So one client's reads can use all cores that reads leave idle.
 """
 
 import mmap
@@ -51,6 +54,7 @@ from graphtide.protocol.text_ids import MOST_WORDS
 from graphtide.protocol.times import NO_TIME
 
 MAX_DESCRIPTOR = 1 << 16
+HELP = -1  # in place of a count of ids
 
 _HEADER_WORDS = REQUEST.size // ID_BYTES
 _HEADER_FLOATS = ANSWER.size // 4
@@ -120,12 +124,14 @@ class SourceCall(NamedTuple):
     log_clock: Int64s  # [1], at the position
     starts: Int64s  # by id: where its words are in `text`, or `NO_TEXT`
     text: Int64s
+    bell: int  # a descriptor. Adding a number to it asks for so many helpers
 
     @classmethod
-    def empty(cls, width: int) -> Self:
+    def empty(cls, width: int, bell: int = -1) -> Self:
         ids, rows = np.zeros(MAX_IDS, np.int64), np.zeros((MAX_IDS, padded(width)), np.float32)
         about = np.full(1, UNPUBLISHED), np.full(1, -np.inf), np.full(1, NO_TIME)
-        return cls(ids, rows, *about, ids.copy(), np.zeros(_TURN_WORDS + MOST_WORDS, np.int64))
+        text = np.zeros(_TURN_WORDS + MOST_WORDS, np.int64)
+        return cls(ids, rows, *about, ids.copy(), text, bell)
 
 
 class OwnedIds(NamedTuple):
@@ -150,13 +156,13 @@ class _Shared(NamedTuple):
     connections: NDArray[Any]
     inboxes: Int64s
     outboxes: Float32s  # answers that the socket had no room for
+    contexts: Int64s  # for the source, by the bell of the thread
 
 
 class _Space(NamedTuple):
     """One thread's working space."""
 
     call: SourceCall
-    context: Int64s  # [1], for the source
     event: Int32s
     clock: Int64s
     counts: Int64s  # the ids of each read of a turn, or 0 if it has expired
@@ -180,7 +186,8 @@ class ReadThreads:
         self._epoll.register(self._stop, select.EPOLLIN)
         self._shared = _share(self._epoll.fileno(), self._stop, openssl, ownership, width)
         self._control, self._connections = self._shared.control[0], self._shared.connections
-        self._spaces = [_empty_space(width) for _ in range(cores)]
+        flags = os.EFD_CLOEXEC | os.EFD_NONBLOCK | os.EFD_SEMAPHORE
+        self._spaces = [_empty_space(width, os.eventfd(0, flags)) for _ in range(cores)]
         self.calls = [space.call for space in self._spaces]
         self._on_end, self._on_failure = on_end, on_failure
         self._threads = [
@@ -198,12 +205,13 @@ class ReadThreads:
     def set_source(self, function: Any, argument: int, contexts: Sequence[int]) -> None:
         """Until this is called, once, nothing is published.
 
-        `function.address` is of C's `int f(argument, context, count)`. It is given each thread's
-        own context, and answers the first `count` ids, which may be none, of that thread's
-        `SourceCall`.
+        `function.address` is of C's `int f(argument, context, count, caller)`. It is given each
+        thread's own context, twice, and answers the first `count` ids, which may be none, of that
+        thread's `SourceCall`. With `HELP`, the last is the context of a thread that has rung.
         """
-        for space, context in zip(self._spaces, contexts, strict=True):
-            space.context[0] = context
+        for call, context in zip(self.calls, contexts, strict=True):
+            self._shared.contexts[call.bell] = context
+            self._epoll.register(call.bell, select.EPOLLIN)
         self._function, self._control["source_argument"] = function, argument
         self._control["source"] = function.address
 
@@ -257,7 +265,8 @@ class ReadThreads:
         for thread in self._threads:
             thread.join()
         self._epoll.close()
-        os.close(self._stop)
+        for descriptor in (self._stop, *(call.bell for call in self.calls)):
+            os.close(descriptor)
 
     def _run(self, space: _Space) -> None:
         tuning.wake_promptly()
@@ -274,7 +283,7 @@ def compile_threads() -> None:
         OwnedIds(UNKEYED.multipliers, 1, 0), 1, 0, OpenSslFunctions(), print, print
     )
     os.eventfd_write(threads._stop, 1)
-    _serve(threads._shared, _empty_space(1))
+    _serve(threads._shared, _empty_space(1, -1))
     threads.close()
 
 
@@ -295,6 +304,7 @@ def _share(
         connections=_table(_CONNECTION, 1).ravel(),
         inboxes=_table(np.int64, _TURN_WORDS),
         outboxes=_table(np.float32, _most_answer_floats(width)),
+        contexts=_table(np.int64, 1).ravel(),
     )
 
 
@@ -308,12 +318,11 @@ def _most_answer_floats(width: int) -> int:
     return MAX_IDS * width + (_MOST_READS + 1) * _HEADER_FLOATS
 
 
-def _empty_space(width: int) -> _Space:
-    context, clock, counts = (np.zeros(size, np.int64) for size in (1, 2, _MOST_READS))
+def _empty_space(width: int, bell: int) -> _Space:
+    clock, counts = (np.zeros(size, np.int64) for size in (2, _MOST_READS))
     answers = np.zeros(_most_answer_floats(width), np.float32)
     event, checksums = np.zeros(4, np.int32), np.zeros(_MOST_READS, np.uint64)
-    call = SourceCall.empty(width)
-    return _Space(call, context, event, clock, counts, checksums, answers)
+    return _Space(SourceCall.empty(width, bell), event, clock, counts, checksums, answers)
 
 
 @inline
@@ -439,17 +448,23 @@ def _frame(
 
 
 @inline
+def _ask_source(shared: _Shared, space: _Space, count: int, bell: int) -> None:
+    control, contexts = shared.control[0], shared.contexts
+    source = control.source
+    if source:
+        fence()
+        libc.call(source, control.source_argument, contexts[space.call.bell], count, contexts[bell])
+
+
+@inline
 def _answer(
     shared: _Shared, space: _Space, descriptor: int, reads: int, ids: int, is_busy: bool
 ) -> int:
     """Ask the source, and lay out what is to be sent. Returns how many bytes."""
-    connection, control, call = shared.connections[descriptor], shared.control[0], space.call
+    connection, call = shared.connections[descriptor], space.call
     has_status, connection.wants_status = connection.wants_status, False
     fence()  # a watch is on show before the position is taken, so no publication passes it by
-    source = control.source
-    if source:
-        fence()
-        libc.call(source, control.source_argument, space.context[0], ids)
+    _ask_source(shared, space, ids, call.bell)
     has_status |= connection.is_watching and connection.watched <= call.position[0]
     connection.is_watching &= not has_status
     is_stale = _time_s(space, _CLOCK) > call.fresh_until_s[0]
@@ -541,7 +556,11 @@ def _serve(shared: _Shared, space: _Space) -> tuple[int, int]:
             return descriptor, Ending.NONE.value
         has_company |= last >= 0 and last != descriptor and control.turn_interval_s > 0
         last, cpu_s = descriptor, _time_s(space, _CPU_CLOCK)
-        ending = _attend(shared, space, descriptor)
+        ending = Ending.NONE.value
+        if not shared.contexts[descriptor]:
+            ending = _attend(shared, space, descriptor)
+        elif libc.read(descriptor, address_of(space.clock, 0), 8) > 0:  # or others were quicker
+            _ask_source(shared, space, HELP, descriptor)
         if ending:
             return descriptor, ending
         if control.core_share < 1:
