@@ -53,9 +53,9 @@ class Sketch:
     def constant(self, number, type=0):
         return self.add(Constant(type, np.array([float(number)])), 1)
 
-    def linear(self, x, width, scale=1.0):
+    def linear(self, x, width, scale=1.0, has_bias=True):
         weight, bias = self.matrix(width, self.widths[x], scale), self.matrix(1, width)[0]
-        return self.add(Linear(x, weight, bias), width)
+        return self.add(Linear(x, weight, bias if has_bias else np.zeros(width)), width)
 
     def apply(self, x, function, parameter=0.0):
         return self.add(Apply(x, function, parameter), self.widths[x])
@@ -139,7 +139,7 @@ def functions():
     return s.plain(s.concatenate(*parts))
 
 
-def gcn(is_weighted=False, hidden=8, width=WIDTH):
+def gcn(is_weighted=False, hidden=8, width=WIDTH, last=4, has_bias=True):
     """Each vertex has one self loop: of the mean weight of those in the graph, or else of 1."""
     s = Sketch()
     x, loop = s.features(width), s.constant(1)
@@ -150,11 +150,11 @@ def gcn(is_weighted=False, hidden=8, width=WIDTH):
         loop = s.combine(mean, "add", s.combine(loop, "subtract", s.combine(count, "min", loop)))
     degree = s.aggregate(NO_LOOPS, None, "sum", "weight" if is_weighted else "one")
     factor = s.apply(s.combine(degree, "add", loop), "power", -0.5)
-    for outputs in (hidden, 4):
-        sent = s.combine(s.linear(x, outputs), "multiply", factor)
+    for layer, outputs in enumerate((hidden, last)):
+        sent = s.combine(s.linear(x, outputs, has_bias=has_bias), "multiply", factor)
         x = s.aggregate(NO_LOOPS, sent, "sum", "weighted" if is_weighted else "row")
         x = s.combine(s.combine(x, "add", s.combine(sent, "multiply", loop)), "multiply", factor)
-        x = s.apply(x, "relu") if outputs == hidden else x
+        x = x if layer else s.apply(x, "relu")
     return s.plain(x, int(is_weighted))
 
 

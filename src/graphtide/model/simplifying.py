@@ -2,7 +2,9 @@
 
 Every linear operation becomes an `Affine`. Equal operations are merged, neighbouring affine ones
 are multiplied together where that is no dearer, and a map that narrows a sum or a mean is moved
-before it. Every machine must get the same bits from this, so no library multiplies its matrices.
+before it. One that does not is moved after the last sum, since fewer embeddings are read than
+hidden rows change. Every machine must get the same bits from this, so no library multiplies its
+matrices.
 """
 
 from collections import defaultdict
@@ -34,6 +36,7 @@ from graphtide.model.program import (
 from graphtide.protocol.arrays import Float64s
 
 _NARROW_FEATURES = 4 * LANES  # up to this width, a plain graph's are not worth holding twice
+_NARROWEST_DEFERRED = 2 * LANES  # a smaller map is little beside the rest of an update
 _LARGEST_PRODUCT = 1 << 30  # multiplications, for joining two maps while a model is loaded
 _Part = TypeVar("_Part")
 
@@ -109,7 +112,7 @@ def simplify(program: Program, shapes: list[ValueShape]) -> ShapedProgram:
         new.replace_next(_as_node(new.renumbered(operation), shape, new), shape)
     # Concatenations go first, or one would take in a sum, and be too dear to go at all.
     fused = _fuse(_fuse(new.finish(program.outputs), only_copies=True))
-    return _split(_fuse(_narrow(fused, is_typed=bool(program.vertex_types))))
+    return _split(_fuse(_defer(_narrow(fused, is_typed=bool(program.vertex_types)))))
 
 
 def side_by_side(inputs: Iterable[Value], shapes: Sequence[ValueShape]) -> Affine:
@@ -363,6 +366,68 @@ def _maps_to_move(graph: ShapedProgram, is_typed: bool) -> dict[Value, tuple[Aff
             is_worth_it = before > after
         maps.update(found if is_worth_it and len(found) == len(gathers) else {})
     return maps
+
+
+def _defer(graph: ShapedProgram) -> ShapedProgram:
+    """Apply a map of hidden rows to the last layer's sum of them, as in GCN, and not to each."""
+    depths, readers = graph.depths(), graph.readers()
+    for value, node in enumerate(graph.nodes):
+        if not (0 < depths[value] == max(depths) - 1 and _is_deferrable(node, graph.shapes)):
+            continue
+        passed = {value}
+        for later in range(value + 1, len(graph.nodes)):
+            passed |= {later} if _commutes(graph, later, passed, value) else set()
+        last, *others = (each for each in passed if not passed.issuperset(readers[each]))
+        if not others and depths[last] > depths[value]:
+            return _defer(_with_map_after(graph, passed, last))
+    return graph
+
+
+def _is_deferrable(node: Node, shapes: list[ValueShape]) -> bool:
+    """Whether it is one whole matrix, which does not narrow."""
+    if not isinstance(node, Affine) or len(node.blocks) != 1 or node.bias.any():
+        return False
+    inputs, outputs = shapes[node.blocks[0].input].width, len(node.bias)
+    is_whole = node.blocks[0].weight.shape == (outputs, inputs)
+    return is_whole and _NARROWEST_DEFERRED <= padded(inputs) <= padded(outputs)
+
+
+def _commutes(graph: ShapedProgram, value: Value, passed: set[Value], first: Value) -> bool:
+    """Whether it only scales and adds up whole rows of those that the `first` map has `passed`.
+
+    A message must stay a product, or `precision` would take it for one of the model's own.
+    """
+    node, width = graph.nodes[value], graph.shapes[first].width
+    others = [each for each in inputs_of(node) if each not in passed]
+    if isinstance(node, Combine) and node.function == "multiply":
+        return len(inputs_of(node)) == 2 and [graph.shapes[each].width for each in others] == [1]
+    if others or not inputs_of(node) or graph.shapes[value].width != width:
+        return False
+    if isinstance(node, Affine):
+        weights = [block.weight for block in node.blocks]
+        are_numbers = all(it.shape == (width,) and (it == it[0]).all() for it in weights)
+        return are_numbers and not node.bias.any()
+    return _is_linear(node) and inputs_of(node) != [first]
+
+
+def _with_map_after(graph: ShapedProgram, passed: set[Value], last: Value) -> ShapedProgram:
+    new, deferred = _Builder(), graph.nodes[min(passed)]
+    assert isinstance(deferred, Affine)
+    (matrix,) = deferred.blocks
+    width = len(matrix.reads)
+    for value, (node, shape) in enumerate(zip(graph.nodes, graph.shapes, strict=True)):
+        if node is deferred:
+            node = side_by_side([matrix.input], graph.shapes)
+        elif value in passed and isinstance(node, Affine):
+            blocks = (Block(it.input, 0, 0, np.full(width, it.weight[0])) for it in node.blocks)
+            node = Affine(np.zeros(width), tuple(blocks))
+        made = new.add(
+            new.renumbered(node), shape._replace(width=width) if value in passed else shape
+        )
+        if value == last:
+            made = new.add(Affine(deferred.bias, (structs.replace(matrix, input=made),)), shape)
+        new.new_of.append(made)
+    return new.finish(graph.outputs)
 
 
 def _is_linear(gather: Node) -> bool:
