@@ -4,6 +4,7 @@ import re
 
 import numpy as np
 import pytest
+from msgspec import structs
 from typer.testing import CliRunner
 
 from graphtide import InvalidInput, Keep
@@ -15,6 +16,7 @@ from graphtide.dataflow.worker import Worker
 from graphtide.metadata.worker_status import MEMORY, refusing_at
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program, stand_in
+from graphtide.protocol.conventions import as_text
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.workloads.marketplace import Marketplace
 from tests.programs import FAMILIES
@@ -209,8 +211,9 @@ def test_ids_that_are_text_are_told_and_planned(tmp_path):
         return float(re.search(r"([\d.]+) GiB, with a reserve", output)[1])
 
     assert gib("--id-bytes", "100") - gib() == pytest.approx(100e6 * 112 / 2**30, abs=0.1)
-    (plain := tmp_path / "plain").write_bytes(stand_in())
-    (named := tmp_path / "named").write_bytes(with_text_ids(stand_in()))
+    (plain := tmp_path / "plain").write_bytes(save_program(program := FAMILIES["sage"]()))
+    program = structs.replace(program, conventions=as_text([None]))
+    (named := tmp_path / "named").write_bytes(save_program(program))
     more_gib = gib("--model", str(named)) - gib("--model", str(plain))
     assert more_gib == pytest.approx(100e6 * 48 / 2**30, abs=0.1)
     assert "48 for a UUID" in str(cost_of(load_model(named.read_bytes())))

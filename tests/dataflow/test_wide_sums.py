@@ -8,11 +8,13 @@ import pytest
 
 from graphtide import Op, Updates
 from graphtide.dataflow.operators import differences, transposed_scan
+from graphtide.dataflow.operators.aggregators import sums
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.operators.differences import Differences
 from graphtide.dataflow.operators.transposed_scan import TransposedScan
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.worker import Tuning
+from graphtide.kernels.compiling import uncompiled
 from graphtide.model.cost import updates_on_reading
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.protocol.updates import check
@@ -36,6 +38,7 @@ def sage(relation=BOTH, aggregator="mean"):
 
 
 PROGRAMS = {"mean": sage(), "directed sum": sage(FORWARD, "sum"), "gcn": gcn(hidden=64)}
+PROGRAMS["square gcn"] = gcn(hidden=64, last=64, has_bias=False)
 
 
 class Shop:
@@ -96,7 +99,7 @@ def paths(monkeypatch):
 
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_differences_and_transposed_scans_give_the_bits_of_folds(monkeypatch, paths, name):
-    monkeypatch.setattr(transposed_scan, "LARGEST_SUM", 1 << 40)  # as with millions of arcs
+    monkeypatch.setattr(transposed_scan, "LARGEST_SUM", 1 << 34)  # as with millions of arcs
     shop = Shop(PROGRAMS[name], (1, FOLDS), (1, DELTAS), (1, SCANS), (2, DELTAS), (2, SCANS))
     shop.write(Op.ADD_EDGE, LISTINGS, LISTINGS // 2)  # between hubs, with a self loop
     shop.write(Op.ADD_EDGE, np.full(40, BUYERS[0]), np.full(40, 3), np.full(40, 9))
@@ -106,6 +109,21 @@ def test_differences_and_transposed_scans_give_the_bits_of_folds(monkeypatch, pa
         assert shop.have_the_same_bits()
     assert paths["wide differences"] and paths["transposed"] and paths["high halves"]
     assert paths["differences"] > paths["wide differences"] or name != "mean"
+
+
+@pytest.mark.parametrize("tuning", [DELTAS, SCANS])
+def test_terms_that_went_whole_into_the_lower_limb_leave_the_totals_of_any_others(tuning):
+    shop = Shop(PROGRAMS["square gcn"], (1, tuning), (1, FOLDS))
+    last = shop.worker.layers[-1]
+    assert uncompiled(sums.may_add_whole)(last.inputs.weights.aggregation)
+    slots = shop.worker.graph.slots_of_hubs(are_parts=False)
+    for scale in (1e4, 1.0):
+        shop.set_features(BUYERS[:50], scale)
+        shop.write(Op.ADD_EDGE, BUYERS[:3].repeat(9), np.ones(27, int))
+        before = [each[slots] for each in last.hubs.totals]
+        last.hubs.rescan(last.inputs, slots)
+        assert all(map(np.array_equal, before, (each[slots] for each in last.hubs.totals)))
+        assert shop.have_the_same_bits()
 
 
 def test_arcs_with_too_many_copies_are_left_to_an_ordinary_scan(paths):

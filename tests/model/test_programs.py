@@ -233,6 +233,41 @@ def test_a_map_is_not_moved_before_a_maximum_nor_if_it_widens():
     assert layers_of(programs.sage(("mean",), width=16, hidden=64))[0][0] == (16, 16)
 
 
+@pytest.mark.parametrize("size", [1, 1e4])
+@pytest.mark.parametrize(
+    ("options", "is_deferred"),
+    [({}, True), ({"last": 70}, True), ({"last": 20}, False), ({"has_bias": True}, False)],
+)
+def test_the_last_map_of_a_gcn_follows_its_sum_unless_it_narrows(options, is_deferred, size):
+    program = programs.gcn(**{"hidden": 40, "last": 40, "has_bias": False} | options)
+    *_, hidden, last = load_model(save_program(program)).layers
+    are_dense = [
+        any(code == Code.DENSE and width == 40 for code, _, _, width, *_ in it.update.instructions)
+        for it in (hidden, last)
+    ]
+    assert are_dense == [not is_deferred, is_deferred]
+    assert_exact(program, *random_graph(program, np.random.default_rng(0), size))
+
+
+@pytest.mark.parametrize("use", ["relu", "max", "skip", "columns", "constant"])
+def test_a_map_stays_before_what_does_not_commute_with_it(use):
+    s = Sketch()
+    hidden = s.apply(s.linear(s.aggregate(BOTH, s.features(), "mean"), 32), "relu")
+    mapped = s.linear(hidden, 32, has_bias=False)
+    sent = s.combine(mapped, "multiply", s.linear(hidden, 32 if use == "columns" else 1))
+    sent = s.apply(sent, "relu") if use == "relu" else sent
+    sent = s.combine(sent, "add", s.constant(1)) if use == "constant" else sent
+    total = s.aggregate(BOTH, sent, "max" if use == "max" else "mean")
+    program = s.plain(s.concatenate(total, mapped) if use == "skip" else total)
+    assert_exact(program, *random_graph(program, s.random, 1))
+
+
+def test_an_update_stages_only_what_it_reads_of_its_own_row():
+    for family, reads_it in (("sage", True), ("packed gat", False)):
+        update = load_model(save_program(FAMILIES[family]())).layers[0].update
+        assert update.read_width == update.input_width * reads_it
+
+
 def test_a_degree_is_counted_again_and_not_carried():
     assert layers_of(programs.gcn(hidden=16)) == ([(0, 16), (16, 16), (16, 16)], False)
 

@@ -20,6 +20,7 @@ from graphtide.graph.columns import give_back, room_for
 from graphtide.kernels.atomics import fence, fetch_add
 from graphtide.kernels.compiling import brief_kernel, inline, kernel
 from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
     LANES,
     address_of,
     any_lane,
@@ -27,6 +28,7 @@ from graphtide.kernels.lanes import (
     copy_row,
     load,
     prefetch,
+    prefetch_near,
     prefetch_row,
 )
 from graphtide.kernels.queues import Queues, receive, scatter
@@ -34,6 +36,7 @@ from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 _AHEAD = 24
+_SLOTS_AHEAD = 3  # of wide rows, whose stores would otherwise wait for the memory
 SLOTS_AT_ONCE = 64  # that a thread takes, so that threads seldom meet at the counter
 _ROWS_AT_ONCE = 1 << 14
 _WRITES_FOR_THREADS = 1 << 11
@@ -99,6 +102,10 @@ def write_row(versions: Versions, thread: int, vertex: int, source: Floats, row:
         return
     if versions.is_published and versions.slots[vertex] == 0:
         slot = take_slot(versions, thread)
+        for line in range(
+            0, versions.undo.strides[0] * (source.shape[1] > LANES), CACHE_LINE_BYTES
+        ):
+            prefetch_near(address_of(versions.undo, slot + _SLOTS_AHEAD) + line)
         copy_row(versions.rows, vertex, versions.undo, slot)
         versions.changed[slot] = vertex
         fence()

@@ -68,6 +68,7 @@ def assemble(
         parameters,
         own.start,
         len(own),
+        min(len(own), padded(max(0, assembler.given_end - own.start))),
         assembler.staged_width,
         output.width,
         output_step,
@@ -81,6 +82,7 @@ class _Assembler:
         self.instructions: list[Instruction] = []
         self.parameters: list[Float64s] = []
         self.parameter_count = 0
+        self.given_end = 0  # of the columns of the given values that are used
         self.staged_width = self._first_free = self._end = first_free
         self._graph, self._given, self._columns = graph, given, dict(given)
         self._freed: defaultdict[int, list[int]] = defaultdict(list)  # by padded width
@@ -90,6 +92,8 @@ class _Assembler:
         self._end, self._freed = self._first_free, defaultdict(list)
         needed = needed_for(graph, list(results), set(self._given))
         due = [value for value in needed if value not in self._given]
+        for value in filter(self._given.__contains__, needed):
+            self.given_end = max(self.given_end, self._given[value] + graph.shapes[value].width)
         last_reader = {each: value for value in due for each in inputs_of(graph.nodes[value])}
         for value in due:
             self._columns[value] = self._compute(graph.nodes[value], graph.shapes[value].width)

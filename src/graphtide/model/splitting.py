@@ -35,7 +35,7 @@ class SplitUpdate(NamedTuple):
     linear: UpdateProgram  # from the staged row
     changes: UpdateProgram  # the same routines, and then each again for an own row of zeros
     biases: Float64s  # [types, width]
-    rest: UpdateProgram  # from that, and then the own row if its `input_width` is not 0
+    rest: UpdateProgram  # from that, and then the own row
     images: UpdateProgram  # from a sender's row, to what `linear` makes of it for each type
     image_of: Int32s  # [tags]: the column of that
     step: float
@@ -121,15 +121,13 @@ def split_update(
             linear.shapes.append(shape)
     own = range(whole.own_column, whole.own_column + whole.input_width)
     columns = {value: given[value] - own.start for value in stage.row}
-    needed = needed_for(graph, [each for some in results for each in some], {*columns, *maps})
     rest = {value: width + at for value, at in columns.items()} | dict.fromkeys(maps, 0)
-    after = range(width, width + len(own) * any(each in columns for each in needed))
     changes = assemble(linear, given, plain_layout(linear, by_type, width), own, 0.0)
     split = SplitUpdate(
         changes._replace(routines=changes.routines[: len(results)]),
         changes,
         biases,
-        assemble(graph, rest, output, after, whole.output_step),
+        assemble(graph, rest, output, range(width, width + len(own)), whole.output_step),
         *_images(graph, stage, [*maps.values()], columns, width),
         next(iter(maps.values())).step,
         *_errors([*maps.values()]),

@@ -14,8 +14,6 @@ from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
-from llvmlite import binding
-from numba.core import config
 
 from graphtide.kernels import functions
 from graphtide.kernels.compiling import inline, kernel
@@ -31,21 +29,19 @@ from graphtide.kernels.lanes import (
     first_lanes,
     largest_lane,
     load,
-    load_at,
     maximum,
     minimum,
     multiply_add,
-    number_at,
     rounded,
     size_of,
     splat,
     splat_like,
     square_root,
     store,
-    store_at,
     where,
 )
 from graphtide.model.packing import pack
+from graphtide.model.tiles import multiply_tile
 from graphtide.protocol.arrays import Float64s, Floats, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 
@@ -54,10 +50,6 @@ GROUP = 64  # vertices that are updated together
 _LARGEST_FLOAT32, _LARGEST_FLOAT64 = float(np.finfo(np.float32).max), 2.0**500
 _SOFTPLUS_LINEAR_FROM = 20.0  # as in torch
 _GELU_SCALE, _GELU_CUBE, _GELU_LINEAR_FROM = 2 * math.sqrt(2 / math.pi), 0.044715, 100.0
-# Two vertices share each load of the weights, or six where the registers can hold their lanes.
-_HAS_ROOM_FOR_SIX = "+avx512f" in (config.CPU_FEATURES or binding.get_host_cpu_features().flatten())
-
-_Totals = tuple[Lanes, Lanes]
 
 
 class Code(IntEnum):
@@ -118,6 +110,7 @@ class UpdateProgram(NamedTuple):
     parameters: Float64s  # [n, LANES]
     own_column: int  # of the staged row, where the vertex's own row begins
     input_width: int
+    read_width: int  # of its first columns. The others need not be staged
     staged_width: int  # with the intermediate values
     output_width: int
     output_step: float  # every output is a multiple of it, unless it is 0
@@ -223,28 +216,16 @@ def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, membe
                 _normalize(does, parameters[does.at, 0], rows, row)
 
 
-@inline
+@kernel
 def _dense(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
-    done, weights = 0, address_of(parameters, does.at + 1)
-    while _HAS_ROOM_FOR_SIX and len(members) - done > 2:
-        p, q = _two_of(rows, members, done), _two_of(rows, members, done + 2)
-        r = _two_of(rows, members, done + 4)
-        a, b = _begin(does, parameters, p), _begin(does, parameters, q)
-        c = _begin(does, parameters, r)
-        for k in range(does.width):
-            lanes, column = load_at(weights, k * LANES, 0.0), does.source + k
-            a, b = _add_products(a, p, column, lanes), _add_products(b, q, column, lanes)
-            c = _add_products(c, r, column, lanes)
-        _end(does, p, a)
-        _end(does, q, b)
-        _end(does, r, c)
-        done += 6
-    for first in range(done, len(members), 2):
-        p = _two_of(rows, members, first)
-        a = _begin(does, parameters, p)
-        for k in range(does.width):
-            a = _add_products(a, p, does.source + k, load_at(weights, k * LANES, 0.0))
-        _end(does, p, a)
+    columns, weights = (does.target, does.source, does.width), address_of(parameters, does.at)
+    for first in range(0, len(members), 6):
+        tile = _two_of(rows, members, first)
+        if len(members) - first > 2:
+            more = _two_of(rows, members, first + 2) + _two_of(rows, members, first + 4)
+            multiply_tile(tile + more, columns, weights, does.flag != 0)
+        else:
+            multiply_tile(tile, columns, weights, does.flag != 0)
 
 
 @inline
@@ -252,25 +233,6 @@ def _two_of(rows: Float64s, members: Int64s, first: int) -> tuple[int, int]:
     """Where members run out, the last is computed several times over, which changes nothing."""
     one, other = members[min(first, len(members) - 1)], members[min(first + 1, len(members) - 1)]
     return address_of(rows, one), address_of(rows, other)
-
-
-@inline
-def _begin(does: Instruction, parameters: Float64s, rows: tuple[int, int]) -> _Totals:
-    if does.flag:
-        return load_at(rows[0], does.target, 0.0), load_at(rows[1], does.target, 0.0)
-    return load(parameters, does.at, 0), load(parameters, does.at, 0)
-
-
-@inline
-def _add_products(totals: _Totals, rows: tuple[int, int], column: int, weights: Lanes) -> _Totals:
-    one = multiply_add(splat(number_at(rows[0], column, 0.0)), weights, totals[0])
-    return one, multiply_add(splat(number_at(rows[1], column, 0.0)), weights, totals[1])
-
-
-@inline
-def _end(does: Instruction, rows: tuple[int, int], totals: _Totals) -> None:
-    store_at(rows[0], does.target, totals[0])
-    store_at(rows[1], does.target, totals[1])
 
 
 @inline

@@ -19,15 +19,19 @@ from graphtide.dataflow.operators.aggregators.messages import (
     absent,
     bytes_read,
     message_at,
+    prefetch_bytes,
     prefetch_rows,
     prefetch_wide,
     tag_of,
+    touch,
+    touch_row,
 )
 from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
 from graphtide.dataflow.operators.cache_candidates import Nominees, nominate
 from graphtide.graph.adjacency.cells import (
     NARROW_TAG_BITS,
     NARROW_TAG_MASK,
+    WIDE,
     Adjacency,
     attributes_at,
     entry_at,
@@ -43,6 +47,7 @@ from graphtide.graph.views import OWNED
 from graphtide.kernels.atomics import fence
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
+    CACHE_LINE_BYTES,
     LANES,
     address_of,
     aligned_zeros,
@@ -52,17 +57,19 @@ from graphtide.kernels.lanes import (
     load_words,
     prefetch,
     prefetch_row,
+    size_of,
     splat,
     store,
     store_at,
 )
 from graphtide.kernels.threads import Work, claims
-from graphtide.model.aggregation import Aggregation
+from graphtide.model.aggregation import Aggregation, Functions
 from graphtide.model.update import GROUP, Group, UpdateProgram, empty_group, run_update, type_of
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Float64s, Floats, Int64s
 
 _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
+_WRITTEN_AHEAD = 3
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
@@ -135,9 +142,15 @@ def collect(
 ) -> int:
     """Append some cells of a block to the buffer, relation by relation. Returns their copies."""
     inbox, degree = scratch.inbox, cells.stop - cells.start
-    if aggregation.plain_tags > NARROW_TAG_MASK and stride_of(lists, block) == 1:
+    if aggregation.plain_tags > NARROW_TAG_MASK and not block & WIDE:
         filled = scratch.ends[np.uint64(member)]
-        copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
+        if lists.payload == 0:
+            copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
+        for cell in range(cells.start, cells.stop if lists.payload else 0):
+            at = np.uint64(filled + cell - cells.start)
+            inbox.entries[at] = entry_at(lists, block & ~WIDE, cell)
+            if aggregation.functions is not None:
+                inbox.attributes[at] = attributes_at(lists, block & ~WIDE, cell)
         scratch.ends[np.uint64(member + 1)] = filled + degree
         scratch.copies[np.uint64(member)] = degree
         return degree
@@ -265,7 +278,7 @@ def stage_own(
     aggregation: Aggregation, update: UpdateProgram, own: int, staged: Float64s, into: int
 ) -> None:
     """The half of `stage` that is not the aggregates."""
-    for column in range(0, update.input_width, LANES):
+    for column in range(0, update.read_width, LANES):
         lanes = load_at(own, column, aggregation.identity)
         store(staged, into, update.own_column + column, convert(lanes, np.float64))
 
@@ -292,11 +305,25 @@ def compute_group(inputs: LayerInputs, count: int, scratch: Scratch, as_publishe
 
 
 @inline
-def _prefetch_own(aggregation: Aggregation, rows: Floats, vertex: int) -> None:
-    if aggregation.functions is None:
-        prefetch_row(rows, vertex)
-    else:  # attention needs its query at once
-        prefetch_wide(rows, vertex)
+def _own_bytes(functions: Functions | None, aggregation: Aggregation, update: UpdateProgram) -> int:
+    """About how many of its own row a vertex needs. Attention's query follows its message."""
+    width = update.read_width
+    if functions is not None:
+        width = max(width, aggregation.row_width + functions.heads * functions.key_width)
+    return width * size_of(aggregation.identity)  # type: ignore[no-any-return]
+
+
+@inline
+def _touch_lists(lists: Adjacency, versions: Versions, vertices: Int64s, own_bytes: int) -> None:
+    """And the vertices' own rows."""
+    for vertex in vertices:
+        touch_row(lists.heads, vertex)
+        touch(address_of(versions.rows, vertex), own_bytes)
+    for vertex in vertices:
+        block = _short_list(lists, vertex)
+        touch(
+            address_of(lists.words, start_of(block)), 4 * length_of(block) * stride_of(lists, block)
+        )
 
 
 @inline
@@ -304,8 +331,11 @@ def _stage_lists(
     aggregation: Aggregation, inputs: LayerInputs, count: int, scratch: Scratch, as_published: bool
 ) -> None:
     (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
+    own_bytes = _own_bytes(aggregation.functions, aggregation, weights.update)
+    if aggregation.row_width > LANES:
+        _touch_lists(lists, versions, vertices, own_bytes)
     for vertex in vertices[:_OWN_ROWS_AHEAD]:
-        _prefetch_own(aggregation, versions.rows, vertex)
+        prefetch_bytes(address_of(versions.rows, vertex), own_bytes)
     collect_lists(aggregation, lists, count, scratch)
     span = entries_of(aggregation, scratch, range(count))
     if as_published and has_undo(versions):
@@ -317,7 +347,7 @@ def _stage_lists(
     prefetch_first(aggregation, scratch, span)
     for member in range(count):
         later = vertices[np.uint64(min(member + _OWN_ROWS_AHEAD, count - 1))]
-        _prefetch_own(aggregation, versions.rows, later)
+        prefetch_bytes(address_of(versions.rows, later), own_bytes)
         own = address_of(versions.rows, vertices[member])
         if as_published and has_undo(versions):
             own = published_address(versions, vertices[member])
@@ -356,6 +386,23 @@ def choose_group(
     return count, i
 
 
+@inline
+def write_rows(outputs: Versions, thread: int, vertices: Int64s, rows: Floats) -> None:
+    """Set the vertices' outputs to the first of these."""
+    is_wide = rows.strides[0] > 2 * CACHE_LINE_BYTES
+    for vertex in vertices:
+        prefetch(outputs.slots, vertex)
+        if is_wide:
+            touch_row(outputs.rows, vertex)
+        else:
+            prefetch_row(outputs.rows, vertex)
+    for i in range(-_WRITTEN_AHEAD * is_wide, len(vertices)):
+        if is_wide and i + _WRITTEN_AHEAD < len(vertices):
+            prefetch_wide(outputs.rows, vertices[i + _WRITTEN_AHEAD])
+        if i >= 0:
+            write_row(outputs, thread, vertices[i], rows, i)
+
+
 @kernel
 def recompute(
     work: Work,
@@ -375,11 +422,7 @@ def recompute(
         while i < some.stop:
             count, i = choose_group(inputs.weights, folding, vertices, range(i, some.stop), scratch)
             compute_group(inputs, count, scratch, False)
-            for vertex in scratch.vertices[:count]:
-                prefetch_row(outputs.rows, vertex)
-                prefetch(outputs.slots, vertex)
-            for member in range(count):
-                write_row(outputs, work.thread, scratch.vertices[member], scratch.outputs, member)
+            write_rows(outputs, work.thread, scratch.vertices[:count], scratch.outputs)
             nominate(folding.nominees, inputs.lists, scratch.vertices[:count], folding.edition)
             computed += count
             scanned += scratch.ends[count * inputs.weights.aggregation.relations]

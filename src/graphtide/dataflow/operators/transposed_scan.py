@@ -4,6 +4,7 @@ An ordinary scan fetches a row for each arc. This one fetches each row once, and
 hub that it reaches. The hubs' sums would not fit a core's cache, so a task takes one *strip* of
 `LANES` columns of one limb, for some of the senders. The arcs are listed once for all strips, in
 *groups* of a few senders, whose terms then fit the first cache.
+With two limbs, a group's terms go into the lower one whole if they can, and the upper passes it by.
 
     item | the hub's slot and relation: 24 | the sender's place in its group: 7 |
 
@@ -17,7 +18,7 @@ import numpy as np
 
 from graphtide.dataflow.operators import aggregators
 from graphtide.dataflow.operators.aggregators import DEGREE, Totals, relation_of, sums
-from graphtide.dataflow.operators.aggregators.messages import ArcMessage
+from graphtide.dataflow.operators.aggregators.messages import ArcMessage, lanes_of
 from graphtide.dataflow.operators.delta_queues import ARCS_SIFTED_AT_ONCE, OTHER_SIDE, list_arcs
 from graphtide.dataflow.operators.differences import only_sums
 from graphtide.dataflow.operators.scan import LayerInputs
@@ -42,7 +43,6 @@ from graphtide.kernels.lanes import (
     BIAS,
     CACHE_LINE_BYTES,
     LANES,
-    Lanes,
     address_of,
     aligned_zeros,
     any_lane,
@@ -58,7 +58,7 @@ from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 LEAST_LINES = 4  # of a row. A narrower one is fetched in the time that it takes to list an arc
 LEAST_ARCS_OF_A_SENDER = 4  # into hubs, on average
-LARGEST_SUM = 1 << 60  # in one word
+LARGEST_SUM = 1 << 60  # in one word: a power of two
 
 _MOST_STRIP_BYTES = 4 << 20  # for all hubs
 _MOST_ITEMS = 1 << 28  # so many halves of terms add up within a word
@@ -69,6 +69,7 @@ _SENDER_BYTES = 13  # among all senders, and in its group
 _HALF_BITS = 32
 _HUBS_AT_ONCE = 64
 _FIRST, _STOP, _COUNT, _SENDERS = range(4)  # the columns of a group
+_WHOLE = -1  # in place of a limb
 _ITEMS, _GROUPS = 0, 8  # counters
 
 
@@ -80,13 +81,14 @@ class _Listing(NamedTuple):
 
 
 class _Strips(NamedTuple):
-    """Each task's sums. Where terms might overflow a word, their high halves are added apart."""
+    """Each task's sums. Before one overflows its word, its high half is moved apart."""
 
     low: Int64s  # [tasks, slots * relations, LANES]
     high: Int64s
     have_high: Bools  # by task
     terms: Int64s  # [threads, `LISTS_AT_ONCE`, LANES]: working space
-    largest: int  # of the terms that are added whole
+    are_whole: Bools  # [groups, strips of one limb]: which have gone into the lower limb
+    largest: int
 
 
 class TransposedScan:
@@ -130,9 +132,12 @@ class TransposedScan:
         shape = self._count_tasks(aggregation), self._count_rows(aggregation), LANES
         size = math.prod(shape)
         halves = (each.with_room(size).reshape(shape) for each in (self._low, self._high))
-        largest = LARGEST_SUM // max(1, len(listing.items))
-        strips = _Strips._make([*halves, np.zeros(shape[0], np.bool_), self._terms, largest])
-        pool.share(shape[0], 1, _add_strips, aggregation, inputs.versions.rows, listing, strips)
+        are_whole = np.zeros((len(listing.groups), aggregation.width // LANES), np.bool_)
+        flags = np.zeros(shape[0], np.bool_), self._terms, are_whole, LARGEST_SUM
+        strips = _Strips._make([*halves, *flags])
+        arguments = aggregation, inputs.versions.rows, listing, strips
+        for limb in range(aggregation.limbs):
+            pool.share(shape[0] // aggregation.limbs, 1, _add_strips, *arguments, limb)
         pool.share(len(slots), _HUBS_AT_ONCE, _join, aggregation, listing, strips, slots, totals)
         return len(listing.items)
 
@@ -146,8 +151,9 @@ class TransposedScan:
         return len(self._graph.hub_slots.vertices) * aggregation.relations
 
     def _count_tasks(self, aggregation: Aggregation) -> int:
-        strips, cores = aggregation.limbs * aggregation.width // LANES, self._graph.pool.cores
-        return strips * (-(-_TASKS_FOR_A_CORE * cores // strips) if cores > 1 else 1)
+        strips, cores = aggregation.width // LANES, self._graph.pool.cores
+        parts = -(-_TASKS_FOR_A_CORE * cores // strips) if cores > 1 else 1
+        return parts * aggregation.limbs * strips
 
     def _list(self, aggregation: Aggregation, senders: Int64s, cells: int) -> _Listing | None:
         """None if the arcs have too many copies."""
@@ -231,55 +237,75 @@ def _list_items(
 
 
 @inline
-def _add_items(items: Int32s, terms: Int64s, strip: Int64s) -> None:
+def _add_items(items: Int32s, terms: Int64s, strips: _Strips, task: int) -> None:
+    low, high, largest = strips.low[task], strips.high[task], strips.largest
     for item in items:
         row, place = item >> _PLACE_BITS, item & LISTS_AT_ONCE - 1
-        total = load(strip, 0, row * LANES) + load(terms, 0, place * LANES)
-        store(strip, 0, row * LANES, total)
+        total = load(low, 0, row * LANES) + load(terms, 0, place * LANES)
+        if any_lane((total + splat(largest)) & splat(-2 * largest) != splat(0)):
+            if not strips.have_high[task]:
+                high[:], strips.have_high[task] = 0, True
+            store(high, row, 0, load(high, row, 0) + (total >> splat(_HALF_BITS)))
+            total = total & splat((1 << _HALF_BITS) - 1)
+        store(low, 0, row * LANES, total)
 
 
 @inline
 def _find_terms(
-    aggregation: Aggregation, rows: Floats, strip: int, group: Int32s, later: Int32s, terms: Int64s
-) -> Lanes:
-    """And start fetching a later group's. Returns lanes that are no less than their magnitudes."""
-    limb, column = divmod(strip * LANES, aggregation.width)
+    aggregation: Aggregation,
+    rows: Floats,
+    limb: int,
+    column: int,
+    group: Int32s,
+    later: Int32s,
+    terms: Int64s,
+) -> bool:
+    """Those of a limb, or whole ones for `_WHOLE`. Says whether they are of use.
+
+    It starts fetching a later group's.
+    """
     size, union = size_of(aggregation.identity), splat(0)
     for place in range(max(group[_COUNT], later[_COUNT])):
         for line in range(0, LANES * size, CACHE_LINE_BYTES):
             prefetch_at(address_of(rows, later[_SENDERS + place]) + column * size + line)
         if place < group[_COUNT]:
             message = ArcMessage(address_of(rows, group[_SENDERS + place]), 0, 0)
-            term = sums.term(aggregation, message, limb, column) - splat(BIAS)
-            store(terms, place, 0, term)
-            union = union | term ^ term >> splat(63)
-    return union
+            if limb == _WHOLE:
+                term = sums.whole_term(
+                    lanes_of(aggregation, message, column), aggregation.scales[0]
+                )
+            else:
+                term = sums.term(aggregation, message, limb, column)
+            store(terms, place, 0, term - splat(BIAS))
+            union = union | term
+    return sums.are_small(union)
 
 
 @kernel
 def _add_strips(
-    work: Work, aggregation: Aggregation, rows: Floats, listing: _Listing, strips: _Strips
+    work: Work,
+    aggregation: Aggregation,
+    rows: Floats,
+    listing: _Listing,
+    strips: _Strips,
+    limb: int,
 ) -> None:
-    count, groups = aggregation.limbs * aggregation.width // LANES, listing.groups
-    terms, parts = strips.terms[work.thread], len(strips.low) // count
-    largest = splat(strips.largest)
+    count, groups, terms = aggregation.width // LANES, listing.groups, strips.terms[work.thread]
+    parts, is_hopeful = work.count // count, limb == 0 and sums.may_add_whole(aggregation)
     for tasks in claims(work):
-        task = tasks.start
-        (part, strip), low, high = divmod(task, count), strips.low[task], strips.high[task]
-        low[:] = 0
+        part, strip = divmod(tasks.start, count)
+        task = (part * aggregation.limbs + limb) * count + strip
+        strips.low[task] = 0
         for number in range(part * len(groups) // parts, (part + 1) * len(groups) // parts):
-            group, later = groups[number], groups[min(number + 1, len(groups) - 1)]
-            items = listing.items[group[_FIRST] : group[_STOP]]
-            if any_lane(_find_terms(aggregation, rows, strip, group, later, terms) > largest):
-                if not strips.have_high[task]:
-                    high[:], strips.have_high[task] = 0, True
-                for place in range(group[_COUNT]):
-                    store(terms, place, 0, load(terms, place, 0) >> splat(_HALF_BITS))
-                _add_items(items, terms, high)
-                _find_terms(aggregation, rows, strip, group, group, terms)
-                for place in range(group[_COUNT]):
-                    store(terms, place, 0, load(terms, place, 0) & splat((1 << _HALF_BITS) - 1))
-            _add_items(items, terms, low)
+            if strips.are_whole[number, strip]:
+                continue
+            given = strip * LANES, groups[number], groups[min(number + 1, len(groups) - 1)], terms
+            if is_hopeful and _find_terms(aggregation, rows, _WHOLE, *given):
+                strips.are_whole[number, strip] = True
+            else:
+                _find_terms(aggregation, rows, limb, *given)
+            items = listing.items[groups[number, _FIRST] : groups[number, _STOP]]
+            _add_items(items, terms, strips, task)
 
 
 @kernel
@@ -310,3 +336,5 @@ def _join(
                     sums.add_copies(state, slot, cell, load(strips.low[task], row, 0), 1)
                     if strips.have_high[task]:
                         sums.add_high_halves(state, slot, cell, load(strips.high[task], row, 0))
+        for slot in slots[some.start : some.stop]:
+            sums.carry_up(aggregation, state, slot)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators.aggregators.messages import prefetch_wide
+from graphtide.dataflow.operators.aggregators.messages import prefetch_wide, touch_row
 from graphtide.dataflow.operators.cache import CachedRows
 from graphtide.dataflow.operators.cache_candidates import nominate
 from graphtide.dataflow.operators.hub_outputs import (
@@ -208,6 +208,9 @@ def _update_kept(
             due[count], count = i, count + 1
     for first in range(0, count, GROUP):
         group = due[first : min(first + GROUP, count)]
+        for i in group:
+            touch_row(kept.rows, rows[i])
+            touch_row(inputs.versions.rows, vertices[i])
         for member in range(-_ROWS_AHEAD, len(group)):
             if member + _ROWS_AHEAD < len(group):
                 prefetch_wide(kept.rows, rows[group[member + _ROWS_AHEAD]])
@@ -217,8 +220,10 @@ def _update_kept(
                 scratch.group.types[member] = type_of(inputs.weights.update, ids[i])
                 _stage_kept(inputs, address_of(kept.rows, rows[i]), vertices[i], scratch, member)
         run_update(inputs.weights.update, scratch.group, len(group), scratch.outputs)
+        for i in group:
+            touch_row(memo.rows, _place(memo, vertices[i]))
         for member, i in enumerate(group):
-            prefetch_row(memo.rows, _place(memo, vertices[group[min(member + 2, len(group) - 1)]]))
+            prefetch_wide(memo.rows, _place(memo, vertices[group[min(member + 2, len(group) - 1)]]))
             version = published_version(kept, rows[i])
             _remember(view, memo, vertices[i], version, scratch.outputs, member)
             copy_row(scratch.outputs, member, embeddings, i)

@@ -40,7 +40,6 @@ from graphtide.dataflow.operators.aggregators.messages import (
     prefetch_rows,
     tag_of,
 )
-from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.graph.columns import Column
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
@@ -48,7 +47,6 @@ from graphtide.kernels.lanes import (
     LANES,
     address_of,
     maximum,
-    on_stack,
     prefetch_row,
     splat,
     store,
@@ -157,6 +155,7 @@ def add(
         sums.add_below_top(aggregation, _sums_of(totals), row, relation, inbox, run)
         extrema.add_minima(aggregation, totals.maxima, row, relation, inbox, run)
         _add_digits(aggregation.functions, aggregation, totals, row, relation, own, inbox, run)
+    sums.carry_up(aggregation, _sums_of(totals), row)
 
 
 @inline
@@ -218,6 +217,7 @@ def change(
     if old.row == 0 or new.row == 0:
         totals.counts[row, relation] += copies if new.row else -copies
     sums.change(aggregation, _sums_of(totals), row, relation, old, new, copies)
+    sums.carry_up(aggregation, _sums_of(totals), row)
     for message, signed in ((new, copies), (old, -copies)):  # so a top bin is not emptied between
         is_lost |= _change_digits(functions, aggregation, totals, row, own, message, signed)
     return is_lost
@@ -237,9 +237,7 @@ def _change_digits(
         return False
     relation, state = aggregation.relation_of[message.tag] + 0, totals.digits  # as an int64
     if message.row and functions.heads:
-        entries = on_stack(message.tag << COPY_BITS)
-        one = Inbox(entries, on_stack(message.row), on_stack(message.attributes))
-        is_emptied = attention.add(functions, state, row, relation, own, one, range(1), copies, 0)
+        is_emptied = attention.add_one(functions, state, row, relation, own, message, copies)
         return is_emptied and totals.counts[row, relation] > 0
     if message.row and (functions.has_var or functions.has_std):
         moments.add(aggregation, functions, state, row, relation, message, copies)
@@ -252,6 +250,7 @@ def merge(
 ) -> None:
     """Take in the state of other messages to the same vertex."""
     sums.merge(_sums_of(totals), row, _sums_of(other), other_row)
+    sums.carry_up(aggregation, _sums_of(totals), row)
     extrema.merge(totals.maxima, row, other.maxima, other_row)
     _merge_digits(aggregation.functions, totals, row, other, other_row)
     for relation in range(totals.counts.shape[1]):

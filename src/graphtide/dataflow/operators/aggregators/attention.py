@@ -32,6 +32,7 @@ from graphtide.dataflow.operators.aggregators.logits import (
     head_of,
     logit_of,
     plain_value_of,
+    prefetch_values,
     self_loop,
     value_of,
     write_logits,
@@ -42,9 +43,10 @@ from graphtide.dataflow.operators.aggregators.messages import (
     ArcMessage,
     Inbox,
     message_at,
-    prefetch_rows,
     tag_of,
+    touch,
 )
+from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.functions import exp
 from graphtide.kernels.lanes import (
@@ -67,6 +69,7 @@ from graphtide.kernels.lanes import (
     minimum,
     multiply_add,
     number_at,
+    on_stack,
     padded,
     put_at,
     rounded,
@@ -102,8 +105,7 @@ class _Run(NamedTuple):
     inbox: Inbox
     arcs: range
     copies: int
-    row_bytes: int  # to prefetch
-    rows_at_once: int  # likewise
+    ahead: int  # each term fetches the same columns of the message so many later
     plain: int  # a bit for each, from `find_plain`
     scales: int
     bins: int  # for one head
@@ -237,6 +239,8 @@ def _term(
     """The values and the weight of the first of the arcs whose bits are set."""
     i = trailing_zeros(chosen)
     message = message_at(run.inbox, run.arcs.start + i)
+    is_packed = functions.value_step != 0 if form == _ANY else form == _PACKED
+    prefetch_values(head, run.inbox, run.arcs.start + i + run.ahead, column, is_packed)
     if form == _ANY:
         values = value_of(functions, head, message, column, ATTRIBUTE)
     else:
@@ -298,14 +302,6 @@ def _sum_further_digit(
 
 
 @inline
-def _prefetch(inbox: Inbox, arcs: range, ahead: int, rows: int, row_bytes: int) -> int:
-    """So many rows from `ahead` on, up to `RUN` beyond the arcs. Returns the next."""
-    stop = min(ahead + rows, arcs.stop + RUN)
-    prefetch_rows(inbox, range(ahead, stop), row_bytes)
-    return stop
-
-
-@inline
 def _add_values(
     functions: Functions,
     head: Head,
@@ -315,15 +311,10 @@ def _add_values(
     state: Int64s,
     row: int,
     cell: int,
-    ahead: int,
-) -> int:
-    """Those of the chosen arcs, whose bin is so deep below the top.
-
-    It prefetches whole rows from `ahead` on, a few at a time, and returns the next.
-    """
+) -> None:
+    """Those of the chosen arcs, whose bin is so deep below the top."""
     kept = min(functions.first_moment.length, _words(functions) - depth)
     for column in range(0, functions.value_width, LANES):
-        ahead = _prefetch(run.inbox, run.arcs, ahead, run.rows_at_once, run.row_bytes)
         firsts, seconds, thirds = _sum_first_digits(functions, head, run, chosen, column)
         at = cell + _word_at(functions, column, depth)
         used = where(first_lanes(functions.value_width - column), splat(-1), splat(0))
@@ -335,14 +326,13 @@ def _add_values(
             if digit > 2:
                 sums = _sum_further_digit(functions, head, run, chosen, column, digit)
             _add_to_word(state, row, at + digit * _WORD, sums & used, run.copies)
-    return ahead
 
 
 @inline
 def _add_head(
-    functions: Functions, head: Head, run: _Run, state: Int64s, row: int, cell: int, ahead: int
-) -> int:
-    """First the top is found, and then each bin's terms are added. Returns as `_add_values`."""
+    functions: Functions, head: Head, run: _Run, state: Int64s, row: int, cell: int
+) -> None:
+    """First the top is found, and then each bin's terms are added."""
     count, highest, words = len(run.arcs), splat(_NO_LOGIT), _words(functions)
     for at in range(0, count, LANES):
         highest = maximum(highest, _bins_at(run, at))
@@ -361,11 +351,13 @@ def _add_head(
         _add_to_weights(state, row, at, firsts, run.copies)
         if depth + 1 < words:
             _add_to_weights(state, row, at + 2, seconds, run.copies)
-        ahead = _add_values(functions, head, run, chosen, depth, state, row, cell, ahead)
+        _add_values(functions, head, run, chosen, depth, state, row, cell)
         left -= count_bits(chosen)
         if left == 0:
-            break
-    return ahead
+            return
+    for column in range(0, functions.value_width, LANES):  # since those left have no terms
+        for i in run.arcs:
+            prefetch_values(head, run.inbox, i + run.ahead, column, functions.value_step != 0)
 
 
 @inline
@@ -385,14 +377,15 @@ def _add_attributes(
 def _next_run(functions: Functions, inbox: Inbox, span: range) -> tuple[int, range]:
     """The first message's source, and some messages from there on that all have it."""
     sources, last = functions.source_of, min(span.start + _ARCS_AT_ONCE, span.stop)
-    source = sources[tag_of(inbox.entries[span.start])]
-    stop = span.start + 1 if len(functions.offsets) > 1 else last
+    if len(functions.offsets) == 1:
+        return 0, range(span.start, last)
+    source, stop = sources[tag_of(inbox.entries[span.start])], span.start + 1
     while stop < last and sources[tag_of(inbox.entries[np.uint64(stop)])] == source:
         stop += 1
     return np.int64(source), range(span.start, stop)  # type: ignore[return-value]
 
 
-@kernel
+@inline
 def add(
     functions: Functions,
     state: Int64s,
@@ -406,39 +399,54 @@ def add(
 ) -> bool:
     """Take in messages, or with negative copies retract them. Says whether a top is left empty.
 
-    Meanwhile it prefetches so many bytes of the rows that come `RUN` later.
+    Meanwhile it fetches so many bytes of later rows: first their keys, and then their values.
     """
     is_emptied, arcs = False, range(span.start, span.start)
     scales, bins, weights, factors = stack_space(), stack_space(), stack_space(), stack_space()
-    steps = 2 + functions.heads * _whole_lanes(functions.value_width) // LANES
+    ahead = _ARCS_AT_ONCE if row_bytes else 0
     while arcs.stop < span.stop:
         source, arcs = _next_run(functions, inbox, range(arcs.stop, span.stop))
-        count, ahead = len(arcs), arcs.start + RUN
-        at_once = (count + steps // 2) // steps if row_bytes else 0
-        ahead = _prefetch(inbox, arcs, ahead, at_once, row_bytes)
+        count, before_keys = len(arcs), 8 * (head_of(functions, source, 0, own).keys - 1)
+        for i in range(arcs.start + RUN, arcs.stop + RUN if ahead else 0):
+            touch(inbox.rows[np.uint64(i)] + before_keys, row_bytes - before_keys)
         store_at(scales, count & -LANES, splat(0.0))
         plain = find_plain(functions, head_of(functions, source, 0, own), inbox, arcs, scales)
         for first in range(0, functions.heads, _HEADS_AT_ONCE):
             heads = range(first, min(first + _HEADS_AT_ONCE, functions.heads))
             for number in heads:
                 head = head_of(functions, source, number, own)
-                write_logits(functions, head, inbox, arcs, bins + 8 * count * (number - first))
-            ahead = _prefetch(inbox, arcs, ahead, at_once, row_bytes)
+                logits = bins + 8 * count * (number - first)
+                write_logits(functions, head, inbox, arcs, ahead, logits)
             _weigh(functions, bins, weights, count * len(heads))
             for number in heads:
                 head, at = head_of(functions, source, number, own), 8 * count * (number - first)
                 spaces = scales, bins + at, weights + at, factors
-                run = _Run(inbox, arcs, copies, row_bytes, at_once, plain, *spaces)
+                run = _Run(inbox, arcs, copies, ahead, plain, *spaces)
                 cell = _cell(functions, relation, number)
-                ahead = _add_head(functions, head, run, state, row, cell, ahead)
+                _add_head(functions, head, run, state, row, cell)
                 if state[row, cell + _IN_TOP] == 0:
                     state[row, cell + _TOP], is_emptied = 0, True
-        _prefetch(inbox, arcs, ahead, count if row_bytes else 0, row_bytes)
         if functions.second_moment.length:
             cell = _cell(functions, relation, functions.heads)
             for i in arcs:
                 _add_attributes(functions, state, row, cell, inbox.attributes[i], copies)
     return is_emptied
+
+
+@kernel
+def add_one(
+    functions: Functions,
+    state: Int64s,
+    row: int,
+    relation: int,
+    own: int,
+    message: ArcMessage,
+    copies: int,
+) -> bool:
+    """The same for one message."""
+    entries = on_stack(message.tag << COPY_BITS)
+    one = Inbox(entries, on_stack(message.row), on_stack(message.attributes))
+    return add(functions, state, row, relation, own, one, range(1), copies, 0)
 
 
 @kernel
@@ -526,7 +534,7 @@ def _worth(bins: float) -> float:
     return np.int64(exponent + 1023 << 52).view(np.float64)
 
 
-@kernel
+@inline
 def finish(
     functions: Functions,
     state: Int64s,
@@ -538,8 +546,8 @@ def finish(
     target: int,
 ) -> int:
     """Write the heads side by side from an address on. Returns how many columns that takes."""
-    last_head = (functions.heads - 1) * functions.value_width
-    width = _whole_lanes(last_head + _whole_lanes(functions.value_width))
+    before_last = (functions.heads - 1) * functions.value_width
+    width = _whole_lanes(before_last + _whole_lanes(functions.value_width))
     spare, source, bins, weights = target + 8 * width, -1, stack_space(), stack_space()
     if vertex_type < len(functions.loop_sources):
         source = functions.loop_sources[vertex_type, relation]

@@ -91,6 +91,15 @@ def plain_value_of(head: Head, row: int, column: int, is_packed: bool) -> Lanes:
 
 
 @inline
+def prefetch_values(head: Head, inbox: Inbox, i: int, column: int, is_packed: bool) -> None:
+    """Start fetching some columns of a message's head."""
+    at, values = head.first_value + column, inbox.rows[np.uint64(i)] + 8 * head.values
+    prefetch_near(values + (4 if is_packed else 8) * at)
+    if not is_packed:
+        prefetch_near(values + 8 * at + CACHE_LINE_BYTES)
+
+
+@inline
 def find_plain(functions: Functions, head: Head, inbox: Inbox, arcs: range, scales: int) -> int:
     """A bit for each message that `plain_value_of` will do for.
 
@@ -134,14 +143,19 @@ def logit_of(functions: Functions, head: Head, message: ArcMessage, example: Any
 
 
 @inline
-def write_logits(functions: Functions, head: Head, inbox: Inbox, arcs: range, target: int) -> None:
-    """Each of these messages' `logit_of`, from an address on."""
+def write_logits(
+    functions: Functions, head: Head, inbox: Inbox, arcs: range, ahead: int, target: int
+) -> None:
+    """Each of these messages' `logit_of`, from an address on. It fetches later messages' keys."""
     if functions.function == Function.GAT and functions.attributes == 0:
         key, query = head.keys + head.first_key, number_at(head.queries, head.first_key, 0.0)
         for i in arcs:
             put_at(target, i - arcs.start, number_at(inbox.rows[np.uint64(i)], key, 0.0) + query)
         return
     for i in arcs:
+        keys = inbox.rows[np.uint64(i + ahead)] + 8 * (head.keys + head.first_key)
+        for line in range(0, 8 * functions.key_width, CACHE_LINE_BYTES):
+            prefetch_near(keys + line)
         put_at(target, i - arcs.start, logit_of(functions, head, message_at(inbox, i), ATTRIBUTE))
 
 

@@ -92,11 +92,34 @@ def prefetch_wide(rows: Any, row: int) -> None:
 
 
 @inline
+def prefetch_bytes(address: int, size_bytes: int) -> None:
+    """Start fetching so many of a row."""
+    for line in range(0, size_bytes, CACHE_LINE_BYTES):
+        _prefetch_line(address + line, size_bytes)
+
+
+@inline
 def prefetch_rows(inbox: Inbox, span: range, row_bytes: int) -> None:
     """Start fetching these messages' rows."""
     for i in span:
-        for line in range(0, row_bytes, CACHE_LINE_BYTES):
-            _prefetch_line(inbox.rows[np.uint64(i)] + line, row_bytes)
+        prefetch_bytes(inbox.rows[np.uint64(i)], row_bytes)
+
+
+@inline
+def touch(address: int, size_bytes: int) -> None:
+    """Start finding the pages of a row. Do it in a tight loop over many, before they are fetched.
+
+    A prefetch that misses the TLB holds up all that follows it. Only others that are close by
+    can share that wait. See journal/finding-pages-together.md.
+    """
+    prefetch_near(address)
+    prefetch_near(address + size_bytes - 1)
+
+
+@inline
+def touch_row(rows: Any, row: int) -> None:
+    """The same for `rows[row]`."""
+    touch(address_of(rows, row), rows.strides[0])
 
 
 @inline

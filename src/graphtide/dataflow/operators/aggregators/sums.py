@@ -8,6 +8,9 @@ A term is under 2^51 and a vertex can have 2^32 of them, so a sum takes two word
 The low word is always from -2^61 to 2^61 - 1, so equal sums have equal bits. Ordinary sums never
 carry. So the carries lie apart, where a delta does not fetch them, and are not written while they
 are zero, so that their pages take no memory.
+
+With two limbs a term that is small may go into the lower one whole, which halves the work. So
+whoever changes such sums must then `carry_up`, after which equal sums have equal bits again.
 """
 
 from typing import NamedTuple
@@ -25,6 +28,7 @@ from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
     BIAS,
     LANES,
+    ROUNDER,
     Lanes,
     any_lane,
     biased_fixed_point,
@@ -48,6 +52,9 @@ _HALF_BITS = 32
 _HALF_MASK = (1 << _HALF_BITS) - 1
 _UPPER_BITS = _LOW_BITS - _HALF_BITS
 _FEWEST_THAT_CARRY = (1 << _LOW_BITS - 1) // BIAS  # terms
+_FINEST_WHOLE_SCALE = 2.0**48  # with which terms of up to 8 are small
+_FRACTION_BITS = 52
+_ROUNDER_BITS = int(np.float64(ROUNDER).view(np.int64))
 
 
 class Sums(NamedTuple):
@@ -121,19 +128,62 @@ def add_to_top(
 
 
 @inline
+def may_add_whole(aggregation: Aggregation) -> bool:
+    """Whether a layer has only sums, of two limbs, and usual terms fit the lower one."""
+    only_sums = aggregation.functions is None and not aggregation.extremes
+    return only_sums and aggregation.limbs == 2 and aggregation.scales[0] <= _FINEST_WHOLE_SCALE
+
+
+@inline
+def whole_term(lanes: Lanes, scale: float) -> Lanes:
+    """What they add to both limbs together, plus `BIAS`. It is nonsense unless they `are_small`."""
+    shifted = multiply_add(convert(lanes, np.float64), splat(scale), splat(ROUNDER))
+    return convert(shifted, np.int64) - splat(_ROUNDER_BITS - BIAS)
+
+
+@inline
+def are_small(union: Lanes) -> bool:
+    """Given the bits of some `whole_term`s together."""
+    return not any_lane(union >> splat(_FRACTION_BITS) != splat(0))
+
+
+@inline
 def add_both_limbs(
     aggregation: Aggregation, state: Sums, row: int, relation: int, inbox: Inbox, run: range
 ) -> None:
     """Of a sum that has two, in one walk, so that fetching goes on all the time."""
-    scale = aggregation.scales[0]
+    scale, is_hopeful = aggregation.scales[0], may_add_whole(aggregation)
     for column in range(0, aggregation.width, LANES):
-        top = low = splat(-BIAS * len(run))
+        top = low = total = splat(-BIAS * len(run))
+        union = splat(0)
+        for i in range(run.start, run.stop * is_hopeful):
+            prefetch_next(aggregation, inbox, i, column)
+            whole = whole_term(lanes_of(aggregation, message_at(inbox, i), column), scale)
+            total, union = total + whole, union | whole
+        is_hopeful = is_hopeful and are_small(union)
+        if is_hopeful:
+            _add(state, row, _cell(aggregation, relation, 0, column), total, splat(0))
+            continue
         for i in run:
             prefetch_next(aggregation, inbox, i, column)
             lanes = lanes_of(aggregation, message_at(inbox, i), column)
             top, low = top + top_term(aggregation, lanes), low + _lower_term(lanes, scale)
         _add(state, row, _cell(aggregation, relation, 0, column), low, splat(0))
         _add(state, row, _cell(aggregation, relation, 1, column), top, splat(0))
+
+
+@inline
+def carry_up(aggregation: Aggregation, state: Sums, row: int) -> None:
+    """Where terms may have been added whole, leave the lower limb from 0 to `LIMB` - 1."""
+    for relation in range(aggregation.relations if may_add_whole(aggregation) else 0):
+        for column in range(0, aggregation.width, LANES):
+            cell = _cell(aggregation, relation, 0, column)
+            low, carries = load(state.low, row, cell), load(state.carries, row, cell)
+            store(state.low, row, cell, low & splat(_HALF_MASK))
+            if any_lane(carries != splat(0)):
+                store(state.carries, row, cell, splat(0))
+            upper = (low >> splat(_HALF_BITS)) + (carries << splat(_UPPER_BITS))
+            _add(state, row, cell + aggregation.width, upper, splat(0))
 
 
 @inline

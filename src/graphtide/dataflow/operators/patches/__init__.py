@@ -13,10 +13,21 @@ import numpy as np
 
 from graphtide.dataflow.operators import scan
 from graphtide.dataflow.operators.aggregators import TotalsTable
-from graphtide.dataflow.operators.aggregators.messages import prefetch_rows, prefetch_wide
+from graphtide.dataflow.operators.aggregators.messages import (
+    prefetch_rows,
+    prefetch_wide,
+    touch_row,
+)
 from graphtide.dataflow.operators.cache_candidates import nominate
 from graphtide.dataflow.operators.patches import preactivations, sums
-from graphtide.dataflow.operators.patches.changes import SIZE, Kept, Space, WindowDiff, list_changes
+from graphtide.dataflow.operators.patches.changes import (
+    IMAGES_AHEAD,
+    SIZE,
+    Kept,
+    Space,
+    WindowDiff,
+    list_changes,
+)
 from graphtide.dataflow.operators.scan import Folding, LayerInputs, Scratch
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.adjacency.entries import NUMBER_SHIFT
@@ -210,11 +221,20 @@ def _finish(
 
 
 @inline
-def _prefetch_vertex(inputs: LayerInputs, kept: Kept, outputs: Versions, vertex: int) -> None:
-    prefetch_wide(kept.values, vertex)
-    prefetch_wide(outputs.rows, vertex)
+def _touch_vertex(inputs: LayerInputs, kept: Kept, outputs: Versions, vertex: int) -> None:
+    prefetch_wide(kept.bounds, vertex)
     prefetch_wide(outputs.slots, vertex)
-    if kept.rest.input_width:
+    touch_row(kept.values, vertex)
+    touch_row(outputs.rows, vertex)
+    if kept.rest.read_width:
+        touch_row(inputs.versions.rows, vertex)
+
+
+@inline
+def _prefetch_rest(inputs: LayerInputs, kept: Kept, outputs: Versions, vertex: int) -> None:
+    """What `_finish` needs."""
+    prefetch_wide(outputs.rows, vertex)
+    if kept.rest.read_width:
         prefetch_wide(inputs.versions.rows, vertex)
 
 
@@ -241,9 +261,13 @@ def _fold(
             scan.prefetch_first(aggregation, scratch, span)
         else:
             scan.compute_group(inputs, count, scratch, False)
+        for vertex in scratch.vertices[:count]:
+            _touch_vertex(inputs, kept, outputs, vertex)
         filled = nominated = 0
         for member in range(count):
-            _prefetch_vertex(inputs, kept, outputs, scratch.vertices[min(member + 1, count - 1)])
+            later = scratch.vertices[min(member + 1, count - 1)]
+            prefetch_wide(kept.values, later)
+            _prefetch_rest(inputs, kept, outputs, later)
             vertex = space.finished[filled] = scratch.vertices[member]
             space.rest.types[filled] = scratch.group.types[member]
             if split is None:
@@ -283,18 +307,16 @@ def _patch(
         while stop < some.stop:
             place, places = stop, range(stop, some.stop)
             count, stop = scan.choose_group(weights, folding, vertices, places, scratch)
-            for vertex in scratch.vertices[:count]:
-                prefetch_wide(kept.bounds, vertex)
             reached = list_changes(inputs, window, space, scratch, count)
+            for member in space.reached[:reached]:
+                _touch_vertex(inputs, kept, outputs, scratch.vertices[member])
+            prefetch_rows(scratch.inbox, range(IMAGES_AHEAD), image_bytes)
             if split is not None:
                 given = inputs, kept, window, space, scratch
                 preactivations.multiply_changes(split.changes, *given, count)
             for i in range(-_AHEAD, reached):
                 if i + _AHEAD < reached:
-                    later = space.reached[i + _AHEAD]
-                    _prefetch_vertex(inputs, kept, outputs, scratch.vertices[later])
-                    span = scan.entries_of(aggregation, scratch, range(later, later + 1))
-                    prefetch_rows(scratch.inbox, span, image_bytes)
+                    prefetch_wide(kept.values, scratch.vertices[space.reached[i + _AHEAD]])
                 if i < 0:
                     continue
                 member = space.reached[i]
@@ -309,6 +331,7 @@ def _patch(
                     is_patched = sums.patch_one(inputs, kept, window, *which)
                 else:
                     is_patched = preactivations.patch_one(split, aggregation, kept, *which)
+                _prefetch_rest(inputs, kept, outputs, vertex)
                 are_left[place], filled = not is_patched, filled + is_patched
                 if filled == _FINISHED_AT_ONCE:
                     _finish(inputs, kept, space, filled, work.thread, outputs)

@@ -4,22 +4,30 @@ Nothing is queued or sorted by receiver. A vertex reads its own list, and picks 
 whose rows have changed. Each of those has an *image*: what its change adds to any receiver's state.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from graphtide.dataflow.operators.aggregators import Totals, relation_of
-from graphtide.dataflow.operators.aggregators.messages import prefetch_wide, tag_of
+from graphtide.dataflow.operators.aggregators.messages import (
+    Inbox,
+    prefetch_bytes,
+    prefetch_wide,
+    tag_of,
+    touch,
+    touch_row,
+)
 from graphtide.dataflow.operators.scan import LayerInputs, Scratch
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.cells import (
     NARROW_TAG_MASK,
     WIDE,
     Adjacency,
-    attributes_at,
     entry_at,
     length_of,
+    start_of,
+    stride_of,
 )
 from graphtide.graph.adjacency.entries import MAX_COPIES, NUMBER_SHIFT, TAG_BITS
 from graphtide.graph.number_sets import Members, is_member
@@ -41,9 +49,11 @@ from graphtide.model.update import Group, UpdateProgram
 from graphtide.protocol.arrays import Float32s, Float64s, Floats, Int32s, Int64s
 
 SIZE, ERROR = 0, 1  # columns of `Kept.bounds`
+IMAGES_AHEAD = 16
 
 _PLACE_MASK = (1 << NUMBER_SHIFT) - 1
 _CELLS_AT_ONCE, _CELLS_PREFETCHED = 63, 256
+_LISTS_AHEAD = 4
 
 
 class Kept(NamedTuple):
@@ -94,6 +104,15 @@ def units_at(aggregation: Aggregation, row: int, column: int) -> Lanes:
 
 
 @inline
+def image_at(inbox: Inbox, i: int, column: int, example: Any) -> Lanes:
+    """Some columns of one of the images. It starts fetching those of a later one."""
+    later = inbox.rows[np.uint64(i + IMAGES_AHEAD)] + 8 * column
+    prefetch_near(later)
+    prefetch_near(later + CACHE_LINE_BYTES)
+    return load_at(inbox.rows[np.uint64(i)], column, example)
+
+
+@inline
 def changed_arc(inputs: LayerInputs, window: WindowDiff, at: int) -> tuple[int, int, int]:
     """Its relation or -1, its copies, and where its old message is. Images do the rest."""
     place, aggregation = window.order[at] & _PLACE_MASK, inputs.weights.aggregation
@@ -135,6 +154,35 @@ def _pick_narrow(lists: Adjacency, block: int, senders: Members, found: Int64s, 
     return at
 
 
+@inline
+def _first_cells(lists: Adjacency, vertex: int) -> tuple[int, int]:
+    """Their address, and how many bytes they take."""
+    block = max(0, lists.heads[vertex])
+    cells = min(length_of(block), _CELLS_PREFETCHED)
+    return address_of(lists.words, start_of(block)), 4 * cells * stride_of(lists, block)
+
+
+@inline
+def _locate_images(
+    inputs: LayerInputs, window: WindowDiff, space: Space, scratch: Scratch, spans: int
+) -> None:
+    """Of the entries in the inbox. Each fetch needs the one before, so each has a pass over all."""
+    inbox, slots = scratch.inbox, inputs.versions.slots
+    sizes = inbox.attributes.view(np.float64)  # which no layer with patches has
+    for i in range(scratch.ends[spans]):
+        inbox.rows[i] = slots[np.uint64(inbox.entries[i] >> NUMBER_SHIFT)] - 1
+    for i in range(scratch.ends[spans]):
+        slot, entry = inbox.rows[i], inbox.entries[i]
+        inbox.rows[i] = address_of(window.images, slot) + 8 * window.image_of[tag_of(entry)]
+        prefetch_near(inbox.rows[i])
+        sizes[i] = (entry & MAX_COPIES) * window.sizes[np.uint64(slot)]
+    for span in range(spans):
+        size = 0.0
+        for i in range(scratch.ends[span], scratch.ends[span + 1]):
+            size += sizes[np.uint64(i)]
+        space.sizes[span] = size
+
+
 @kernel
 def list_changes(
     inputs: LayerInputs, window: WindowDiff, space: Space, scratch: Scratch, count: int
@@ -147,20 +195,25 @@ def list_changes(
     vertices, relations, reached = scratch.vertices[:count], aggregation.relations, 0
     for vertex in vertices:
         prefetch_wide(lists.heads, vertex)
-    for vertex in vertices:
-        block = max(0, lists.heads[vertex])
-        end = attributes_at(lists, block, min(length_of(block), _CELLS_PREFETCHED) - 1)
-        for line in range(
-            attributes_at(lists, block, -1) & -CACHE_LINE_BYTES, end, CACHE_LINE_BYTES
-        ):
-            prefetch_near(line)
     for member, vertex in enumerate(vertices):
         space.arcs[member, 0] = first = _find_arcs(window, at, vertex)
         space.arcs[member, 1] = at = _find_arcs(window, first, vertex + 1)
-        for i in range(first, at):
-            sender = window.arcs.keys[window.order[i] & _PLACE_MASK] >> TAG_BITS
-            prefetch_wide(versions.slots, sender)
-            prefetch_wide(versions.rows, sender)
+    changed = window.order[space.arcs[0, 0] : at]
+    for each in changed:
+        prefetch_wide(window.arcs.keys, each & _PLACE_MASK)
+        prefetch_wide(window.arcs.copies, each & _PLACE_MASK)
+    for vertex in vertices:
+        touch(*_first_cells(lists, vertex))
+    for each in changed:
+        sender = window.arcs.keys[each & _PLACE_MASK] >> TAG_BITS
+        prefetch_wide(versions.slots, sender)
+        touch_row(versions.rows, sender)
+    for member, vertex in enumerate(vertices):
+        prefetch_bytes(*_first_cells(lists, vertices[min(member + _LISTS_AHEAD, count - 1)]))
+        for i in range(space.arcs[member, 0], space.arcs[member, 1]):
+            prefetch_wide(
+                versions.rows, window.arcs.keys[window.order[i] & _PLACE_MASK] >> TAG_BITS
+            )
         block = max(0, lists.heads[vertex])
         for span in range(member * relations, (member + 1) * relations):
             found, copies = scratch.ends[span], length_of(block)
@@ -174,19 +227,9 @@ def list_changes(
                         copies += entry & MAX_COPIES
                         if is_member(window.senders, entry >> NUMBER_SHIFT):
                             inbox.entries[np.uint64(found)], found = entry, found + 1
-            for i in range(scratch.ends[span], found):
-                prefetch_wide(versions.slots, inbox.entries[np.uint64(i)] >> NUMBER_SHIFT)
             scratch.ends[span + 1], scratch.copies[span] = found, copies
         has_images = scratch.ends[(member + 1) * relations] > scratch.ends[member * relations]
         space.reached[reached] = member
         reached += has_images or has_own_changes(window, space, member, vertex)
-    for span in range(count * relations):
-        size = 0.0
-        for i in range(scratch.ends[span], scratch.ends[span + 1]):
-            entry = inbox.entries[np.uint64(i)]
-            slot = versions.slots[np.uint64(entry >> NUMBER_SHIFT)] - 1
-            image = address_of(window.images, slot) + 8 * window.image_of[tag_of(entry)]
-            inbox.rows[np.uint64(i)] = image
-            size += (entry & MAX_COPIES) * window.sizes[np.uint64(slot)]
-        space.sizes[span] = size
+    _locate_images(inputs, window, space, scratch, count * relations)
     return reached

@@ -10,7 +10,7 @@ the fold's very bits. Otherwise the vertex is folded, which also resets its erro
 
 import numpy as np
 
-from graphtide.dataflow.operators.aggregators.messages import prefetch_wide
+from graphtide.dataflow.operators.aggregators.messages import prefetch_wide, touch_row
 from graphtide.dataflow.operators.patches.changes import (
     ERROR,
     SIZE,
@@ -19,6 +19,7 @@ from graphtide.dataflow.operators.patches.changes import (
     WindowDiff,
     changed_arc,
     has_own_changes,
+    image_at,
     lanes_at,
     units_at,
 )
@@ -34,7 +35,6 @@ from graphtide.kernels.lanes import (
     address_of,
     largest_lane,
     load,
-    load_at,
     maximum,
     multiply_add,
     rounded,
@@ -47,6 +47,7 @@ from graphtide.model.splitting import SplitUpdate
 from graphtide.model.update import UpdateProgram, run_update
 
 _UPWARDS = 1 + 2.0**-20  # so that a bound is still one as a float32
+_OWN_ROWS_AHEAD = 6
 _RATIO, _ARCS_CHANGE, _OWN_CHANGE, _OWN_SIZE = range(4)  # columns of `Space.figures`
 
 
@@ -158,8 +159,12 @@ def multiply_changes(
                 added += changed_arc(inputs, window, at)[1]
             if added or is_member(window.senders, vertex):
                 prefetch_wide(inputs.versions.slots, vertex)
-                prefetch_wide(inputs.versions.rows, vertex)
+                touch_row(inputs.versions.rows, vertex)
+                space.products[member] = 1
     for member, vertex in enumerate(scratch.vertices[:count]):
+        later = min(member + _OWN_ROWS_AHEAD, count - 1)
+        if space.products[later] > 0:
+            prefetch_wide(inputs.versions.rows, scratch.vertices[later])
         if space.products[member] >= 0 and kept.bounds[vertex, SIZE]:
             space.products[member] = products
             scratch.group.types[products] = scratch.group.types[member]
@@ -188,7 +193,7 @@ def patch_one(
         if product >= 0:
             value = multiply_add(value, splat(ratio), load(scratch.outputs, product, column))
         for i in terms:
-            image = load_at(inbox.rows[np.uint64(i)], column, 0.0)
+            image = image_at(inbox, i, column, 0.0)
             copies = inbox.entries[np.uint64(i)] & MAX_COPIES
             value = multiply_add(image, splat(share * copies), value)
         store(kept.values, vertex, column, value)

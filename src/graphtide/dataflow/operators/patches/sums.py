@@ -14,6 +14,7 @@ from graphtide.dataflow.operators.patches.changes import (
     Space,
     WindowDiff,
     changed_arc,
+    image_at,
     units_at,
 )
 from graphtide.dataflow.operators.scan import LayerInputs, Scratch
@@ -120,7 +121,7 @@ def patch_one(
         for column in range(0, width, LANES):
             total = load_at(state, relation * width + column, _WORD)
             for i in terms:
-                total = total + load_at(inbox.rows[np.uint64(i)], column, _WORD)
+                total = total + image_at(inbox, i, column, _WORD)
             for i in range(terms.start, terms.stop if merged else 0):
                 more = splat((inbox.entries[i] & MAX_COPIES) - 1)
                 total = total + load_at(inbox.rows[i], column, _WORD) * more
