@@ -84,6 +84,11 @@ class Server:
             cursor = database.execute(statements)
             return cursor.fetchall() if cursor.description is not None else []
 
+    def psql(self, statements: str) -> None:
+        """Whatever they give is thrown away."""
+        command = [_programs(self.is_newest) / "psql", self.url, "-c", statements]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     def _run(self, program: str, *words: object) -> None:
         command = [_programs(self.is_newest) / program, "-D", self._folder / "data", *words]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, user=_USER, cwd=self._folder)

@@ -27,6 +27,7 @@ from graphtide.protocol.updates import (
     NO_ATTRIBUTES,
     Batch,
     Op,
+    are_additions,
     attribute_widths,
     decode,
     encode,
@@ -74,7 +75,7 @@ class BatchBuilder:
         self.accepts_time = accepts_time
         self.latest_time = LATEST_TIME
         self._times = array("q")  # of the updates up to the last that has one
-        self._cells: list[int] = []
+        self._cells = array("q")
         self._numbers = array("f")  # features and attributes, in the order of their updates
         self._text = bytearray()  # the words of ids. Their cells have only types and lengths
         self._text_bits = {each << TYPE_SHIFT for each in schema.text_types}
@@ -98,8 +99,7 @@ class BatchBuilder:
 
     def additions(self, first: int = 0) -> int:
         """How many of the updates, from that one on, may grow the graph."""
-        ops = self._cells[first * _CELLS :: _CELLS]
-        return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
+        return int(np.count_nonzero(are_additions(np.array(self._cells[first * _CELLS :: _CELLS]))))
 
     def add_edge_update(
         self,
@@ -113,14 +113,14 @@ class BatchBuilder:
     ) -> None:
         if self._is_bare and not attributes and time == NO_TIME:
             src, dst = _integer("src", src, MAX_ID), _integer("dst", dst, MAX_ID)
-            self._cells += op, src, dst, _integer("kind", kind, KINDS - 1)
+            self._cells.fromlist([op, src, dst, _integer("kind", kind, KINDS - 1)])
             return
         kind = self._kind(kind) if self.schema.is_typed else _integer("kind", kind, KINDS - 1)
         src_bits, dst_bits, width, is_weighted = self._by_kind[kind]
         src, of_src = self._id("src", src, src_bits)
         dst, of_dst = self._id("dst", dst, dst_bits)
         if op == _CLEAR_EDGES:
-            self._cells += op, src, dst, kind
+            self._cells.fromlist([op, src, dst, kind])
             self._text += of_src + of_dst
             return
         rounded = self._rounded("attribute", attributes, width)
@@ -129,8 +129,8 @@ class BatchBuilder:
         if time != NO_TIME:
             if not is_old_row:  # earlier releases added any time under a manual clock
                 self.require_time(time)
-            self._add_times([time])
-        self._cells += op, src, dst, kind
+            self._pad_times().append(time)
+        self._cells.fromlist([op, src, dst, kind])
         self._text += of_src + of_dst
         self._numbers += rounded
 
@@ -150,24 +150,24 @@ class BatchBuilder:
         rounded.frombytes(KEPT.tobytes() * (width - len(values)))
         vertex, text = self._id("id", vertex, number << TYPE_SHIFT)
         self._text += text
-        self._cells += _SET_FEATURES, vertex, 0, 0
+        self._cells.fromlist([_SET_FEATURES, vertex, 0, 0])
         self._numbers += rounded
 
     def remove_vertex(self, vertex: Any, type_name: str | None = None) -> None:
         vertex, text = self._id("id", vertex, self._type(type_name) << TYPE_SHIFT)
         self._text += text
-        self._cells += _REMOVE_VERTEX, vertex, 0, 0
+        self._cells.fromlist([_REMOVE_VERTEX, vertex, 0, 0])
 
     def extend(self, batch: Batch) -> None:
         if len(batch.time):
             self.require_time(int(batch.time.max()))
-            self._add_times(batch.time.tolist())
+            self._pad_times().frombytes(batch.time.tobytes())
         numbers = batch.features.reshape(-1)
         if len(batch.attributes):
             is_attribute = self._are_attributes(batch)
             numbers = np.empty(len(is_attribute), np.float32)
             numbers[is_attribute], numbers[~is_attribute] = batch.attributes, batch.features.ravel()
-        self._cells += np.column_stack(batch[:_CELLS]).ravel().tolist()
+        self._cells.frombytes(np.column_stack(batch[:_CELLS]).tobytes())
         self._numbers.frombytes(numbers.tobytes())
         self._text += batch.names.tobytes()
 
@@ -226,9 +226,10 @@ class BatchBuilder:
         del self._text[:size_bytes]
         return with_ends(batch, named._replace(ids=keys_with_types(named, self.schema)))
 
-    def _add_times(self, times: list[int]) -> None:
-        """For the updates that are about to be added."""
-        self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
+    def _pad_times(self) -> "array[int]":
+        """For those of the updates that are about to be added."""
+        self._times.fromlist([NO_TIME] * (len(self._cells) // _CELLS - len(self._times)))
+        return self._times
 
     def _take_times(self, updates: int) -> Int64s:
         if not self.schema.has_times:

@@ -103,6 +103,7 @@ class Destination:
     is_loaded: bool = False  # whether the cluster began with a graph, or may have
     identity: str = ""  # tells the cluster from any other
     check_model: Callable[[], None] = lambda: None  # before each batch. It raises `Overtaken`.
+    copies_in_bulk: bool = False  # whether a first copy may exceed the sender's `batch_rows`
     updates: int = 0
     bad_records: int = 0
     chores: list[Future[Any]] = field(default_factory=list)  # cancelled when it is closed
@@ -137,6 +138,7 @@ class Stream:
     ) -> None:
         """`origin` must never change, and `terms` not once the source's own number is past 0."""
         self.source = source
+        self.batch_rows = destination.sender.batch_rows
         self.has_dead_letters = destination.dead_letters is not None
         self.out = BatchBuilder(destination.schema, self._accepts_time)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
@@ -210,7 +212,7 @@ class Stream:
         if is_boundary:
             self._boundary = self._latest
             sender = self._destination.sender
-            if length[0] >= sender.batch_rows or encoded_size(*length) >= sender.batch_bytes:
+            if length[0] >= self.batch_rows or encoded_size(*length) >= sender.batch_bytes:
                 self._send(*self._latest)
         return True
 

@@ -9,10 +9,12 @@ Nor may those changes delete a row that the graph does not have at that point.
 import logging
 from collections import Counter
 from collections.abc import Container, Iterator
+from contextlib import closing
 from typing import NamedTuple
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue, TableShape
+from graphtide.connectors.postgres.columns import TextColumns, read_columns
 from graphtide.connectors.postgres.memo import Compared, memo_of, remember
 from graphtide.connectors.postgres.pgoutput import Change, lsn_text
 from graphtide.connectors.postgres.row_order import RowOrder
@@ -23,9 +25,9 @@ from graphtide.connectors.postgres.snapshots import (
     current_snapshot,
     is_running,
 )
-from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
+from graphtide.connectors.postgres.soft_deletes import markers_among
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
-from graphtide.connectors.postgres.tables import MappedTable, read_rows, reading
+from graphtide.connectors.postgres.tables import MappedTable, reading
 from graphtide.connectors.streams import SourceError, Stream
 from graphtide.log.messages import checksum
 
@@ -134,12 +136,11 @@ def _compare(
         snapshot, shape = current_snapshot(database), catalogue.shape()
         for table in tables:
             markers = markers_among(table.unmapped - table.unreadable, table)
-            for some in read_rows(database, table, SMALL_BATCH_ROWS, markers):
-                for each in filter(table.mapper.admits, some) if markers else ():
-                    refuse_soft_delete(each, table)
-                checksums = list(map(table.checksum, some))
-                rows = added(rows, table.lane, sum(checksums))
-                copies.update(each for each in checksums if each in counted)
+            with closing(read_columns(database, table, SMALL_BATCH_ROWS, markers)) as blocks:
+                for part in (part for block in blocks for part in block.divided(_checksums)):
+                    checksums = [table.checksum(part)] if isinstance(part, dict) else part
+                    rows = added(rows, table.lane, sum(checksums))
+                    copies.update(filter(counted.__contains__, checksums if counted else ()))
     await_flush(database, snapshot.lsn)
     truncated, suspects = set[int](), set[str]()
     orders = {table.oid: RowOrder() for table in tables}
@@ -157,6 +158,10 @@ def _compare(
             suspects.update(_suspects(change, shape))
     needed = {oid: order.needed() for oid, order in orders.items() if oid not in truncated}
     return Comparison(shape, snapshot, rows, truncated, suspects, needed, copies)
+
+
+def _checksums(block: TextColumns) -> list[int]:
+    return [each for entries, rows in block.by_entries() for each in rows.checksums(entries)]
 
 
 def _suspects(change: Change, shape: TableShape) -> Iterator[str]:

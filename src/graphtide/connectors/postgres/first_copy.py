@@ -13,15 +13,21 @@ dead letters are staged too, in rows without an LSN, and written only after that
 
 import logging
 import secrets
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Generator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
 from hashlib import sha256
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.mapping import has_edges
 from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
+from graphtide.connectors.postgres.columns import TextColumns, read_columns
+from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.held_table import HeldTable
 from graphtide.connectors.postgres.memo import ALL_HELD, memo_of, remember
 from graphtide.connectors.postgres.own_table import OwnTable
@@ -29,17 +35,15 @@ from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.soft_deletes import (
     check_published,
     markers_among,
-    refuse_soft_delete,
     require_readable_markers,
 )
 from graphtide.connectors.postgres.sums import NO_ROWS, added
 from graphtide.connectors.postgres.tables import (
     MappedTable,
-    read_rows,
     reading,
 )
 from graphtide.connectors.progress import ProgressReporter
-from graphtide.connectors.rows import BatchBuilder
+from graphtide.connectors.rows import BatchBuilder, Row
 from graphtide.connectors.sources import NotAdmitted, admit, list_sources, require_beside
 from graphtide.connectors.streams import (
     BEGINNING,
@@ -49,13 +53,14 @@ from graphtide.connectors.streams import (
     Stream,
 )
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.updates import decode, most_updates
+from graphtide.protocol.updates import Batch, decode, encode, most_updates
 
 _Letter = tuple[str, str, bytes]  # a table's name, the reason and the record
 
 # Staged batches can be joined but never split, and the room shrinks as the copy is applied.
 _STAGED_IN_THE_ROOM = 32
 _LEAST_STAGED_ROWS = 100  # in a batch, since the room may be small for just a moment
+_BULK_ROWS = 100_000  # each batch waits for three appends to the log, whatever its size
 _WHERE = "the first copy"
 _CLAIMED = "The first copy of a Graphtide connector, claim "
 _REWRITTEN = """
@@ -75,7 +80,9 @@ class FirstCopy:
         destination: Destination,
         beside: Collection[str],
         progress: ProgressReporter,
+        connect: Callable[[], Database],
     ) -> None:
+        self._connect = connect  # a connection can do nothing else during a COPY
         self._catalogue, self._database = catalogue, catalogue.database
         self._slot = slot
         self._stream = stream
@@ -146,6 +153,7 @@ class FirstCopy:
             self._table.execute("SET LOCAL synchronous_commit = on")
             columns = "number bigint PRIMARY KEY, lsn bigint, batch bytea"
             self._table.create(columns, memo_of(self._stream).copy)
+            self._table.execute("ALTER TABLE {} ALTER batch SET STORAGE EXTERNAL")  # uncompressed
         logger.info("copying the tables")
         try:
             self._stage(most, *self._slot.create())
@@ -157,51 +165,77 @@ class FirstCopy:
 
     def _stage(self, most: int, lsn: int, snapshot: str) -> None:
         """All or nothing, in batches of up to `most` updates."""
-        with reading(self._database, self._catalogue.tables, snapshot):
+        with reading(self._database, tables := self._catalogue.tables, snapshot):
             self._table.execute("SET LOCAL synchronous_commit = on")
             shape = self._catalogue.shape()
             if found := self._database.execute(_REWRITTEN, [list(shape.parts)]).fetchone():
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
-            digests: list[tuple[Any, ...]] = []
-            rows = NO_ROWS
-            for table in self._catalogue.tables:
-                for batch, checksums, letters in self._batches(table, most):
-                    self._insert(digests, lsn, batch)
-                    if letters:
-                        self._insert(digests, None, msgspec.msgpack.encode(letters))
-                    rows = added(rows, table.lane, checksums)
-        remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
+            index: list[tuple[Any, ...]] = []
+            with (
+                closing(self._connect()) as reader,
+                reading(reader, tables, snapshot),
+                closing(self._batches(reader, most)) as batches,
+                ThreadPoolExecutor(1) as inserter,
+            ):
+                rows, inserting = NO_ROWS, inserter.submit(lambda: None)
+                for batch, letters, lane, checksums in batches:
+                    inserting.result()
+                    inserting = inserter.submit(self._insert, index, lsn, batch, letters)
+                    rows = added(rows, lane, checksums)
+                inserting.result()
+            if not index:  # even a copy of nothing has a batch, for its LSN
+                self._insert(index, lsn, BatchBuilder(self._destination.schema).take((0, 0)), [])
+        remember(self._stream, copy=_digest(index), shape=shape.checksums(), rows=rows)
         remember(self._stream, held_state=ALL_HELD)
 
-    def _insert(self, index: list[tuple[Any, ...]], lsn: int | None, content: bytes) -> None:
-        self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), lsn, content)
-        index.append((len(index), lsn, sha256(content).digest()))
+    def _insert(
+        self, index: list[tuple[Any, ...]], lsn: int, batch: bytes, letters: list[_Letter]
+    ) -> None:
+        contents = [(lsn, batch), (None, msgspec.msgpack.encode(letters))]
+        for mark, content in contents[: 1 + bool(letters)]:
+            self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), mark, content)
+            index.append((len(index), mark, sha256(content).digest()))
 
-    def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int, list[_Letter]]]:
-        """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
-        out = BatchBuilder(self._destination.schema)
-        most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
-        count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
-        for rows in read_rows(self._database, table, max(1, count), markers):
-            letters = list[_Letter]()
-            for row in rows:
-                if markers and table.mapper.admits(row):
-                    refuse_soft_delete(row, table)
-                try:
-                    table.mapper.change(None, row, out)
-                except InvalidInput as error:
-                    record = table.as_record(None, row)
-                    reason = f"{error}, in {record.decode():.200}"
-                    if self._destination.dead_letters is None:
-                        self._destination.reject(table.name, _WHERE, reason, record)
-                    letters.append((table.name, reason, record))
-            yield out.take(out.length()), sum(map(table.checksum, rows)), letters
+    def _batches(
+        self, reader: Database, most: int
+    ) -> Generator[tuple[bytes, list[_Letter], int, int], None, None]:
+        """Each with its table's lane, and the sum of its rows' checksums."""
+        schema = self._destination.schema
+        most = min(most, most_updates(schema), self._destination.sender.batch_rows)
+        for table in self._catalogue.tables:
+            count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
+            with closing(read_columns(reader, table, max(1, count), markers)) as blocks:
+                for block in blocks:
+                    out, batches, letters, total = BatchBuilder(schema), [], [], 0
+                    for part in block.divided(partial(converted, out)):
+                        if isinstance(part, dict):
+                            letters += self._add_row(out, table, part)
+                            total += table.checksum(part)
+                        else:
+                            batches += part[0]
+                            total += part[1]
+                    batches.append(decode(out.take(out.length()), schema))
+                    joined = Batch._make(map(np.concatenate, zip(*batches, strict=True)))
+                    yield encode(joined), letters, table.lane, total
+
+    def _add_row(self, out: BatchBuilder, table: MappedTable, row: Row) -> list[_Letter]:
+        try:
+            table.mapper.change(None, row, out)
+        except InvalidInput as error:
+            record = table.as_record(None, row)
+            reason = f"{error}, in {record.decode():.200}"
+            if self._destination.dead_letters is None:
+                self._destination.reject(table.name, _WHERE, reason, record)
+            return [(table.name, reason, record)]
+        return []
 
     def _apply(self, index: list[tuple[Any, ...]]) -> None:
         """Those batches that are not yet applied, and then drop them all."""
         stream = self._stream
         self._require_intact(memo_of(stream).copy in (0, _digest(index)))
-        lsn = index[0][1]
+        lsn, usual_rows = index[0][1], stream.batch_rows
+        if self._destination.copies_in_bulk:
+            stream.batch_rows = _BULK_ROWS
         for number, is_batch, digest in index:
             if stream.reach((lsn - 1, number)):  # just before the first change that is streamed
                 found = self._table.execute("SELECT batch FROM {} WHERE number = %s", number)
@@ -211,6 +245,7 @@ class FirstCopy:
                 else:
                     self._reject(msgspec.msgpack.decode(found[0][0], type=list[_Letter]))
         self._send_up_to(lsn, 0)
+        stream.batch_rows = usual_rows
         self._table.drop()
 
     def _reject(self, letters: list[_Letter]) -> None:
@@ -233,6 +268,14 @@ class FirstCopy:
 
     def _index(self) -> list[tuple[Any, ...]]:
         return self._table.execute("SELECT number, lsn, sha256(batch) FROM {} ORDER BY number")
+
+
+def converted(out: BatchBuilder, block: TextColumns) -> tuple[list[Batch], int]:
+    """Batches that `out` would take, and the sum of the checksums."""
+    groups = block.by_entries()
+    batches = [rows.batch(entry, out.schema) for entries, rows in groups for entry in entries]
+    out.require_time(max((int(each.time.max(initial=0)) for each in batches), default=0))
+    return batches, sum(sum(rows.checksums(entries)) for entries, rows in groups)
 
 
 def _digest(index: list[tuple[Any, ...]]) -> int:

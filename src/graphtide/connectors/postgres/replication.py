@@ -9,6 +9,7 @@ import logging
 import re
 import time
 from contextlib import closing
+from functools import partial
 
 import msgspec
 import psycopg
@@ -133,9 +134,8 @@ class PostgresSource:
             catalogue.require_old_rows(shape)
         [(system, _, log_end, name)] = replication.execute("IDENTIFY_SYSTEM")
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
-            FirstCopy(
-                catalogue, slot, stream, self._destination, self._beside, self._progress
-            ).complete()
+            more = self._beside, self._progress, partial(connect, self._settings)
+            FirstCopy(catalogue, slot, stream, self._destination, *more).complete()
             require_same_history(slot, tables, stream, lsn_number(log_end))
             slot.enable_failover()
             splits = split_transactions(stream)  # before a comparison renews the memo's shape

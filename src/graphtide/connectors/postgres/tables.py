@@ -207,23 +207,6 @@ def reading(
         yield
 
 
-def read_rows(
-    database: Database, table: MappedTable, count: int, more_columns: Collection[str] = ()
-) -> Iterator[list[Row]]:
-    """So many at a time, within `reading`. There is at least one list."""
-    names = [*table.mapper.columns, *more_columns]
-    declare = sql.SQL("DECLARE copied NO SCROLL CURSOR FOR {}").format(_select(table, names))
-    database.execute(declare)
-    found = count
-    while found == count:
-        rows = _rows(
-            names, database.execute(sql.SQL("FETCH {} FROM copied").format(count)).pgresult
-        )
-        found = len(rows)
-        yield rows
-    database.execute("CLOSE copied")
-
-
 def find_rows(database: Database, table: MappedTable, column: str, ids: list[bytes]) -> list[Row]:
     """Those that have one of these ids. Another table's may not fit the column."""
     fitting = [each for each in ids if _fits(each, table.outputs.get(column, ""))]
@@ -231,8 +214,8 @@ def find_rows(database: Database, table: MappedTable, column: str, ids: list[byt
         return []
     names = table.mapper.columns
     query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
-    select = _select(table, names)
-    cursor = database.execute(query.format(select, sql.Identifier(column), f"{{{listed}}}"))
+    parts = select(table, names), sql.Identifier(column), f"{{{listed}}}"
+    cursor = database.execute(query.format(*parts))
     cursor.nextset()
     rows, wanted = _rows(names, cursor.pgresult), set(fitting)
     if table.outputs.get(column) in _TEXT_OUTPUTS:  # whose equality may ignore case or spaces
@@ -286,7 +269,7 @@ def _rounded(cell: bytes | None) -> bytes | None:
     return cell and _NUMBER.sub(lambda found: array("f", [float(found[0])]).tobytes(), cell)
 
 
-def _select(table: MappedTable, names: list[str]) -> sql.Composed:
+def select(table: MappedTable, names: list[str]) -> sql.Composed:
     listed = sql.SQL(", ").join(map(sql.Identifier, names))
     return sql.SQL("SELECT {} FROM {}").format(listed, table.rows)
 
