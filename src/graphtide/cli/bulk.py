@@ -43,10 +43,6 @@ Follow = Annotated[
 # Keeps one bad record from stopping a connector; there is no figure for that. Off because the graph
 # then lacks a change that its source has. Turn it on if someone reads the file, and going on
 # matters more. See docs/connectors.md, and journal/bugs/dead_letter_torn_by_a_full_disk.md.
-BatchRows = Annotated[
-    int | None,
-    typer.Option(min=1, help="Most updates in a batch: 20,000, or more in a table's first copy."),
-]
 DeadLetter = Annotated[
     Path | None, typer.Option(help="With --follow: add bad records to this file, and go on.")
 ]
@@ -127,7 +123,7 @@ def ingest(
     metrics: Metrics = None,
     state: State = None,
     tables: Tables = None,
-    batch_rows: BatchRows = None,
+    batch_rows: Annotated[int, typer.Option(min=1, help="Most updates in a batch.")] = 20_000,
     rate: Annotated[float | None, typer.Option(min=1, help="Most updates a second.")] = None,
     config: shared.ConfigFile = None,
 ) -> None:
@@ -158,12 +154,10 @@ def ingest(
     if follow:
         _follow(cluster, follow, batch_rows, rate, dead_letter, metrics, state, tables)
     elif files:
-        from graphtide.connectors.exactly_once import BATCH_ROWS
         from graphtide.connectors.ingest_files import Declarations
 
-        rows = batch_rows or BATCH_ROWS
         declared = Declarations(choices, writer, finished, listed_once)
-        _ingest_files(cluster, files, declared, rows, rate, sets, accept_grown_line, tables)
+        _ingest_files(cluster, files, declared, batch_rows, rate, sets, accept_grown_line, tables)
 
 
 def column_choices(
@@ -194,7 +188,7 @@ def _log_to_terminal() -> None:
 def _follow(
     cluster: Access,
     mapping: Path,
-    batch_rows: int | None,
+    batch_rows: int,
     rate: float | None,
     dead_letter: Path | None,
     metrics: str | None,

@@ -26,7 +26,6 @@ from graphtide.protocol.updates import count_additions
 ATTEMPT_S = 10.0
 RETRY_PAUSE_S = 0.2
 PACED_BATCH_S = 0.1
-BATCH_ROWS = 20_000  # unless the user says otherwise
 SMALL_BATCH_ROWS = 10_000  # a larger batch is cut to the room that the workers have
 
 _ROOM_PAUSE_S = 0.1  # workers report their room four times a second

@@ -23,7 +23,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from graphtide.connectors.dead_letters import DeadLetters
-from graphtide.connectors.exactly_once import BATCH_ROWS, Overtaken, Sender
+from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.ingest import with_served_tables
 from graphtide.connectors.mapping import Mapping, check_mapping, may_come_to_lack_times
 from graphtide.connectors.metrics_port import serving_metrics
@@ -53,7 +53,7 @@ class Connector(Protocol):
 
 @dataclass(frozen=True)
 class FollowOptions:
-    batch_rows: int | None = None
+    batch_rows: int
     rows_per_s: float | None = None
     dead_letters: Path | None = None
     metrics: tuple[str, int] | None = None  # the address to serve them at
@@ -100,7 +100,7 @@ def open_destination(
         # Not those that serve: a connector is restarted unattended, and its source keeps old rows.
         name = options.tables or description.first_tables
         tables = KnownTables(await with_served_tables(log, description.schema), name)
-        sender = Sender(log, tables, options.batch_rows or BATCH_ROWS, options.rows_per_s)
+        sender = Sender(log, tables, options.batch_rows, options.rows_per_s)
         return Destination(
             loop,
             sender,
@@ -108,7 +108,6 @@ def open_destination(
             dead_letters,
             description.is_loaded,
             description.identity,
-            copies_in_bulk=not (options.batch_rows or options.rows_per_s),
         )
 
     with ExitStack() as stack:

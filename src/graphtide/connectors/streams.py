@@ -35,7 +35,7 @@ from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import read_bookmark
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
+from graphtide.protocol.updates import MAX_BATCH_BYTES, decode, encoded_size, most_padded_updates
 
 T = TypeVar("T")
 
@@ -103,7 +103,6 @@ class Destination:
     is_loaded: bool = False  # whether the cluster began with a graph, or may have
     identity: str = ""  # tells the cluster from any other
     check_model: Callable[[], None] = lambda: None  # before each batch. It raises `Overtaken`.
-    copies_in_bulk: bool = False  # whether a first copy may exceed the sender's `batch_rows`
     updates: int = 0
     bad_records: int = 0
     chores: list[Future[Any]] = field(default_factory=list)  # cancelled when it is closed
@@ -138,7 +137,6 @@ class Stream:
     ) -> None:
         """`origin` must never change, and `terms` not once the source's own number is past 0."""
         self.source = source
-        self.batch_rows = destination.sender.batch_rows
         self.has_dead_letters = destination.dead_letters is not None
         self.out = BatchBuilder(destination.schema, self._accepts_time)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
@@ -173,11 +171,30 @@ class Stream:
         self._boundary = self._latest
 
     def begin(self, offset: Offset, sequence: int) -> None:
-        """Bookmark where a stream without batches starts. Its first has the next sequence."""
+        """Bookmark where a stream that holds no updates goes on, with the next sequence."""
         bookmark = self._at(offset, sequence, self.memo)
         self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
         self.saved, self.first_memo, self._sequence = bookmark, self.memo, sequence + 1
         self.start_at(offset)
+
+    def is_applied(self, sequence: int) -> bool:
+        return self._destination.submit(self._writer.is_applied(sequence)).result()
+
+    def send_reserved(self, sequence: int, record: bytes) -> Future[None]:
+        """A batch whose sequence `begin` has passed. Several may be in flight, and any repeated.
+
+        The caller must give that sequence the same batch in every process.
+        """
+        destination, updates = self._destination, len(decode(record, self.out.schema).op)
+
+        async def write() -> None:
+            if updates:
+                await destination.sender.pace(updates)
+                await self._writer.repeat(sequence, record)
+                destination.updates += updates
+
+        destination.check_model()
+        return destination.submit(write())
 
     def abandon_repeat(self) -> NoReturn:
         """Give up the batch that a predecessor bookmarked. If it is applied, the next sees so."""
@@ -212,7 +229,7 @@ class Stream:
         if is_boundary:
             self._boundary = self._latest
             sender = self._destination.sender
-            if length[0] >= self.batch_rows or encoded_size(*length) >= sender.batch_bytes:
+            if length[0] >= sender.batch_rows or encoded_size(*length) >= sender.batch_bytes:
                 self._send(*self._latest)
         return True
 

@@ -534,7 +534,7 @@ class LogWriter:
     async def _save_in_turn(self, write: _Write) -> int:
         if self._pending_bytes > MAX_PENDING_BYTES:
             return await self._refuse(write)
-        if write.identity is None:
+        if write.identity is None or self._keeps_bookmarks:  # whose caller sees to their order
             return await self._save(write)
         async with self._turns.take(write.identity.writer):
             return await self._save(write)

@@ -97,7 +97,7 @@ def test_columns_and_rows_agree(database: Database, case: str, monkeypatch) -> N
     found = database.execute(select(table, names)).pgresult
     rows = [{x: found.get_value(at, n) for n, x in enumerate(names)} for at in range(found.ntuples)]
     with reading(database, [table]):
-        blocks = list(read_columns(database, table, 100, []))
+        blocks = list(read_columns(database, table, 100, [], lambda block: block))
     parts = [part for each in blocks for part in each.divided(lambda x: converted(out, x))]
     singles = [part for part in parts if isinstance(part, dict)]
     wholes = [part for part in parts if not isinstance(part, dict)]

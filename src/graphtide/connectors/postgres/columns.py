@@ -5,7 +5,9 @@ for single rows would. Anything else raises `InvalidInput`, and `divided` then n
 few rows for that code to judge. So a row has one verdict, one checksum, and one dead letter.
 """
 
+from collections import deque
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import repeat
 from typing import Any, TypeVar
 
@@ -177,13 +179,26 @@ class TextColumns:
 
 
 def read_columns(
-    database: Database, table: MappedTable, count: int, markers: list[str]
-) -> Generator[TextColumns, None, None]:
-    """So many rows at a time, within `reading`. Close it before the connection is used again."""
-    names = [*table.mapper.columns, *markers]
-    with database.cursor().copy(sql.SQL("COPY ({}) TO STDOUT CSV").format(select(table, names))):
+    database: Database,
+    table: MappedTable,
+    count: int,
+    markers: list[str],
+    convert: Callable[[TextColumns], T],
+) -> Generator[T, None, None]:
+    """What `convert` makes of so many rows at a time, in a thread, while the next arrive.
+
+    Use it within `reading`, and close it before the connection is used again.
+    """
+    names, converting = [*table.mapper.columns, *markers], deque[Future[T]]()
+    statement = sql.SQL("COPY ({}) TO STDOUT CSV").format(select(table, names))
+    with database.cursor().copy(statement), ThreadPoolExecutor(1) as pool:
         for text in _receive(database.pgconn, count):
-            yield TextColumns(table, _parse(names, text))
+            converting.append(
+                pool.submit(lambda text: convert(TextColumns(table, _parse(names, text))), text)
+            )
+            if len(converting) > 1:
+                yield converting.popleft().result()
+    yield from (each.result() for each in converting)
 
 
 def _receive(connection: pq.abc.PGconn, count: int) -> Iterator[bytearray]:

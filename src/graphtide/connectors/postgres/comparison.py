@@ -136,9 +136,9 @@ def _compare(
         snapshot, shape = current_snapshot(database), catalogue.shape()
         for table in tables:
             markers = markers_among(table.unmapped - table.unreadable, table)
-            with closing(read_columns(database, table, SMALL_BATCH_ROWS, markers)) as blocks:
-                for part in (part for block in blocks for part in block.divided(_checksums)):
-                    checksums = [table.checksum(part)] if isinstance(part, dict) else part
+            blocks = read_columns(database, table, SMALL_BATCH_ROWS, markers, _checksums)
+            with closing(blocks):
+                for checksums in blocks:
                     rows = added(rows, table.lane, sum(checksums))
                     copies.update(filter(counted.__contains__, checksums if counted else ()))
     await_flush(database, snapshot.lsn)
@@ -161,7 +161,11 @@ def _compare(
 
 
 def _checksums(block: TextColumns) -> list[int]:
-    return [each for entries, rows in block.by_entries() for each in rows.checksums(entries)]
+    def by_columns(part: TextColumns) -> list[int]:
+        return [each for entries, rows in part.by_entries() for each in rows.checksums(entries)]
+
+    parts = block.divided(by_columns)
+    return [x for p in parts for x in ([block.table.checksum(p)] if isinstance(p, dict) else p)]
 
 
 def _suspects(change: Change, shape: TableShape) -> Iterator[str]:

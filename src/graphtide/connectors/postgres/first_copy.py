@@ -9,12 +9,16 @@ bookmark too. So it also shows whose the slot is, until the bookmark holds the d
 
 Until the bookmark names the copy, it may be made again, and a bad row may be mended by then. So
 dead letters are staged too, in rows without an LSN, and written only after that.
+
+The bookmark that names the copy also reserves a sequence for each staged batch. So several are sent
+at once, in no order, and a successor repeats those since the last bookmark.
 """
 
 import logging
 import secrets
+from collections import deque
 from collections.abc import Callable, Collection, Generator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from hashlib import sha256
@@ -56,11 +60,14 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import Batch, decode, encode, most_updates
 
 _Letter = tuple[str, str, bytes]  # a table's name, the reason and the record
+_Staged = tuple[bytes, list[_Letter], int, int]  # a batch, and a lane with its rows' checksums
 
 # Staged batches can be joined but never split, and the room shrinks as the copy is applied.
 _STAGED_IN_THE_ROOM = 32
 _LEAST_STAGED_ROWS = 100  # in a batch, since the room may be small for just a moment
-_BULK_ROWS = 100_000  # each batch waits for three appends to the log, whatever its size
+_IN_FLIGHT = 8  # batches, since each waits for three disks twice
+_BATCHES_A_BOOKMARK = 32  # with those in flight, fewer than the log remembers of an idle writer
+_RESERVED = 2**31  # added to a bookmark's count of batches. Up to 0.9.0, none had a sequence yet.
 _WHERE = "the first copy"
 _CLAIMED = "The first copy of a Graphtide connector, claim "
 _REWRITTEN = """
@@ -137,7 +144,9 @@ class FirstCopy:
                 f"the table {self._table.name} is in the way: drop it, or name another slot"
             )
         remember(self._stream, copy=claim)
-        self._send_up_to(0, self._stream.bookmarked[1] + 1)
+        self._stream.reach((0, self._stream.bookmarked[1] + 1))
+        self._stream.flush(even_if_empty=True)
+        self._stream.wait()
 
     def _make(self) -> None:
         """The slot, with its copy staged."""
@@ -196,27 +205,26 @@ class FirstCopy:
             self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), mark, content)
             index.append((len(index), mark, sha256(content).digest()))
 
-    def _batches(
-        self, reader: Database, most: int
-    ) -> Generator[tuple[bytes, list[_Letter], int, int], None, None]:
-        """Each with its table's lane, and the sum of its rows' checksums."""
+    def _batches(self, reader: Database, most: int) -> Generator[_Staged, None, None]:
         schema = self._destination.schema
         most = min(most, most_updates(schema), self._destination.sender.batch_rows)
         for table in self._catalogue.tables:
             count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
-            with closing(read_columns(reader, table, max(1, count), markers)) as blocks:
-                for block in blocks:
-                    out, batches, letters, total = BatchBuilder(schema), [], [], 0
-                    for part in block.divided(partial(converted, out)):
-                        if isinstance(part, dict):
-                            letters += self._add_row(out, table, part)
-                            total += table.checksum(part)
-                        else:
-                            batches += part[0]
-                            total += part[1]
-                    batches.append(decode(out.take(out.length()), schema))
-                    joined = Batch._make(map(np.concatenate, zip(*batches, strict=True)))
-                    yield encode(joined), letters, table.lane, total
+            convert = partial(self._batch_of, table)
+            yield from read_columns(reader, table, max(1, count), markers, convert)
+
+    def _batch_of(self, table: MappedTable, block: TextColumns) -> _Staged:
+        out, batches, letters, total = BatchBuilder(self._destination.schema), [], [], 0
+        for part in block.divided(partial(converted, out)):
+            if isinstance(part, dict):
+                letters += self._add_row(out, table, part)
+                total += table.checksum(part)
+            else:
+                batches += part[0]
+                total += part[1]
+        batches.append(decode(out.take(out.length()), out.schema))
+        joined = Batch._make(map(np.concatenate, zip(*batches, strict=True)))
+        return encode(joined), letters, table.lane, total
 
     def _add_row(self, out: BatchBuilder, table: MappedTable, row: Row) -> list[_Letter]:
         try:
@@ -232,27 +240,43 @@ class FirstCopy:
     def _apply(self, index: list[tuple[Any, ...]]) -> None:
         """Those batches that are not yet applied, and then drop them all."""
         stream = self._stream
+        if stream.bookmarked > stream.applied:  # an earlier release's batch
+            stream.abandon_repeat()
         self._require_intact(memo_of(stream).copy in (0, _digest(index)))
-        lsn, usual_rows = index[0][1], stream.batch_rows
-        if self._destination.copies_in_bulk:
-            stream.batch_rows = _BULK_ROWS
-        for number, is_batch, digest in index:
-            if stream.reach((lsn - 1, number)):  # just before the first change that is streamed
+        assert stream.saved
+        lsn, (at, count), last = index[0][1], stream.applied, stream.saved.sequence
+        first, is_resumed = count % _RESERVED if at else 0, count >= _RESERVED
+        last += 0 if is_resumed else len(index)
+        sending = deque[tuple[int, Future[None]]]()
+        try:
+            for number, is_batch, digest in index[first:]:
+                if (number - first) % _BATCHES_A_BOOKMARK == 0:
+                    self._destination.sync_dead_letters()
+                    done = sending[0][0] if sending else number
+                    stream.begin((lsn - 1, _RESERVED + done), last)  # just before the first change
+                sequence = last - len(index) + 1 + number
+                may_be_applied = is_resumed and number - first < _BATCHES_A_BOOKMARK + _IN_FLIGHT
+                if is_batch and may_be_applied and stream.is_applied(sequence):
+                    continue
                 found = self._table.execute("SELECT batch FROM {} WHERE number = %s", number)
                 self._require_intact([sha256(batch).digest() for (batch,) in found] == [digest])
-                if is_batch:
-                    stream.out.extend(decode(found[0][0], stream.out.schema))
-                else:
-                    self._reject(msgspec.msgpack.decode(found[0][0], type=list[_Letter]))
-        self._send_up_to(lsn, 0)
-        stream.batch_rows = usual_rows
+                if not is_batch:
+                    for table, reason, record in msgspec.msgpack.decode(
+                        found[0][0], type=list[_Letter]
+                    ):
+                        self._destination.reject(table, _WHERE, reason, record)
+                    continue
+                while sending and sending[0][0] <= number - _IN_FLIGHT:
+                    sending.popleft()[1].result()
+                sending.append((number, stream.send_reserved(sequence, found[0][0])))
+            while sending:
+                sending.popleft()[1].result()
+        finally:
+            for _, write in sending:
+                write.cancel()
+        self._destination.sync_dead_letters()
+        stream.begin((lsn, 0), last)
         self._table.drop()
-
-    def _reject(self, letters: list[_Letter]) -> None:
-        self._stream.flush(even_if_empty=True)  # a batch precedes them, so this names the copy
-        self._stream.wait()
-        for table, reason, record in letters:
-            self._stream.reject(_WHERE, reason, record, table)
 
     def _require_intact(self, is_intact: bool) -> None:
         if not is_intact:
@@ -260,11 +284,6 @@ class FirstCopy:
                 f"the table {self._table.name} no longer holds the copy that was staged in it. "
                 "Follow a new slot into an empty cluster"
             )
-
-    def _send_up_to(self, lsn: int, number: int) -> None:
-        self._stream.reach((lsn, number))
-        self._stream.flush(even_if_empty=True)
-        self._stream.wait()
 
     def _index(self) -> list[tuple[Any, ...]]:
         return self._table.execute("SELECT number, lsn, sha256(batch) FROM {} ORDER BY number")
