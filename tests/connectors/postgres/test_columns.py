@@ -17,6 +17,7 @@ from graphtide.connectors.postgres.first_copy import converted
 from graphtide.connectors.postgres.tables import find_tables, reading, select
 from graphtide.connectors.rows import BatchBuilder, Row
 from graphtide.protocol.schema import KeepRule, Schema
+from graphtide.protocol.type_names import joined_name
 from graphtide.protocol.updates import Batch, decode, slices_of
 from tests.connectors.databases import open_server
 from tests.protocol.schemas import TYPED
@@ -41,7 +42,7 @@ CELLS = {
     "y": ("numeric", ["0.1", "-3", "1e-60"], ["NaN", "10001", "1e60", None]),
     "flag": ("bool", ["t", "f"], [None]),
     "kind": ("smallint", ["0", "255"], ["256", None]),
-    "relation": ("text", [TYPED.edge_types[2].name], ["other", None]),
+    "relation": ("text", [joined_name(TYPED.edge_types[2])], ["other", None]),
     "n": ("int", ["1", "2", None], ["3"]),
 }
 CASES = {
@@ -104,5 +105,5 @@ def test_columns_and_rows_agree(database: Database, case: str, monkeypatch) -> N
     by_columns = [batch for batches, _ in wholes for batch in batches]
     expected = outcome(rows, [], 0)
     assert outcome(singles, by_columns, sum(total for _, total in wholes)) == expected
-    assert expected[0] and expected[1]
+    assert expected[0] and expected[1], expected[1][:1]
     assert not any(isinstance(part, dict) for part in parts[:5]), "usual rows go by columns"
