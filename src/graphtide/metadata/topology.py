@@ -166,6 +166,11 @@ class Topology(msgspec.Struct, frozen=True):
             raise unknown_model(model, self.by_name, self.lapsed)
         return self.serving if model is None else self.by_name[model]
 
+    def peers_of(self, number: int) -> set[int]:
+        """The other replicas of the same candidate as this one, or likewise of none."""
+        name = own.name if (own := self.replica(number)) else ""
+        return {each.number for each in self.replicas if each.name == name} - {number}
+
     def set_of(self, number: int) -> list[Replica]:
         """That of `sets` which has this replica. Empty once it has gone."""
         return next((each for each in self.sets if self.replica(number) in each), [])
@@ -178,8 +183,11 @@ class Topology(msgspec.Struct, frozen=True):
         return next((replica for replica in self.replicas if replica.number == number), None)
 
     def assignments(self) -> list[tuple[int, int]]:
-        """Each (replica, partition) that should have a worker. A retiring replica needs none."""
-        wanted = (replica for replica in self.replicas if replica.state != "retiring")
+        """Each (replica, partition) that should have a worker. A retiring replica needs none.
+
+        Those of candidates are last, since spares go by this order.
+        """
+        wanted = sorted(self.without("retiring").replicas, key=lambda each: bool(each.name))
         return [(each.number, partition) for each in wanted for partition in range(each.workers)]
 
     def has_retired(self, replica: int) -> bool:

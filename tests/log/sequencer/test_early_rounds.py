@@ -106,6 +106,29 @@ def test_it_gets_its_position_once_the_first_half_is_level(replicas, first):
     assert cluster.is_applied and not cluster.state.announced and not cluster.state.early_round
 
 
+@pytest.mark.parametrize(("silent", "first"), [(set(), 1), ({3}, 0)])
+def test_half_of_a_candidates_replicas_go_first_too_and_nothing_waits_for_them(silent, first):
+    cluster = Cluster(4)
+    cluster.admission.note_serving({0: 1, 1: 1})
+    cluster.admission.candidates, cluster.silent = [{2: 1, 3: 1}], silent
+    ahead = cluster.start_round()
+    assert (len(ahead & {0, 1}), len(ahead & {2, 3})) == (1, first)
+    cluster.stuck = {2, 3}
+    cluster.run(0.3)
+    assert cluster.is_applied
+
+
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_the_cut_that_places_a_giant_names_its_tables(replicas):
+    cluster = Cluster(replicas)
+    cluster.leader._tables.judge = lambda *_: None
+    cluster.write(GIANT, tables="theirs")
+    cluster.run(1)
+    named = [cut.tables for cut in cluster.cuts if cut.tables]
+    assert named == [{"theirs": [cluster.state.position_of(GIANT)]}]
+    assert all(each.tables == "theirs" for cut in cluster.cuts for each in cut.announced)
+
+
 def test_one_replica_is_given_it_at_once():
     assert Cluster(1).write(GIANT) is Verdict.DONE
 

@@ -90,6 +90,24 @@ def test_a_worker_with_peers_waits_for_its_turn_too():
     assert asked == ["turn", UNPUBLISHED, 2]
 
 
+def test_no_turn_is_awaited_from_another_models_replica():
+    async def scenario(bus):
+        workers, tasks = [], []
+        for replica in range(2):
+            counters = SimpleNamespace(windows=0)
+            workers.append(
+                SimpleNamespace(index=0, published=1, is_compared=True, counters=counters)
+            )
+            (turns := RebuildTurns(bus, replica, workers[-1], Traffic())).is_peer = lambda _: False
+            tasks.append(asyncio.create_task(turns.run()))
+        for worker in workers:
+            await asyncio.to_thread(worker.before_withdrawing)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rebuild_turns, "WATCHING_S", 600)
+        asyncio.run(scenario(Bus()))
+
+
 @pytest.mark.parametrize("ending", ["publishes", "dies", "loses worker 0"])
 def test_a_replica_keeps_the_turn_until_its_last_worker_is_done(monkeypatch, ending):
     monkeypatch.setattr(rebuild_turns, "_REPEAT_S", 0.01)

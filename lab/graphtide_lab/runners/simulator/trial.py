@@ -28,6 +28,7 @@ from graphtide.protocol.updates import MAX_ID, Batch, Op, Updates, check
 from graphtide_lab.checkers.oracle import Oracle, Reference
 from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.following import FeedConsumer
+from graphtide_lab.runners.simulator.foreign_rows import with_foreign_rows
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica, fine_pool
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
@@ -68,6 +69,7 @@ class Setup:
     link_chunks: int | None = None  # the most that a link holds
     program: Program | None = None  # a model in place of those, with its own widths and depth
     keep: Keep | None = None  # of a model like the stand-in. A program has its own
+    has_foreign_rows: bool = False  # of another model's tables. Not with a program
     clears: bool = False  # whether the stream has op 4, as it always does if edges have times
     shrinks: bool = False  # whether the memory for caches, and the time for dumps, keep changing
     text_types: tuple[int, ...] = ()  # whose ids are text, if there is one worker
@@ -190,12 +192,14 @@ def _script_for_plain(seed: int, setup: Setup) -> _Script:
     model_bytes = random_model(*shape) if setup.any_model else stand_in(*shape, setup.keep)
     model, (stream, ids) = load_model(model_bytes), _draw_stream(random, setup)
     stream, clocks = _timed(random, stream, model, setup)
+    batches = [check(updates, model.schema) for updates in stream]
+    if setup.has_foreign_rows:
+        batches = with_foreign_rows(random, stream, model.schema)
     oracle = Oracle(model_bytes, stand_in=setup.depth == 2 and not setup.any_model)
     references = [oracle.reference(ids)]
     for updates, clock in zip(stream, clocks, strict=True):
         oracle.apply(updates, clock)
         references.append(oracle.reference(ids))
-    batches = [check(updates, model.schema) for updates in stream]
     return _Script(model, batches, ids, references, [0, *clocks])
 
 

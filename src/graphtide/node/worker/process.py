@@ -199,7 +199,7 @@ class WorkerProcess:
         async for topology in watch_topology(self._registry):
             if topology.has_retired(replica.number):
                 raise StartOver(f"replica {replica.number} has been retired")
-            self._topology, self._is_compared = topology, len(topology.replicas) > 1
+            self._topology, self._is_compared = topology, bool(topology.peers_of(replica.number))
             if self._view.worker:
                 self._view.worker.is_compared = self._is_compared
 

@@ -20,6 +20,7 @@ import math
 import struct
 import threading
 import time
+from collections.abc import Callable
 from enum import IntEnum
 from typing import NamedTuple, NoReturn
 
@@ -82,6 +83,7 @@ class RebuildTurns:
     def __init__(self, log: Log, replica: int, worker: Worker, traffic: Traffic) -> None:
         self._log, self._replica, self._worker, self._traffic = log, replica, worker, traffic
         self._loop, self._requests = asyncio.get_running_loop(), asyncio.Queue[threading.Event]()
+        self.is_peer: Callable[[int], bool] = lambda _: True  # another model's replica is not
         self._stage = _Stage.SERVING
         self._subject = f"{_SUBJECT}.{replica}"
         self._dataflow_clock = time.CLOCK_THREAD_CPUTIME_ID
@@ -196,4 +198,6 @@ class RebuildTurns:
             return False
 
         await scatter_gather(self._log, [_SUBJECT], take, ASKING_S, ASKING_S / 2)
-        return [each for each in latest.values() if each.replica != self._replica]
+        return [
+            x for x in latest.values() if x.replica != self._replica and self.is_peer(x.replica)
+        ]

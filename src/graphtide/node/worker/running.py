@@ -72,6 +72,11 @@ class HeldAssignment(NamedTuple):
     rendezvous: Rendezvous
     topology: Callable[[], Topology | None]  # the latest, once one has been seen
 
+    def is_peer(self, replica: int) -> bool:
+        return (topology := self.topology()) is None or replica in topology.peers_of(
+            self.replica.number
+        )
+
     def has_retired(self, replica: int) -> bool:
         return (topology := self.topology()) is not None and topology.has_retired(replica)
 
@@ -99,6 +104,7 @@ class RunningWorker:
         self.driver.is_hurried = held.server.threads.take_hurry
         self.epochs = Epochs(held.ownership, held.rendezvous, self.driver, log)
         self._turns = RebuildTurns(log, assignment.replica, worker, self.driver.traffic)
+        self._turns.is_peer = held.is_peer
         self._audits = AuditWatch(log, replica, assignment, worker.audits, [view, self._dumps])
         self._copies, self._snapshotter = self._make_snapshotter()
         self._capacity = Capacity(config.node, model, replica.workers, config.cores)
