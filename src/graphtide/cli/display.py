@@ -129,7 +129,8 @@ def _model_lines(model: ModelSummary) -> Iterator[str]:
 
 
 def _model_state(model: ModelState) -> Text:
-    role = "default" if model.is_default else f"candidate {model.name!r}"
+    role = "default" if model.is_default else "candidate"
+    role += "" if model.name == model.model else f" {model.name!r}"
     at = "" if model.position is None else f" at {model.position}"
     replicas = ", ".join(map(str, model.replicas))
     state = f"{model.state}{at}", MODEL_STYLES[model.state]
