@@ -17,6 +17,7 @@ from tests.cluster.candidates.trial import Trial, open_trial
 from tests.cluster.test_commands import IDS, refusal
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import send
+from tests.feed.consumer import Consumer
 
 
 @pytest.fixture(scope="module")
@@ -115,10 +116,14 @@ def test_both_outlast_a_resize_and_a_restart(trial):
 def test_a_promotion_fails_no_read_by_either_name(trial):
     old, new, _ = trial.trainings
     assert "The candidates are: 'b'" in refusal("promote", "--dir", trial.folder, "c")
+    consumer = Consumer(trial.client.changes(moved_by=0))
+    consumer.reach(trial.position, old.name)
     with trial.busy(None, "b", rows_of=(new,)):
         for _ in range(2):
             assert new.name in trial.run("promote", "b")
     assert trial.models_of(None, "b") == [new.name, new.name]
+    consumer.reach(trial.position, new.name)
+    consumer.check(dict(zip(IDS.tolist(), trial.read().embeddings, strict=True)))
     assert sum(each.roles == ["worker"] for each in local.status(trial.folder).nodes) == 1
     with pytest.raises(InvalidInput, match="other embedding tables"):
         trial.write(old)

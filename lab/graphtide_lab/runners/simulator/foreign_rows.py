@@ -21,7 +21,7 @@ def with_foreign_rows(
         record, is_foreign = encode(check(updates, schema)), random.random() < 0.5
         batches.append(decode(without_rows(record, schema) if is_foreign else record, schema))
         features = np.asarray(updates.features)
-        for at, (op, vertex) in enumerate(np.broadcast(updates.op, updates.src)):
+        for at, (op, vertex) in enumerate(np.broadcast(updates.op, np.asarray(updates.src))):
             if op == Op.REMOVE_VERTEX:
                 rows.pop(vertex, None)
             elif op == Op.SET_FEATURES and is_foreign:
