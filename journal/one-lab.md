@@ -83,7 +83,7 @@ edge finds it in either order, and the oracle, which had been moved unchanged, l
 
 ### Trials
 
-They are in `checkers/trials/`, with the same names and assertions.
+Commit `61a93650` has them in `checkers/trials/`, with the same names and assertions. Those that no other test covered have since moved to `tests/black_box/`.
 
 | was | is | | was | is |
 |---|---|---|---|---|

@@ -1,10 +1,8 @@
-"""`graphtide-lab chaos` and `trials`: the black-box checks of what is promised."""
+"""`graphtide-lab chaos`: the black-box check of what is promised."""
 
 import os
 import secrets
 import shutil
-import subprocess
-import sys
 import tempfile
 import time
 from contextlib import suppress
@@ -14,8 +12,6 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 from rich.console import Console
-
-from graphtide_lab.checkers.trials import GROUPS, IN_SANDBOX
 
 if TYPE_CHECKING:
     from graphtide_lab.faults.scenarios import Scenario
@@ -176,21 +172,6 @@ def plant(folder: RunFolder) -> None:
         typer.echo(f"{error}, {rule}: {found or 'MISSED'}")
         missed += not found
     raise typer.Exit(int(missed > 0))
-
-
-def trials(
-    group: Annotated[str, typer.Argument(help="; ".join(f"{k}: {v}" for k, v in GROUPS.items()))],
-    names: Annotated[list[str] | None, typer.Argument(help="Only these trials.")] = None,
-) -> None:
-    """Try the promises that need no load, each once."""
-    from graphtide_lab.faults import sandbox
-
-    if group not in GROUPS:
-        raise typer.BadParameter(f"choose from {', '.join(GROUPS)}")
-    if group in IN_SANDBOX and (obstacle := sandbox.obstacle()):
-        raise typer.BadParameter(f"{group} needs a sandbox, and {obstacle}")
-    program = [sys.executable, "-m", f"graphtide_lab.checkers.trials.{group}", *(names or [])]
-    raise typer.Exit(subprocess.call([*(sandbox.COMMAND if group in IN_SANDBOX else ()), *program]))
 
 
 def _run_and_judge(chosen: "Scenario", keep: Path | None) -> None:

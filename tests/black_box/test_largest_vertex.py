@@ -1,0 +1,50 @@
+"""One vertex grows until it is refused, at 80% of the real limit."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import graphtide
+from tests.black_box.clusters import Cluster, running
+
+BOUND, BATCH = 80_000_000, 400_000
+
+
+def edges(first: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Each neighbour has an edge of every kind, so that there are few vertices."""
+    number = first + np.arange(BATCH)
+    return 0 * number, 1 + (number >> 8), number & 255
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    if psutil.virtual_memory().total < 24 << 30:
+        pytest.skip("it takes a machine with 24 GiB of memory")
+    options = "--workers", 1, "--cores", 2, "--memory-limit", "64GiB"
+    with running(tmp_path / "cluster", *options) as cluster:
+        yield cluster
+
+
+def test_its_neighbours_are_bounded_and_removals_make_room(cluster: Cluster) -> None:
+    saved = 0
+    while True:
+        try:
+            position = cluster.client.add_edges(*edges(saved), timeout=120)
+            saved += BATCH
+        except graphtide.Overloaded as error:
+            if "neighbours" in str(error):
+                break
+        assert saved <= BOUND, "it took more than 80% of 100M"
+    assert saved >= 0.95 * BOUND
+    cluster.client.read([0], at_least=position, timeout=120)
+    with pytest.raises(graphtide.Overloaded):
+        cluster.client.add_edges(*edges(saved))
+    for first in range(0, 10 * BATCH, BATCH):
+        position = cluster.client.remove_edges(*edges(first))
+    cluster.client.read([0], at_least=position, timeout=120)
+    time.sleep(10)
+    cluster.client.add_edges(*edges(0))
