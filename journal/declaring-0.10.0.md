@@ -98,6 +98,9 @@ and `priority.py` and most of the worker's `pacing.py`, which the budget was mea
 `60c9fed7` moves them into pytest, as 66 tests in `tests/black_box/`. It is in the history and not in the tree, since eleven of those have not passed: seven never ran to their end, one has a new expectation,
 and three failed with five clusters on four cores (strangers, a lost loader, and Kafka's dead letters). Nine trials were left out as covered by other tests, which nobody has checked. To go on, cherry-pick it.
 
+It went in later. On a quieter machine 64 of the 66 passed, and the other two were wrong themselves.
+One still expected the limit of 100M neighbours from before 0.3.0. It now lowers the limit to 25M, and asserts the same 80%. The other counted Raft's snapshots with ours, and those appear one for each stream as time passes. It now bounds them apart.
+
 ## What we got wrong
 
 - We ran the whole suite beside eight other jobs again. At load averages of 100 to 470 it took 31 minutes for its first stage, slowed everyone, and left 25 quiet minutes for timing the work on overload.

@@ -16,9 +16,10 @@ from tests.cluster.waiting import eventually
 
 
 def piles(cluster: Cluster) -> dict[str, float]:
-    files = [path for path in cluster.folder.rglob("*") if path.is_file()]
+    for folder in cluster.folder.glob("nodes/*/log/**/snapshots"):  # Raft's, made when it likes
+        assert len(list(folder.iterdir())) <= 2, "the newest, and one that is being written"
     return {
-        "snapshots": sum(path.parent.name == "snapshots" for path in files),
+        "snapshots": len(list(cluster.folder.glob("nodes/*/snapshots/*"))),
         "folders": len([*cluster.folder.glob("nodes/*"), *cluster.folder.glob("cluster.run/*")]),
         "keys": cluster.metric("registry_keys"),
         "registry": cluster.metric('log_bytes{stream="registry"}'),
@@ -47,4 +48,4 @@ def test_nothing_piles_up(cluster: Cluster, tmp_path: Path) -> None:
             time.sleep(20)
             counted.append(piles(cluster))
     allowed = counted[0] | {"registry": counted[0]["registry"] + model.stat().st_size / 2}
-    assert all(0 < count <= allowed[name] for name, count in counted[1].items())
+    assert all(0 < count <= allowed[name] for name, count in counted[1].items()), counted

@@ -1,17 +1,17 @@
-"""One vertex grows until it is refused, at 80% of the real limit."""
+"""One vertex grows until it is refused, at 80% of the limit, which is lowered here to save time."""
 
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
-import psutil
 import pytest
 
 import graphtide
 from tests.black_box.clusters import Cluster, running
 
-BOUND, BATCH = 80_000_000, 400_000
+LIMIT, BATCH = 25_000_000, 400_000
+BOUND = LIMIT * 4 // 5
 
 
 def edges(first: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -21,9 +21,10 @@ def edges(first: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    if psutil.virtual_memory().total < 24 << 30:
-        pytest.skip("it takes a machine with 24 GiB of memory")
+def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
+    lowering = f"from graphtide.graph import limits; limits.MAX_NEIGHBOURS = {LIMIT}"
+    (tmp_path / "sitecustomize.py").write_text(lowering)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     options = "--workers", 1, "--cores", 2, "--memory-limit", "64GiB"
     with running(tmp_path / "cluster", *options) as cluster:
         yield cluster
@@ -38,7 +39,7 @@ def test_its_neighbours_are_bounded_and_removals_make_room(cluster: Cluster) -> 
         except graphtide.Overloaded as error:
             if "neighbours" in str(error):
                 break
-        assert saved <= BOUND, "it took more than 80% of 100M"
+        assert saved <= BOUND, "it took more than 80% of the limit"
     assert saved >= 0.95 * BOUND
     cluster.client.read([0], at_least=position, timeout=120)
     with pytest.raises(graphtide.Overloaded):
