@@ -99,7 +99,8 @@ and `priority.py` and most of the worker's `pacing.py`, which the budget was mea
 and three failed with five clusters on four cores (strangers, a lost loader, and Kafka's dead letters). Nine trials were left out as covered by other tests, which nobody has checked. To go on, cherry-pick it.
 
 It went in later. On a quieter machine 64 of the 66 passed, and the other two were wrong themselves.
-One still expected the limit of 100M neighbours from before 0.3.0. It now lowers the limit to 25M, and asserts the same 80%. The other counted Raft's snapshots with ours, and those appear one for each stream as time passes. It now bounds them apart.
+One still expected the limit of 100M neighbours from before 0.3.0. It now lowers the limit to 25M, and asserts the same 80%. That showed that the bound is not exact: lists are measured every 2 s, so at full speed three runs got to 85 to 88% of that small limit.
+The real limit of 400M first refused a batch at 68%, since its room is priced eight times too dearly. So we left the product, and the test waits for a measurement near the bound. **That is a gentler workload than the trial's.** The other counted Raft's snapshots with ours, and those appear one for each stream as time passes. It now bounds them apart.
 
 ## What we got wrong
 

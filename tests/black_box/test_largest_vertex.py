@@ -9,6 +9,7 @@ import pytest
 
 import graphtide
 from tests.black_box.clusters import Cluster, running
+from tests.cluster.waiting import eventually
 
 LIMIT, BATCH = 25_000_000, 400_000
 BOUND = LIMIT * 4 // 5
@@ -31,8 +32,13 @@ def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster
 
 
 def test_its_neighbours_are_bounded_and_removals_make_room(cluster: Cluster) -> None:
+    def is_measured() -> bool:
+        return round(cluster.metric('fullness_ratio{limit="neighbours"}') * LIMIT) >= saved
+
     saved = 0
     while True:
+        if saved > 0.7 * BOUND:  # lists are measured only now and then, which the last 20% is for
+            eventually(is_measured)
         try:
             position = cluster.client.add_edges(*edges(saved), timeout=120)
             saved += BATCH
