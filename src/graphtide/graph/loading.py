@@ -1,4 +1,4 @@
-"""Filling an empty partition from updates that name vertices by id, and can be read again.
+"""Filling an empty partition from updates that name vertices by id.
 
 Threads of its own read the chunks, since they may have to wait for a disk or a peer. Only a few
 chunks for each thread are in memory at a time.
@@ -7,20 +7,24 @@ chunks for each thread are in memory at a time.
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
-from graphtide.graph.adjacency.arcs import NO_ATTRIBUTES, Arcs
+from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.building import ListBuilder
 from graphtide.graph.adjacency.entries import TAG_BITS
-from graphtide.graph.columns import Column, distinct
+from graphtide.graph.buckets import IdTable, look_up
+from graphtide.graph.columns import Column
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.graph.retention.times import put_times
+from graphtide.graph.snapshot.snapshot import in_groups
 from graphtide.kernels.compiling import kernel
-from graphtide.protocol.arrays import Bytes, Int64s
+from graphtide.protocol.arrays import Bytes, Float32s, Int64s
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import (
     Batch,
     concatenated,
@@ -33,11 +37,13 @@ from graphtide.system.in_order import map_in_order
 Chunk = Callable[[], Iterable[Batch]]
 """Gives the same checked updates whenever any thread calls it: some megabytes of them."""
 
-_ARCS_AT_ONCE = 1 << 16  # without attributes
+_ARCS_AT_ONCE = 1 << 18  # without attributes. With fewer, threads wait for the interpreter
+_VERTEX_BYTES_AT_ONCE = 8 << 20  # for each core
 _MOST_WAITING = 1 << 21  # edges, for their ends to be numbered
 _SAMPLED = 64  # one chunk of edges in so many is searched for hubs
 _TIERS = (64, 16, 4, 2)  # how often a vertex is seen there. Each tier is numbered before the next
-_FINISHING = 0.1  # of the work
+_ANY_KEY = Partitioner.seeded(0)  # by which the ids of one partition are spread evenly too
+_FINISHING = 0.15  # of the work
 
 T = TypeVar("T")
 
@@ -47,8 +53,14 @@ class GraphSource(NamedTuple):
 
     vertices: Sequence[Chunk]  # set features of owned vertices. Where one repeats, the last wins
     edges: Sequence[Chunk]  # add the edges that are to be kept here, each once, with any times
-    # Is called once all vertices have numbers, and before any arc is stored.
+    # Is called once all vertices have numbers, and before any list is filled.
     on_numbered: Callable[[], object] = bool
+
+
+class _Vertices(NamedTuple):
+    ids: Int64s
+    features: Float32s
+    scrambled: list[NDArray[np.uint64]]  # the ids, in a range for each core
 
 
 def load(
@@ -81,18 +93,19 @@ class _Loading:
         self._threads, self._ahead = threads, ahead
         self._builder = ListBuilder(graph.lists, graph.pool)
         self._sample = source.edges[_SAMPLED // 2 :: _SAMPLED] if graph.workers == 1 else []
-        self._readings = len(self._sample) + len(source.vertices) + 2 * len(source.edges)
+        self._readings = len(self._sample) + len(source.vertices) + len(source.edges)
         self._read = 0
 
     def run(self) -> None:
         self._number_hubs()
-        for batches in self._each(lambda chunk: list(chunk()), self._source.vertices):
-            for batch in batches:
-                self._set_features(batch)
-        self._count_edges()
+        vertices = chain.from_iterable(self._each(self._vertices_in, self._source.vertices))
+        at_once = _VERTEX_BYTES_AT_ONCE * self._graph.pool.cores
+        for some in in_groups(
+            vertices, lambda each: each.ids.nbytes + each.features.nbytes, at_once
+        ):
+            self._set_features(some)
+        self._add_edges()
         self._source.on_numbered()
-        self._builder.lay_out()
-        deque(self._each(self._place, self._source.edges), maxlen=0)
         self._builder.finish(lambda done: self._progress(1 - _FINISHING * (1 - done)))
 
     def _each(self, function: Callable[[Chunk], T], chunks: Iterable[Chunk]) -> Iterator[T]:
@@ -122,71 +135,88 @@ class _Loading:
             order = np.argsort(self._graph.partitioner.scramble(tier))
             self._graph.add_vertices(tier[order], are_distinct=True)
 
-    def _set_features(self, batch: Batch) -> None:
-        graph, ids = self._graph, batch.src.copy()
-        features = batch.features.reshape(-1, graph.widths.unit) + np.float32(0)
-        numbers, are_distinct = graph.numbers_of(ids), len(distinct(ids)) == len(ids)
-        is_new = numbers == 0
-        is_first = are_distinct and not graph.raw_features.are_set(numbers[~is_new]).any()
-        numbers[is_new] = graph.add_vertices(ids[is_new], are_distinct=are_distinct)
-        (graph.raw_features.restore if is_first else graph.raw_features.write)(numbers, features)
+    def _set_features(self, batches: list[_Vertices]) -> None:
+        """Of many batches at once, so that all threads have a part in each step."""
+        graph, ids = self._graph, np.concatenate([each.ids for each in batches])
+        numbers, are_distinct = graph.numbers_of(ids), self._are_distinct(batches)
+        new, stored = np.flatnonzero(numbers == 0), graph.raw_features
+        is_first = are_distinct and not stored.are_set(numbers[numbers != 0]).any()
+        numbers[new] = graph.add_vertices(ids.take(new), are_distinct=are_distinct)
+        ends = np.cumsum([len(each.ids) for each in batches])
+        for own, batch in zip(np.split(numbers, ends[:-1]), batches, strict=True):
+            (stored.restore if is_first else stored.write)(own, batch.features)
 
-    def _count_edges(self) -> None:
-        """No vertex may be added while threads count. So edges with a new end wait, for a while."""
-        left, waiting = deque(self._source.edges), list[Batch]()
+    def _are_distinct(self, batches: list[_Vertices]) -> bool:
+        def within(part: slice) -> bool:
+            keys = np.concatenate([each.scrambled[part.start] for each in batches])
+            keys.sort()
+            return not (keys[1:] == keys[:-1]).any()
 
-        def until_many_wait() -> Iterator[Chunk]:
+        return all(self._graph.pool.map(self._graph.pool.cores, 1, within))
+
+    def _vertices_in(self, chunk: Chunk) -> list[_Vertices]:
+        graph, found = self._graph, []
+        bounds = np.arange(1, graph.pool.cores, dtype=np.uint64) * ((2**64 - 1) // graph.pool.cores)
+        for batch in chunk():
+            features = batch.features.reshape(-1, graph.widths.unit) + np.float32(0)
+            (keys := _ANY_KEY.scramble(batch.src)).sort()
+            found.append(_Vertices(batch.src, features, np.split(keys, keys.searchsorted(bounds))))
+        return found
+
+    def _add_edges(self) -> None:
+        """No vertex may be added while threads add arcs. So edges with a new end wait a while."""
+        left, waiting, builder = deque(self._source.edges), list[Batch](), self._builder
+
+        def until_a_pause() -> Iterator[Chunk]:
             while left and sum(len(each.op) for each in waiting) < _MOST_WAITING:
                 yield left.popleft()
+                if builder.is_due:
+                    return
 
         while left:
-            self._builder.extend()
-            for batches in self._each(lambda chunk: self._count(chunk()), until_many_wait()):
+            for batches in self._each(lambda chunk: self._add(chunk()), until_a_pause()):
                 waiting += batches
             for batch in waiting:
                 ids = np.concatenate([batch.src, batch.dst])
                 self._graph.add_vertices(ids[self._graph.numbers_of(ids) == 0])
-            self._builder.extend()
-            deque(self._threads.map(self._count, ([each] for each in waiting)), maxlen=0)
+            deque(self._threads.map(self._add, ([each] for each in waiting)), maxlen=0)
             waiting.clear()
-        self._builder.extend()
+            if builder.is_due:
+                builder.sort()
 
-    def _count(self, batches: Iterable[Batch]) -> list[Batch]:
-        """Returns the edges that have an end with no number, which are not counted."""
-        uncounted = []
-        for batch, arcs, are_all_known in self._as_arcs(batches):
-            if are_all_known:
-                self._builder.count(arcs)
-                continue
-            is_known = (arcs.vertices != 0) & (arcs.neighbours != 0)
-            self._builder.count(arcs.select(is_known))
-            uncounted.append(take(batch, np.flatnonzero(~is_known), self._graph.schema))
-        return [concatenated(uncounted)] if uncounted else []
+    def _add(self, batches: Iterable[Batch]) -> list[Batch]:
+        """Returns the edges that have an end with no number, which are not added."""
+        graph, size, left = self._graph, _ARCS_AT_ONCE // self._graph.lists.arc_size, []
+        for whole in batches:
+            for batch in slices_of(whole, graph.schema, size) if len(whole.op) > size else [whole]:
+                arcs, are_all_known = self._as_arcs(batch)
+                if not are_all_known:
+                    is_known = (arcs.vertices != 0) & (arcs.neighbours != 0)
+                    left.append(take(batch, np.flatnonzero(~is_known), graph.schema))
+                    arcs = arcs.select(is_known)
+                self._builder.add(arcs)
+        return [concatenated(left)] if left else []
 
-    def _place(self, chunk: Chunk) -> None:
-        for _, arcs, _ in self._as_arcs(chunk()):
-            self._builder.place(arcs)
-
-    def _as_arcs(self, batches: Iterable[Batch]) -> Iterator[tuple[Batch, Arcs, bool]]:
-        """A few edges at a time, the arcs into their sources, and whether all ends have numbers."""
-        graph, size = self._graph, _ARCS_AT_ONCE // self._graph.lists.arc_size
-        for batch in (some for each in batches for some in slices_of(each, graph.schema, size)):
-            src, dst = (np.require(ids, None, ["C", "W", "A"]) for ids in (batch.src, batch.dst))
-            kinds, width = batch.kind.copy(), graph.widths.payload
-            attributes = np.zeros((len(src), width), np.float32) if width else NO_ATTRIBUTES
-            if graph.widths.has_times:
-                put_times(attributes, batch.time)
-            if graph.widths.attributes:
-                counts = graph.widths.count_attributes(batch.op, kinds)
-                attributes[np.arange(width) < counts[:, np.newaxis]] = batch.attributes
-            arcs = Arcs(graph.index.find(src), graph.index.find(dst), np.ones_like(src), attributes)
-            yield batch, arcs, _add_tags(arcs, kinds)
+    def _as_arcs(self, batch: Batch) -> tuple[Arcs, bool]:
+        """The arcs into the edges' sources, and whether all ends have numbers."""
+        graph = self._graph
+        src, dst, kinds = (np.require(each, None, ["C", "W", "A"]) for each in batch[1:4])
+        arcs = Arcs.empty(len(src), width := graph.widths.payload)
+        arcs.attributes.fill(0)
+        if graph.widths.has_times:
+            put_times(arcs.attributes, batch.time)
+        if graph.widths.attributes:
+            counts = graph.widths.count_attributes(batch.op, kinds)
+            arcs.attributes[np.arange(width) < counts[:, np.newaxis]] = batch.attributes
+        return arcs, _find_arcs(graph.index.table, src, dst, kinds, arcs)
 
 
 @kernel
-def _add_tags(arcs: Arcs, kinds: Bytes) -> bool:
-    """Make keys of the neighbours' numbers. Says whether no number is 0."""
-    are_all_known = True
+def _find_arcs(table: IdTable, src: Int64s, dst: Int64s, kinds: Bytes, arcs: Arcs) -> bool:
+    """Says whether no number is 0."""
+    look_up(table, src, arcs.vertices)
+    look_up(table, dst, arcs.keys)
+    are_all_known, arcs.copies[:] = True, 1
     for i in range(len(kinds)):
         vertex, neighbour = arcs.vertices[i], arcs.keys[i]
         arcs.keys[i] = (

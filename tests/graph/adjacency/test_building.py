@@ -7,10 +7,11 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import loading
-from graphtide.graph.adjacency import building
+from graphtide.graph.adjacency import building, staging
 from graphtide.graph.adjacency.arcs import Arcs, Filter
-from graphtide.graph.adjacency.building import NO_REVERSES, ListBuilder, Unsound
+from graphtide.graph.adjacency.building import NO_REVERSES, ListBuilder
 from graphtide.graph.adjacency.entries import MAX_COPIES, TAG_BITS
+from graphtide.graph.adjacency.staging import Unsound
 from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
@@ -31,12 +32,17 @@ def counted(arcs):
     return found
 
 
-def built(count, first, second, *reverse, short_order=8):
-    lists = empty_lists(count, short_order, cores=3)
-    builder = ListBuilder(lists, Pool(3))
-    builder.count(first, *reverse)
-    builder.lay_out()
-    builder.place(second, *reverse)
+def built(count, arcs, *reverse, short_order=8):
+    """The lists are added as they are needed, and every third slice ends a wave."""
+    lists = empty_lists(1, short_order, cores=3)
+    builder = ListBuilder(lists, Pool(3), *reverse)
+    for turn, some in enumerate(np.array_split(np.arange(len(arcs.keys)), 10)):
+        own = Arcs(*(column[some] for column in arcs[:3]))
+        lists.extend_to(1 + min(count, max(own.vertices.max(), own.neighbours.max())))
+        builder.add(own)
+        if turn % 3 == 2:
+            builder.sort()
+    lists.extend_to(1 + count)
     builder.finish()
     return lists
 
@@ -53,9 +59,9 @@ def some_arcs(count, size, copies=(1,), tags=(0,)):
 @pytest.mark.parametrize("short_order", [2, 8])
 @pytest.mark.parametrize(("copies", "tags"), [((1,), (0, 7)), ((1, 1, 3, 5, MAX_COPIES), (1, 900))])
 def test_built_lists_hold_their_arcs_and_can_be_emptied(short_order, copies, tags, monkeypatch):
-    monkeypatch.setattr(building, "_LEAST_SLICE_WORDS", 100)
+    monkeypatch.setattr(building, "_LEAST_STEP_WORDS", 100)
     arcs = some_arcs(5000, 60_000, copies, tags)
-    lists = built(5000, arcs, arcs, short_order=short_order)
+    lists = built(5000, arcs, short_order=short_order)
     assert counted(lists.arcs(np.arange(5001))) == counted(Arcs.join(arcs, arcs.reversed()))
     lists.change(Arcs.join(arcs, arcs.reversed()).negated())
     publish(lists)
@@ -64,29 +70,33 @@ def test_built_lists_hold_their_arcs_and_can_be_emptied(short_order, copies, tag
 
 def test_only_the_wanted_arcs_are_reversed():
     arcs, are_odd = some_arcs(50, 3000), (np.arange(51) % 2).astype(np.uint8)
-    assert counted(built(50, arcs, arcs, NO_REVERSES).arcs(np.arange(51))) == counted(arcs)
+    assert counted(built(50, arcs, NO_REVERSES).arcs(np.arange(51))) == counted(arcs)
     both = Arcs.join(arcs, arcs.select(arcs.neighbours % 2 == 1).reversed())
-    assert counted(built(50, arcs, arcs, Filter(are_odd, 1, 1)).arcs(np.arange(51))) == counted(
-        both
-    )
+    assert counted(built(50, arcs, Filter(are_odd, 1, 1)).arcs(np.arange(51))) == counted(both)
 
 
 def test_copies_of_one_edge_are_merged():
     ones = np.ones(300_000, np.int64)
     arcs = Arcs(ones, 2 * ones << TAG_BITS, ones)
-    lists = built(2, arcs, arcs)
+    lists = built(2, arcs)
     assert counted(lists.arcs(np.array([1]))) == counted(arcs)
     assert bytes_in_use(lists) < 5000
 
 
-@pytest.mark.parametrize(
-    ("column", "value"), [(0, 0), (0, 50), (0, 51), (1, 51 << TAG_BITS), (2, 0), (2, 2)]
-)
-def test_a_second_reading_that_differs_is_refused(column, value):
-    first, second = some_arcs(50, 3000), some_arcs(50, 3000)
-    second[column][:9] = value
+def test_lists_with_numbers_far_apart_are_kept_apart():
+    """The buckets repeat themselves after 2^22 lists, and early waves have seen few of those."""
+    arcs = some_arcs(9_000_000, 20_000)
+    arcs = Arcs(*(each[np.maximum(arcs.vertices, arcs.neighbours).argsort()] for each in arcs[:3]))
+    lists, both = built(9_000_000, arcs), Arcs.join(arcs, arcs.reversed())
+    assert counted(lists.arcs(np.flatnonzero(lists.heads))) == counted(both)
+
+
+@pytest.mark.parametrize(("column", "value"), [(0, 0), (0, 51), (1, 51 << TAG_BITS), (2, 0)])
+def test_arcs_of_no_graph_are_refused(column, value):
+    arcs = some_arcs(50, 3000)
+    arcs[column][:9] = value
     with pytest.raises(Unsound):
-        built(50, first, second)
+        built(50, arcs)
 
 
 def contents(graph):
@@ -104,6 +114,8 @@ def contents(graph):
 def test_a_loaded_graph_is_the_one_that_the_same_updates_make(schema, monkeypatch):
     """With repeated and undeclared vertices, self loops, negative zeros and hubs."""
     monkeypatch.setattr(loading, "_MOST_WAITING", 100)
+    monkeypatch.setattr(staging, "_LEAST_DEALT", 150)
+    monkeypatch.setattr(staging, "_MOST_WAVE_WORDS", 100_000)
     random = np.random.default_rng(1)
     src, dst = (3000 * random.random((2, 9000)) ** 3).astype(np.int64)
     ids, kinds = np.append(np.arange(500), src[:500]), random.integers(2, size=9000)

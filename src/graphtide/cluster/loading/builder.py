@@ -33,7 +33,7 @@ class PartitionBuilder(NamedTuple):
     stop_if_over: Callable[[], None]
     own_part: int
     own_rows: shuffle.ShuffleSource
-    too_old: dict[object, int]  # how many edges it has dropped, by chunk, since each is read twice
+    too_old: dict[object, int]  # how many edges it has dropped, by chunk, since some are read twice
 
     def build(self, partition: int, pool: Pool, progress: Callable[[float], None]) -> Partition:
         """Raises `StorageError`, and as `load` does."""

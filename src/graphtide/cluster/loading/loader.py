@@ -42,7 +42,7 @@ from graphtide.cluster.loading.messages import (
     bulletin_interval_s,
 )
 from graphtide.cluster.table_files import require_own_rows
-from graphtide.graph.adjacency.building import Unsound
+from graphtide.graph.adjacency.staging import Unsound
 from graphtide.graph.loading import Chunk
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshot.writing import Streamed
@@ -156,7 +156,7 @@ def _digested(batches: Iterable[Batch], digest: xxhash.xxh3_64) -> Iterator[Batc
 
 
 def _can_be_read_again(piece: FilePiece, schema: Schema) -> bool:
-    """Text is too slow to parse three times."""
+    """Text is too slow to parse twice."""
     is_edges = piece.table == "edges"
     numbers = piece.rows * (schema.attribute_width if is_edges else schema.width)
     return (

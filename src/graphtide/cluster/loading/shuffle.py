@@ -2,8 +2,8 @@
 
     request ->   <- reply,   then for each batch:   <- its size, its bytes;   <- a size of 0
 
-A builder reads edges twice, so that it need not keep them. Those that a giant's owner would not
-keep are dropped before they leave. Sockets block, so all of this belongs in threads.
+Edges that a giant's owner would not keep are dropped before they leave. Sockets block, so all of
+this belongs in threads.
 """
 
 import hmac

@@ -1,8 +1,8 @@
 """From the pieces of snapshots to the final lists and rows of a partition, on all threads.
 
-It reads the pieces three times: to number the vertices, to take the features and count each list's
-arcs, and to place those. All is checked before any list is filled. Little is in memory but the
-graph, a number for each of the snapshot's, and the edges that changed while it was being saved.
+It reads the pieces twice: to number the vertices, and to take the features and the edges. All is
+checked before any list is filled. Little is in memory but the graph, a number for each of the
+snapshot's, and the edges that changed while it was being saved.
 
 A partition of a new size is restored from *patches*: what it owns of each of some others. They are
 at different positions, so its lists are not symmetric. See `graphtide.dataflow.repartition`.
@@ -47,11 +47,8 @@ _CHANGED_BYTES_AT_ONCE = 1 << 19  # of pieces, for each core. They take many tim
 _ARCS_AT_ONCE = 1 << 17
 _IDS_AT_ONCE = 1 << 15  # for each core
 _AHEAD = 48
-_PASSES = {
-    PieceKind.NAMES: 2,
-    PieceKind.EDGES: 2,
-}  # over pieces of each kind, at most, if more than one
-_PASSES_OVER_A_PATCH = {PieceKind.NAMES: 5, PieceKind.EDGES: 3, PieceKind.CHANGED_EDGES: 2}
+_PASSES = {PieceKind.NAMES: 2}  # over pieces of each kind, at most, if more than one
+_PASSES_OVER_A_PATCH = {PieceKind.NAMES: 5, PieceKind.EDGES: 2, PieceKind.CHANGED_EDGES: 2}
 
 T = TypeVar("T")
 
@@ -136,18 +133,11 @@ class _Restoring:
                 require_sound(graph.numbers_of(named.ids).all())
                 graph.restore_names(named)
         require_sound(graph.names.are_complete())
-        builder, into_mirrors = ListBuilder(graph.lists, graph.pool), Filter(graph.flags, OWNED, 0)
-        reverse = into_mirrors if patches[0].selects else EVERY_ENTRY
-        count, place = (partial(each, reverse=reverse) for each in (builder.count, builder.place))
+        reverse = Filter(graph.flags, OWNED, 0) if patches[0].selects else EVERY_ENTRY
+        builder = ListBuilder(graph.lists, graph.pool, reverse)
         changes = [
-            self._take(each.image, numbering_for(at), count) for at, each in enumerate(patches)
+            self._take(each.image, numbering_for(at), builder) for at, each in enumerate(patches)
         ]
-        builder.lay_out()
-        for at, (image, _) in enumerate(patches):
-            for _ in self._read(
-                image, {PieceKind.EDGES: partial(self._give, numbering_for(at), place)}
-            ):
-                pass
         builder.finish(
             lambda done: self._progress((self._done + done * self._of_edges) / self._work)
         )
@@ -224,10 +214,8 @@ class _Restoring:
             require_sound(self._graph.widths.are_known(ids))
             yield numbers, ids
 
-    def _take(
-        self, image: Snapshot, numbering: _Numbering, count: Callable[[Arcs], None]
-    ) -> list[Int64s]:
-        """Set the features, and count the edges. Returns the pieces of changed edges, checked."""
+    def _take(self, image: Snapshot, numbering: _Numbering, builder: ListBuilder) -> list[Int64s]:
+        """Set the features, and add the edges. Returns the pieces of changed edges, checked."""
         stored, changed_edges = self._graph.raw_features, list[Int64s]()
         features_of = partial(self._features_in, numbering)
 
@@ -244,13 +232,15 @@ class _Restoring:
 
         readers: dict[PieceKind, Callable[[Int64s], Callable[[], None] | None]] = {
             PieceKind.FEATURES: of_features,
-            PieceKind.EDGES: partial(self._give, numbering, count),
+            PieceKind.EDGES: partial(self._give, numbering, builder.add),
             PieceKind.CHANGED_FEATURES: of_changed_features,
             PieceKind.CHANGED_EDGES: of_changed_edges,
         }
         for group in self._read(image, readers):
             for rest in filter(None, group):
                 rest()
+            if builder.is_due:
+                builder.sort()
         return changed_edges
 
     def _features_in(self, numbering: _Numbering, words: Int64s) -> tuple[Int64s, Float32s]:
