@@ -22,7 +22,7 @@ class Changes(NamedTuple):
     kind: Bytes
     features: Float32s
 
-    def as_updates(self, market: Marketplace, time_ms: int = 0) -> Updates:
+    def as_updates(self, market: Marketplace, time_ms: Int64s | int = 0) -> Updates:
         """The same updates as the client takes them, so long after the stream's start."""
         features = times = None
         if market.has_times:

@@ -7,7 +7,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from graphtide.protocol.arrays import Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Int32s, Int64s
+from graphtide_lab.compiled import compiled
 from graphtide_lab.workloads import marketplace
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Purpose
@@ -43,6 +44,24 @@ class Request(msgspec.Struct, gc=False):
     ids: Int64s
 
 
+class Requests(msgspec.Struct):
+    """Those of a block of time, in order. Objects for each would go cold before they were sent."""
+
+    due: list[float]
+    firsts: list[int]  # where each begins in the two arrays
+    ends: list[int]
+    numbers: Int32s
+    ids: Int64s
+
+    @classmethod
+    def alike(cls, due: list[float], numbers: Int32s, ids: Int64s) -> "Requests":
+        return cls(due, [0] * len(due), [len(ids)] * len(due), numbers, ids)
+
+    def __iter__(self) -> Iterator[Request]:
+        for due, first, end in zip(self.due, self.firsts, self.ends, strict=True):
+            yield Request(due, self.numbers[first:end], self.ids[first:end])
+
+
 class Slice(NamedTuple):
     """One of so many equal ranges of the hashed ids."""
 
@@ -58,8 +77,9 @@ class _Readable:
     """The vertices whose reads come here: all, or on the large rig those of one slice."""
 
     def __init__(self, scenario: Scenario, ids: Slice) -> None:
-        self._scenario, self._number = scenario, ids.number
+        self._scenario = scenario
         self.copies = ids.of if scenario.is_large else 1
+        self._is_wanted = np.arange(self.copies * scenario.copies) % self.copies == ids.number
         self._listings = np.zeros(0, np.int32)
         if scenario.is_large:
             end, step = scenario.market.vertices, _LISTINGS_AT_ONCE * LISTING_STRIDE
@@ -72,9 +92,9 @@ class _Readable:
     def among(self, numbers: Int32s) -> Int32s:
         if self.copies == 1:
             return numbers
-        ids, ranges = self._scenario.market.ids(numbers), self.copies * self._scenario.copies
-        slices = self._scenario.partitioner.owners(ids, ranges) % self.copies
-        return np.asarray(numbers[slices == self._number])
+        scenario, kept = self._scenario, np.empty_like(numbers)
+        hashed = scenario.market.ids(numbers), scenario.partitioner.multipliers
+        return kept[: _keep_wanted(numbers, *hashed, self._is_wanted, kept)]
 
     def drawn(self, draw: Callable[[int], Int32s], count: int) -> Int32s:
         """So many of what `draw(n)` draws n of."""
@@ -87,9 +107,23 @@ class _Readable:
         """For each rank by degree, a listing with about that rank."""
         if self.copies == 1:
             return ranks * LISTING_STRIDE
-        return self._listings[
-            ranks * np.int64(len(self._listings)) // self._scenario.market.listings
-        ]
+        places = ranks * (len(self._listings) / self._scenario.market.listings)
+        return self._listings.take(places.astype(np.int64))
+
+
+@compiled
+def _keep_wanted(
+    numbers: Int32s, ids: Int64s, multipliers: tuple[np.uint64, ...], is_wanted: Bools, kept: Int32s
+) -> int:
+    """Those whose ids are in the wanted ranges, as `Partitioner.owners` has them. Says how many."""
+    count, half = 0, np.uint64(32)
+    for row in range(len(ids)):
+        bits = np.uint64(ids[row]) * multipliers[0]
+        bits = (bits ^ bits >> half) * multipliers[1]
+        bits = (bits ^ bits >> half) * multipliers[2]
+        kept[np.uint64(count)] = numbers[row]
+        count += is_wanted[(bits >> half) * np.uint64(len(is_wanted)) >> half]
+    return count
 
 
 def shopper_requests(
@@ -98,7 +132,7 @@ def shopper_requests(
     readers: int,
     recent_parties: Callable[[], Int32s],
     ids: Slice = OWN_SLICE,
-) -> Iterator[list[Request]]:
+) -> Iterator[Requests]:
     """One reader's part of the base reads, a block of time at a time. Arrivals are Poisson."""
     market, readable = scenario.market, _Readable(scenario, ids)
     random = scenario.random(Purpose.READS, reader)
@@ -113,7 +147,7 @@ def shopper_requests(
         top = readable.listings_near(_TOP)  # before the first write, there may be no parties
         return np.resize(parties if len(parties) else top, count)
 
-    def block(start: float) -> list[Request]:
+    def block(start: float) -> Requests:
         population = scenario.population(tick := round(start * TICKS_PER_SECOND))
         ranking, fraud, uniform = (draw_sizes(kind, tick) for kind in (RANKING, FRAUD, UNIFORM))
         ranked = readable.listings_near(_popular(random, market.listings, start, ranking.sum()))
@@ -129,26 +163,22 @@ def shopper_requests(
         order = np.argsort(times)
         ends = sizes.cumsum()[order]
         columns = times[order].tolist(), (ends - sizes[order]).tolist(), ends.tolist()
-        return [
-            Request(due, numbers[first:end], ids[first:end])
-            for due, first, end in zip(*columns, strict=True)
-        ]
+        return Requests(*columns, numbers, ids)
 
     return map(block, _block_starts(scenario))
 
 
 def probe_requests(
     scenario: Scenario, partitions: range, every_s: float
-) -> Iterator[list[Request]]:
+) -> Iterator[Requests]:
     """A vertex of each of the partitions. Whoever has the first also watches the `landmarks`."""
     market, one_of_each = scenario.market, one_of_each_partition(scenario)
     for start in _block_starts(scenario):
         numbers = one_of_each[partitions]
         if 0 in partitions:
             numbers = np.append(numbers, landmarks(scenario, int(start * TICKS_PER_SECOND)))
-        ids = market.ids(numbers)
         steps = range(round(BLOCK_SECONDS / every_s))
-        yield [Request(start + step * every_s, numbers, ids) for step in steps]
+        yield Requests.alike([start + step * every_s for step in steps], numbers, market.ids(numbers))
 
 
 def one_of_each_partition(scenario: Scenario) -> Int32s:
@@ -197,5 +227,6 @@ def _popular(random: np.random.Generator, listings: int, seconds: float, count: 
     """Zipf ranks. Cold listings keep coming in at the top, and push all the others down."""
     power = 1 - ZIPF_EXPONENT
     mass = random.uniform(0.5**power, (listings + 0.5) ** power, count)
-    ranks = (mass ** (1 / power) - 0.5).astype(np.int32)
-    return (ranks - int(seconds * DRIFT_RANKS_PER_SECOND)) % listings
+    ranks = (mass ** (1 / power) - 0.5).astype(np.int32).clip(0, listings - 1)
+    ranks -= int(seconds * DRIFT_RANKS_PER_SECOND) % listings
+    return ranks + (ranks >> 31 & listings)  # a remainder would take longer than all the rest

@@ -17,7 +17,7 @@ import logging
 import math
 import operator
 import secrets
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from graphtide.log.clock import LogClock
@@ -83,6 +83,7 @@ _SWITCHING = (
     "was killed, run it again, or `graphtide resize`"
 )
 _HELD = (Verdict.WAIT, Verdict.PACED, Verdict.SWITCHING)
+_NOT_YET = (*_HELD, Verdict.GIANT)
 _ENQUIRY_INTERVAL_S = 0.05
 _INLINE_TRIES = 3  # unanswered. A slow log must not be sent a record for each batch instead
 _ANNOUNCED_INTERVAL_S = 0.1
@@ -254,6 +255,10 @@ class _Gate:
         if write.has_place:
             return wait.left_s > 0 and asyncio.get_running_loop().time() < write.last_call_s
         self.give_back_share(write)
+        if self._is_open and self.knows_the_time and not self._lacks_room(write):
+            write.has_share = self._share.try_acquire(len(write.record))
+        if write.has_share:
+            return True
         may_pass = await self._opens(write, wait) and await self._gets_share(write, wait)
         if not may_pass and write.reason == BEHIND:
             self._hold_limit.note_refusal(asyncio.get_running_loop().time())
@@ -471,12 +476,12 @@ class LogWriter:
         Raises `InvalidInput`, `Overloaded` or `OutcomeUnknown`.
         """
         named = identity_of(writer, sequence)
-        now = asyncio.get_running_loop().time
-        deadline_s, began_s = now() + timeout_s, now() if began_s is None else began_s
+        now_s = (now := asyncio.get_running_loop().time)()
+        deadline_s, began_s = now_s + timeout_s, now_s if began_s is None else began_s
         write = _Write(
             record,
             tables=tables.named_by(record) if tables else "",
-            is_streamed=self._cadence.begin(now(), self._gate.hold_s > 0),
+            is_streamed=self._cadence.begin(now_s, self._gate.hold_s > 0),
             is_automatic=named is None,
             identity=named,
             last_call_s=deadline_s - _WITHDRAWAL_S,
@@ -485,12 +490,19 @@ class LogWriter:
             stored_bytes=len(record) + _FRAMING_BYTES,
         )
         self._pending_bytes += len(record)
+        timeout = self._timeout_at(deadline_s)
         try:
-            async with self._until(deadline_s):
-                return await self._save_in_turn(write)
+            async with timeout:
+                if self._pending_bytes > MAX_PENDING_BYTES:
+                    return await self._refuse(write)
+                if named is None or self._keeps_bookmarks:  # whose caller sees to their order
+                    return await self._save(write)
+                async with self._turns.take(named.writer):
+                    return await self._save(write)
         except TimeoutError:
             raise self._give_up(write) from None
         finally:
+            del self._deadlines[timeout]
             if write.is_automatic and write.identity:
                 self._session.settle(write.identity)
             self._gate.give_back_share(write)
@@ -516,28 +528,21 @@ class LogWriter:
             if not timeout.expired():
                 timeout.reschedule(min(deadline_s, ends_s))
 
-    @contextlib.asynccontextmanager
-    async def _until(self, deadline_s: float) -> AsyncIterator[None]:
-        async with asyncio.timeout_at(min(deadline_s, self._ends_s)) as timeout:
-            self._deadlines[timeout] = deadline_s
-            try:
-                yield
-            finally:
-                del self._deadlines[timeout]
+    def _timeout_at(self, deadline_s: float) -> asyncio.Timeout:
+        """It is to be entered at once, and deleted from `_deadlines` afterwards."""
+        timeout = asyncio.Timeout(min(deadline_s, self._ends_s))
+        self._deadlines[timeout] = deadline_s
+        return timeout
 
     async def _position_for(self, request: Mark | Advance, timeout_s: float) -> int:
-        with contextlib.suppress(TimeoutError):
-            async with self._until(asyncio.get_running_loop().time() + timeout_s):
+        timeout = self._timeout_at(asyncio.get_running_loop().time() + timeout_s)
+        try:
+            async with timeout:
                 return (await self._gate.insist(request)).outcomes[0].position
-        raise Unconfirmed("the sequencer does not answer")
-
-    async def _save_in_turn(self, write: _Write) -> int:
-        if self._pending_bytes > MAX_PENDING_BYTES:
-            return await self._refuse(write)
-        if write.identity is None or self._keeps_bookmarks:  # whose caller sees to their order
-            return await self._save(write)
-        async with self._turns.take(write.identity.writer):
-            return await self._save(write)
+        except TimeoutError:
+            raise Unconfirmed("the sequencer does not answer") from None
+        finally:
+            del self._deadlines[timeout]
 
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
@@ -565,7 +570,7 @@ class LogWriter:
                 outcome = await self._gate.commit_inline(write.record, claim)
                 inline_tries = 0 if outcome else inline_tries - 1
             wait.left_s -= now() - asked_s if outcome and outcome.verdict in _HELD else 0
-            if outcome and outcome.verdict in (*_HELD, Verdict.GIANT):
+            if outcome and outcome.verdict in _NOT_YET:
                 write.unrefused_ms = heard_ms  # or the answer would have been `WITHDRAWN`
             if outcome and outcome.verdict is Verdict.ANNOUNCED:
                 self._gate.give_back_share(write)
@@ -574,6 +579,10 @@ class LogWriter:
             write.has_place = outcome is not None and outcome.pause_ms > 0
             if outcome is None:
                 write.may_be_applied = True
+            elif outcome.verdict is Verdict.DONE:
+                if write.is_automatic:  # a repeat may have found an old position
+                    self._session.note_applied(claim.identity, write.began_ms)
+                return outcome.position
             elif outcome.verdict is Verdict.WAIT:
                 self._gate.note_held(write)
             elif outcome.verdict is Verdict.PACED:
@@ -584,10 +593,6 @@ class LogWriter:
                 await self._pause_for_tables(write, outcome.pause_ms / 1000)
             elif outcome.verdict is Verdict.MISSING:
                 stored = None
-            elif outcome.verdict is Verdict.DONE:
-                if write.is_automatic:  # a repeat may have found an old position
-                    self._session.note_applied(claim.identity, write.began_ms)
-                return outcome.position
             elif outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, claim.identity)
             elif outcome.verdict is Verdict.TAKEN:

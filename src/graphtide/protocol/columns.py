@@ -1,5 +1,6 @@
 """A caller's columns as arrays. What is wrong raises `InvalidInput`, naming any row at fault."""
 
+import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -14,6 +15,7 @@ TEXT_ADVICE = (
     ". For ids that are text, export the model with text_ids=True, or give `up` --text-ids: "
     "see 'Ids that are text' in docs/data.md"
 )
+_LIMITS = {np.dtype(each): (np.iinfo(each).min, np.iinfo(each).max) for each in "bBhHiIlL"}
 
 
 class Ragged(NamedTuple):
@@ -72,12 +74,13 @@ def as_array(name: str, values: Any) -> NDArray[Any]:
 
 def as_integers(name: str, values: Any, count: int | None = None) -> NDArray[Any]:
     """One integer for each row."""
-    column = as_array(name, values)
+    column = values if type(values) is np.ndarray else as_array(name, values)
     if column.ndim != 1:
         raise InvalidInput(
             f"{name} must be a list or an array of one dimension, not of shape {column.shape}"
         )
-    require_length(name, len(column), count)
+    if count is not None:
+        require_length(name, len(column), count)
     if len(column) == 0:
         return np.zeros(0, np.int64)
     if column.dtype.kind not in "iu":
@@ -103,8 +106,12 @@ def require_length(name: str, found: int, count: int | None) -> None:
 
 
 def require_range(name: str, column: NDArray[Any], highest: int, advice: str = "") -> None:
+    least, most = _LIMITS.get(column.dtype, (-1, math.inf))
     # On a short column, `min` and `max` take four times as long as these.
-    if len(column) and (column.item(column.argmin()) < 0 or column.item(column.argmax()) > highest):
+    if len(column) and (
+        (least < 0 and column.item(column.argmin()) < 0)
+        or (most > highest and column.item(column.argmax()) > highest)
+    ):
         row = int(np.argmax((column < 0) | (column > highest)))
         raise InvalidRow(row, f"{name} is {column[row]}, not from 0 to {int(highest)}{advice}")
 

@@ -63,6 +63,7 @@ _FLAT = b"GTb2"  # how many numbers the features have in all, and how many the a
 _TIMED = b"GTb3"  # as the last. Each update has a time, as in all batches of a model with `keep`
 _UPDATE_BYTES = 18
 _TIME_BYTES = 8
+_INT64 = np.dtype(np.int64)
 
 MAX_UPDATES = MAX_BATCH_BYTES // _UPDATE_BYTES
 
@@ -82,6 +83,7 @@ _ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _CLEAR_EDGES = map(int, 
 # The only ops that may make a graph larger, or give it a vertex. Admission needs room for each.
 ADDITIONS = _ADD_EDGE, _SET_FEATURES
 _IS_OF_A_VERTEX = bytes(op in (_SET_FEATURES, _REMOVE_VERTEX) for op in range(256))
+_IS_OF_AN_EDGE = np.array([not _IS_OF_A_VERTEX[op] for op in Op])
 
 
 @dataclass(frozen=True)
@@ -216,15 +218,16 @@ def check(updates: Updates, schema: Schema) -> Batch:
     """Turn a caller's updates into a batch, or raise `InvalidInput` naming the row and reason."""
     if not isinstance(updates, Updates):
         raise InvalidInput(f"a write takes graphtide.Updates, not {type(updates).__name__}")
-    count = None if np.isscalar(updates.op) else len(as_integers("op", updates.op))
+    is_column = type(updates.op) is np.ndarray or not np.isscalar(updates.op)
+    count = len(ops := as_integers("op", updates.op)) if is_column else None
     if schema.text_types:  # the ids are read last, since each row's type says how
         src = as_integers("src", np.zeros(count_ids("src", updates.src), np.int64), count)
     else:
         src = as_integers("src", updates.src, count)
-    op = repeated_integers("op", updates.op, len(src))
+    op = ops if is_column else repeated_integers("op", updates.op, len(src))
     require_range("op", op, _CLEAR_EDGES)
     op = op.astype(np.uint8)
-    is_edge = are_edges(op)
+    is_edge = _IS_OF_AN_EDGE.take(op)
     if updates.dst is None:
         refuse_rows(is_edge, "an edge needs a dst")
     if updates.dst is None or schema.text_types:
@@ -252,9 +255,9 @@ def check_ids(ids: Ids, schema: Schema, type_number: int = 0) -> Int64s:
         types = np.full(count_ids("id", ids), type_number << TYPE_SHIFT)
         return to_rows(as_ids("id", ids, types, np.ones(len(types), np.bool_), schema), schema)
     column = as_integers("id", ids).copy()
-    if not schema.is_typed:
+    if not schema.vertex_types:
         require_range("id", column, MAX_ID)
-        return column.astype(np.int64, copy=False)
+        return column if column.dtype is _INT64 else column.astype(np.int64)
     require_range("id", column, MAX_TYPED_ID, TYPED_ID_ADVICE)
     return column.astype(np.int64, copy=False) | type_number << TYPE_SHIFT
 
@@ -277,7 +280,7 @@ def pack(batch: Batch) -> bytes:
     else:
         header = _HEADER.pack(_FLAT, len(op), features.size, len(attributes))
     columns = (src, dst, time, names, features, attributes, op, kind)
-    return b"".join([header, *(np.ascontiguousarray(each).ravel().data for each in columns)])
+    return b"".join([header, *map(np.ascontiguousarray, columns)])  # type: ignore[list-item]
 
 
 def encoded_size(updates: int, numbers: int, *, has_times: bool = False) -> int:
@@ -658,6 +661,8 @@ def _numbers(
 
 
 def _flat(rows: NDArray[Any] | Ragged, wanted: Bools) -> Float32s:
+    if not isinstance(rows, Ragged) and rows.dtype == np.float32:
+        return rows.compress(wanted, 0).reshape(-1)
     with np.errstate(over="ignore"):  # what overflows becomes infinite, and is refused later
         if not isinstance(rows, Ragged):
             return rows[wanted].astype(np.float32, copy=False).reshape(-1)
@@ -701,8 +706,11 @@ def _sound_attributes(values: Float32s, batch: Batch, schema: Schema) -> Float32
 def _require_bounded(
     name: str, values: Float32s, batch: Batch, schema: Schema, *, may_be_kept: bool = False
 ) -> None:
-    within = np.abs(values) <= schema.feature_limit  # false for NaN
-    if within.all() or (may_be_kept and (within := within | are_kept(values)).all()):
+    sizes = np.abs(values)
+    if not sizes.size or sizes[sizes.argmax()] <= schema.feature_limit:  # that finds any NaN
+        return
+    within = sizes <= schema.feature_limit
+    if may_be_kept and (within := within | are_kept(values)).all():
         return
     place, widths = int(np.argmin(within)), _widths(name, batch, schema)
     row = int(np.searchsorted(widths.cumsum(), place, side="right"))

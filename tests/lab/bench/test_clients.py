@@ -12,10 +12,10 @@ from graphtide_lab.checkers.freshness import saved
 from graphtide_lab.runners.bench.board import Board
 from graphtide_lab.runners.bench.reader import Reader
 from graphtide_lab.runners.bench.records import NO_ROW
-from graphtide_lab.runners.bench.writer import Writer
+from graphtide_lab.runners.bench.writer import Writer, write_all
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace
-from graphtide_lab.workloads.requests import Request
+from graphtide_lab.workloads.requests import Requests
 from graphtide_lab.workloads.scenario import Scenario
 from graphtide_lab.workloads.writers import open_stream
 
@@ -50,7 +50,8 @@ class FickleLog:
 
 def test_the_record_of_writes_is_enough_to_make_the_log_again():
     log = FickleLog()
-    writes = asyncio.run(Writer(log, SCENARIO, 0, started_board()).run())
+    board = started_board()
+    [writes] = asyncio.run(write_all([Writer(log, SCENARIO, 0, board)], SCENARIO, board))
     acks = saved(writes.table)
     assert (len(writes.table), len(acks), len(log.applied)) == (50, 34, 34)
     assert (writes.table["began"] >= writes.table["due"]).all()
@@ -67,7 +68,7 @@ class ScriptedWorkers:
     def __init__(self, *answers):
         self._answers = iter(answers)
 
-    async def read(self, ids, at_least, timeout):
+    async def read(self, ids, timeout):
         if (answer := next(self._answers)) is None:
             raise Unavailable
         return ReadResult(
@@ -75,10 +76,15 @@ class ScriptedWorkers:
         )
 
 
+def all_at_once(vertices):
+    numbers, firsts = vertices.ravel(), list(range(0, vertices.size + 1, 2))
+    return Requests([0.0] * len(vertices), firsts[:-1], firsts[1:], numbers, MARKET.ids(numbers))
+
+
 def test_the_record_of_reads_shows_marks_failures_and_going_backwards():
     workers = ScriptedWorkers(([5, 9], [0, 0]), ([6, 8], [1, 0]), None, ([7, 1], [1, 1]))
     vertices = np.array([[1, 2], [1, 2], [1, 2], [1, 3]], np.int32)
-    requests = [Request(0.0, numbers, MARKET.ids(numbers)) for numbers in vertices]
+    requests = all_at_once(vertices)
     reader = Reader(workers, SCENARIO, lambda *_: None)
     table = asyncio.run(reader.run(iter([requests]), started_board().clock())).table
     assert table[["failed", "marked", "backwards", "lowest", "lowest_unmarked"]].tolist() == [
@@ -92,7 +98,7 @@ def test_the_record_of_reads_shows_marks_failures_and_going_backwards():
 def test_on_the_large_rig_no_vertex_may_be_behind_any_other_that_was_seen():
     workers = ScriptedWorkers(([5, 5], [0, 0]), ([4, 6], [1, 0]), ([6, 6], [0, 0]))
     vertices = np.array([[1, 2], [3, 4], [1, 2]], np.int32)
-    requests = [Request(0.0, numbers, MARKET.ids(numbers)) for numbers in vertices]
+    requests = all_at_once(vertices)
     reader = Reader(workers, replace(SCENARIO, is_large=True), lambda *_: None)
     table = asyncio.run(reader.run(iter([requests]), started_board().clock())).table
     found = table[["marked", "backwards", "lowest", "lowest_unmarked"]].tolist()

@@ -54,22 +54,22 @@ class Board:
         self._field("is_cut_short")[...] = True
 
     def is_cut_short(self) -> bool:
-        return bool(self._field("is_cut_short"))
+        return bool(self._views["is_cut_short"][0])
 
     def clock(self) -> "Clock":
         """The run's clock, once its start has been set."""
         return Clock(float(self._field("start")))
 
     def note_saved(self, writer: int, position: int, due: float, updates: int) -> None:
-        self._field("updates")[self._writers.index(writer)] += updates
-        self._field("due")[position % _POSITIONS] = due
-        self._field("positions")[position % _POSITIONS] = position
+        cells, place = self._views, position % _POSITIONS
+        cells["updates"][writer - self._writers.start] += updates
+        cells["due"][place], cells["positions"][place] = due, position
 
     def note_parties(self, writer: int, batch: int, src: Int32s, dst: Int32s) -> None:
         """Offer the ends of a few of a batch's updates to the fraud checks."""
-        parties = self._field("parties")[self._writers.index(writer), batch % _RECENT_BATCHES]
-        count = min(len(src), _PARTIES // 2)
-        parties[0 : 2 * count : 2], parties[1 : 2 * count : 2] = src[:count], dst[:count]
+        ends = src[: _PARTIES // 2].tobytes() + dst[: _PARTIES // 2].tobytes()
+        row = (writer - self._writers.start) * _RECENT_BATCHES + batch % _RECENT_BATCHES
+        self._views["parties"][4 * _PARTIES * row : 4 * _PARTIES * row + len(ends)] = ends
 
     def recent_parties(self) -> Int32s:
         """Or number 0, until there are any. Cells that were never written hold 0 too."""
@@ -78,7 +78,7 @@ class Board:
 
     def read_counter(self, reader: int) -> Callable[[int, int], None]:
         """For that reader to call with the size of each answer, and its position."""
-        counts, own = self._field("ids_read").data.cast("B").cast("q"), self._readers.index(reader)
+        counts, own = self._views["ids_read"], self._readers.index(reader)
 
         def count(ids: int, _: int) -> None:
             counts[own] += ids
@@ -103,6 +103,12 @@ class Board:
         cells = np.frombuffer(self._memory, self._layout).reshape(())
         return {name: cells[name] for name in self._layout.names or ()}
 
+    @cached_property
+    def _views(self) -> "dict[str, memoryview[Any]]":
+        """The same cells, for one at a time."""
+        views = {name: cells.reshape(-1).data for name, cells in self._cells.items()}
+        return views | {"parties": views["parties"].cast("B")}
+
 
 class Clock(NamedTuple):
     """Seconds since the start of the load."""
@@ -112,8 +118,12 @@ class Clock(NamedTuple):
     def now(self) -> float:
         return time.monotonic() - self.start
 
-    async def reach(self, moment: float) -> None:
-        """Return at `moment`, and never before. If that is past, other tasks still get a turn."""
-        await asyncio.sleep(max(0.0, moment - self.now()))
-        while (left := moment - self.now()) > 0:  # noqa: ASYNC110  (the loop rounds to 1 ms)
-            await asyncio.sleep(max(left, 0.001))
+    async def reach(self, moment: float, least_s: float = 0.0) -> None:
+        """Return at `moment`, and never before. If that is past, other tasks still get a turn.
+
+        Otherwise it sleeps for at least `least_s`. The loop's clock has steps of 1 ms.
+        """
+        left_s = moment - self.now()
+        await asyncio.sleep(max(left_s, least_s, 0.001) if left_s > 0 else 0)
+        while (left_s := moment - self.now()) > 0:  # noqa: ASYNC110
+            await asyncio.sleep(max(left_s, 0.001))

@@ -27,8 +27,8 @@ from graphtide_lab.runners.bench.meter import peak_resident_bytes
 from graphtide_lab.runners.bench.reader import Reader, Reads
 from graphtide_lab.runners.bench.records import Recording, Rows, join_rows
 from graphtide_lab.runners.bench.scorer import Scorer, Scores
-from graphtide_lab.runners.bench.writer import GiantWriter, Writer, Writes
-from graphtide_lab.workloads.requests import Request, probe_requests, shopper_requests
+from graphtide_lab.runners.bench.writer import GiantWriter, Writer, Writes, write_all
+from graphtide_lab.workloads.requests import Requests, probe_requests, shopper_requests
 from graphtide_lab.workloads.scenario import Scenario
 
 _LEAD_S = 0.2
@@ -50,6 +50,7 @@ class Duty(NamedTuple):
     reader_nap_s: float = 0.0
     clients_per_process: int = 1  # of writers
     giant_writers: int = 0  # which follow the last of `writers`, each with a client of its own
+    writer_nap_s: float = 0.0
 
 
 class _Part(NamedTuple):
@@ -75,7 +76,7 @@ class _Part(NamedTuple):
         await asyncio.to_thread(self.pipe.recv)
         self.began_cpu_s.append(time.process_time())
 
-    def until_cut_short(self, blocks: Iterator[list[Request]]) -> Iterator[list[Request]]:
+    def until_cut_short(self, blocks: Iterator[Requests]) -> Iterator[Requests]:
         return takewhile(lambda _: not self.board.is_cut_short(), blocks)
 
 
@@ -177,7 +178,7 @@ async def _write(part: _Part) -> list[Writes]:
         for place, nth in enumerate(own)
     ]
     await part.await_start()
-    return await asyncio.gather(*(writer.run() for writer in writers))
+    return await write_all(writers, part.scenario, part.board, duty.writer_nap_s)
 
 
 async def _write_for_giants(part: _Part) -> list[Writes]:

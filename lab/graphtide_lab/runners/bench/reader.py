@@ -1,13 +1,11 @@
 """One client's reads: each is sent when it is due, whatever became of the ones before."""
 
 import asyncio
-from collections import deque
+import struct
 from collections.abc import Awaitable, Callable, Iterator
-from functools import partial
 from time import monotonic
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
-import numba
 import numpy as np
 
 from graphtide import AsyncClient, ReadResult, Unavailable
@@ -18,7 +16,7 @@ from graphtide_lab.runners.bench.board import Clock
 from graphtide_lab.runners.bench.reasons import Reasons
 from graphtide_lab.runners.bench.records import NO_ROW, READ, Rows, Table
 from graphtide_lab.workloads.marketplace import START
-from graphtide_lab.workloads.requests import Request
+from graphtide_lab.workloads.requests import Requests
 from graphtide_lab.workloads.scenario import Scenario
 from graphtide_lab.workloads.uuids import as_uuids
 
@@ -27,7 +25,8 @@ SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make on
 MOST_REMEMBERED = 1 << 22  # vertices
 
 _VERTEX, _POSITION = range(2)
-_Row = tuple[float, ...]  # of `READ`
+_write_row, _ROW_BYTES = struct.Struct("=dddi?iiqq").pack_into, READ.itemsize
+_NOTHING_FOUND = 0, 0, NO_ROW, NO_ROW
 
 
 class Reads(NamedTuple):
@@ -98,9 +97,6 @@ class _SeenOfAll:
 
     def __init__(self) -> None:
         self._highest = 0
-        # One version for any layout, compiled now. It keeps the GIL, which takes longer to regain.
-        columns = (numba.types.Array(each, 1, "A", True) for each in (numba.int64, numba.bool_))
-        self._judge = numba.njit([(numba.int64, *columns)], cache=True)(_judge_together)
 
     def of(self, numbers: Int32s) -> int:
         return self._highest
@@ -108,23 +104,20 @@ class _SeenOfAll:
     def judge(
         self, numbers: Int32s, min_position: int, positions: Int64s, stale: Bools
     ) -> tuple[int, int, int, int]:
-        if not len(numbers) == len(positions) == len(stale):
+        rows, marks = positions.tobytes(), stale.tobytes()
+        if not len(rows) == 8 * len(marks) == 8 * len(numbers):
             raise ValueError("an answer does not have a row for each id")
-        found, highest = self._judge(min_position, positions, stale)
-        self._highest = max(self._highest, highest)
-        return cast(tuple[int, int, int, int], found)
-
-
-def _judge_together(
-    min_position: int, positions: Int64s, stale: Bools
-) -> tuple[tuple[int, int, int, int], int]:
-    marked, backwards, lowest, lowest_unmarked, highest = 0, 0, NO_ROW, NO_ROW, 0
-    for row, position in enumerate(positions):
-        marked += stale[row]
-        backwards += position < min_position
-        lowest, highest = min(lowest, position), max(highest, position)
-        lowest_unmarked = min(lowest_unmarked, NO_ROW if stale[row] else position)
-    return (marked, backwards, lowest, lowest_unmarked), highest
+        marked = marks.count(1)
+        if rows == rows[:8] * len(marks) and marked in (0, len(marks)):  # as nearly all are
+            lowest = highest = positions.item(0)
+            unmarked, backwards = NO_ROW if marked else lowest, len(marks) * (lowest < min_position)
+        else:
+            lowest, highest = int(positions.min()), int(positions.max())
+            unmarked = int(positions.min(where=~stale, initial=NO_ROW))
+            backwards = int(np.count_nonzero(positions < min_position))
+        if highest > self._highest:
+            self._highest = highest
+        return marked, backwards, lowest, unmarked
 
 
 @compiled
@@ -162,9 +155,9 @@ class Reader:
         scenario: Scenario,
         on_answer: Callable[[int, int], None],
     ) -> None:
-        self._send: Callable[[Int64s], Awaitable[ReadResult]] = partial(
-            read_vertices, client, timeout_s=READ_TIMEOUT_S
-        )
+        self._send: Callable[..., Awaitable[ReadResult]] = client.read
+        if client.schema.is_typed or client.schema.text_types:
+            self._send = lambda ids, timeout: read_vertices(client, ids, timeout)
         self._on_answer = on_answer
         self._keeps_clocks = scenario.expires
         self._sample_period = scenario.total_seconds / scenario.samples
@@ -172,50 +165,67 @@ class Reader:
         self._seen: Any = _SeenOfAll() if is_lone else _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
         self._failures = Reasons()
+        self._sent: dict[int, asyncio.Task[None]] = {}  # those that have not been recorded
+        self._count, self._start_s, self._has_crashed = 0, 0.0, False
 
-    async def run(self, blocks: Iterator[list[Request]], clock: Clock, nap_s: float = 0.0) -> Reads:
+    async def run(self, blocks: Iterator[Requests], clock: Clock, nap_s: float = 0.0) -> Reads:
         """Send them all. The next block is made in a thread while this one goes out.
 
         Waking costs more than a request does, so it sleeps at least `nap_s` at a time. The delay
         counts in the latencies.
         """
         tables, now, start = [], clock.now(), asyncio.get_running_loop().create_task
-        sent: deque[list[asyncio.Task[_Row]]] = deque()  # by block, until all of one have ended
-        block = next(blocks, None)
+        self._start_s, block = clock.start, next(blocks, None)
         while block is not None:
             coming = start(asyncio.to_thread(next, blocks, None))
-            sent.append(reads := [])
-            for request in block:
-                if request.due > now and request.due > (now := clock.now()):
-                    await clock.reach(max(request.due, now + nap_s))
-                reads.append(start(self._read(request, clock.start)))
+            tables.append(table := np.zeros(len(block.due), READ))
+            rows, sampled = table.view(np.uint8).data, self._sampled(block)
+            for row, due in enumerate(block.due):
+                if due > now and due > (now := clock.now()):
+                    await clock.reach(due, nap_s)
+                self._sent[self._count] = start(self._read(self._count, block, row, rows, sampled))
+                self._count += 1
             block = await coming
-            while sent and (block is None or all(map(asyncio.Task.done, sent[0]))):
-                tables.append(np.array([await each for each in sent.popleft()], READ))
+            if self._has_crashed:
+                break
+        await asyncio.gather(*self._sent.values())
         self._failures.report("reads failed")
         return Reads(np.concatenate(tables), self._samples)
 
-    async def _read(self, request: Request, start_s: float) -> _Row:
-        min_positions, count = self._seen.of(request.numbers), len(request.ids)
-        began = monotonic() - start_s
+    def _sampled(self, block: Requests) -> dict[int, int]:
+        """The moment of each request whose answer is kept.
+
+        Each is a period's middle, so that none is of the loaded graph or of a quiet cluster.
+        """
+        moments, into = np.divmod(np.array(block.due) - self._sample_period / 2, self._sample_period)
+        return {row: int(moments[row]) for row in np.flatnonzero(into < SAMPLE_SECONDS).tolist()}
+
+    async def _read(
+        self, nth: int, block: Requests, row: int, rows: memoryview, sampled: dict[int, int]
+    ) -> None:
+        first, end, start_s = block.firsts[row], block.ends[row], self._start_s
+        numbers, seen = block.numbers[first:end], self._seen
+        min_positions, began = seen.of(numbers), monotonic() - start_s
         try:
-            result = await self._send(request.ids)
+            result = await self._send(block.ids[first:end], timeout=READ_TIMEOUT_S)
+            ended = monotonic() - start_s
+            found = seen.judge(numbers, min_positions, result.positions, result.stale)
         except Unavailable as error:
             self._failures.note(error)
-            return request.due, began, monotonic() - start_s, count, True, 0, 0, NO_ROW, NO_ROW
-        ended = monotonic() - start_s
-        marked, backwards, lowest, unmarked = self._seen.judge(
-            request.numbers, min_positions, result.positions, result.stale
-        )
-        # The period's middle, so that no sample is of the loaded graph or of a quiet cluster.
-        moment, into = divmod(request.due - self._sample_period / 2, self._sample_period)
-        if into < SAMPLE_SECONDS:
-            self._sample(int(moment), request, result)
-        self._on_answer(count, lowest)
-        return request.due, began, ended, count, False, marked, backwards, lowest, unmarked
+            ended, found, result = monotonic() - start_s, _NOTHING_FOUND, None
+        except Exception:
+            self._has_crashed = True
+            raise
+        count, has_failed = end - first, result is None
+        _write_row(rows, row * _ROW_BYTES, block.due[row], began, ended, count, has_failed, *found)
+        del self._sent[nth]
+        if result is not None:
+            self._on_answer(count, found[2])
+            if row in sampled:
+                self._sample(sampled[row], numbers, result)
 
-    def _sample(self, moment: int, request: Request, result: ReadResult) -> None:
-        rows = Rows(request.numbers, result.positions.copy(), result.embeddings.copy())
+    def _sample(self, moment: int, numbers: Int32s, result: ReadResult) -> None:
+        rows = Rows(numbers.copy(), result.positions.copy(), result.embeddings.copy())
         if self._keeps_clocks:
             rows = rows._replace(clocks=(result.clocks - START).view(np.int64))
         self._samples.setdefault(moment, []).append(rows)
