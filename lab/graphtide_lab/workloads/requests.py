@@ -168,9 +168,7 @@ def shopper_requests(
     return map(block, _block_starts(scenario))
 
 
-def probe_requests(
-    scenario: Scenario, partitions: range, every_s: float
-) -> Iterator[Requests]:
+def probe_requests(scenario: Scenario, partitions: range, every_s: float) -> Iterator[Requests]:
     """A vertex of each of the partitions. Whoever has the first also watches the `landmarks`."""
     market, one_of_each = scenario.market, one_of_each_partition(scenario)
     for start in _block_starts(scenario):
@@ -178,7 +176,9 @@ def probe_requests(
         if 0 in partitions:
             numbers = np.append(numbers, landmarks(scenario, int(start * TICKS_PER_SECOND)))
         steps = range(round(BLOCK_SECONDS / every_s))
-        yield Requests.alike([start + step * every_s for step in steps], numbers, market.ids(numbers))
+        yield Requests.alike(
+            [start + step * every_s for step in steps], numbers, market.ids(numbers)
+        )
 
 
 def one_of_each_partition(scenario: Scenario) -> Int32s:

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, ParamSpec, Self, TypeVar
 from graphtide.client.discovery import locate_log
 from graphtide.client.feed.paging import AsyncChanges, PageFetcher
 from graphtide.client.feed.sent_rows import FeedQuery
-from graphtide.client.methods import Methods, Query, output_width, seconds
+from graphtide.client.methods import DEFAULT_TIMEOUT_S, Methods, Query, output_width, seconds
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.directory import ReadDirectory
 from graphtide.client.read.follower import ReplicaSetFollower
@@ -46,7 +46,7 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.table_names import KnownTables, checked_name, require_serving
 from graphtide.protocol.times import refuse_far_ahead
 from graphtide.protocol.tokens import Role, role_claimed
-from graphtide.protocol.updates import Batch, encode, require_little_padding
+from graphtide.protocol.updates import Batch, are_plain_ids, encode, require_little_padding
 from graphtide.system.forks import abandon, this_process
 
 Arguments = ParamSpec("Arguments")
@@ -158,6 +158,7 @@ class AsyncClient(
         self._schema_is_of: ReplicaSet | None = None
         self.partitioner = description.partitioner
         self.cluster_identity = description.identity
+        self._has_plain_ids = not (description.schema.is_typed or description.schema.text_types)
         self._has_manual_clock = description.clock == "manual"
         self._access = access
         self._role = role_claimed(access.token)
@@ -201,9 +202,28 @@ class AsyncClient(
     if not TYPE_CHECKING:  # which would lose the methods' types
         write = _raising_when_awaited(Methods.write)
         advance_clock = _raising_when_awaited(Methods.advance_clock)
-        read = _raising_when_awaited(Methods.read)
+        _check_and_read = _raising_when_awaited(Methods.read)
         edges = _raising_when_awaited(Methods.edges)
         features = _raising_when_awaited(Methods.features)
+
+        @functools.wraps(Methods.read)
+        def read(self, ids, *, timeout=None, **others):
+            """The usual read needs few of the checks, which would cost more than all the rest."""
+            session = self._session
+            is_usual = (
+                self._has_plain_ids
+                and not others
+                and are_plain_ids(ids)
+                and (timeout is None or (type(timeout) in (float, int) and 0 <= timeout < 1e6))
+                and asyncio._get_running_loop() is session.loop
+                and session.process == this_process()
+                and not self._closed
+            )
+            if not is_usual:
+                return self._check_and_read(ids, timeout=timeout, **others)
+            return session.follower.read(
+                ids.copy(), 0, DEFAULT_TIMEOUT_S if timeout is None else timeout
+            )
 
     def seen(self) -> str:
         """What this client has read so far, as a token for another client to `adopt`."""

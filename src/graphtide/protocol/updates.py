@@ -255,11 +255,17 @@ def check_ids(ids: Ids, schema: Schema, type_number: int = 0) -> Int64s:
         types = np.full(count_ids("id", ids), type_number << TYPE_SHIFT)
         return to_rows(as_ids("id", ids, types, np.ones(len(types), np.bool_), schema), schema)
     column = as_integers("id", ids).copy()
-    if not schema.vertex_types:
+    if not schema.is_typed:
         require_range("id", column, MAX_ID)
-        return column if column.dtype is _INT64 else column.astype(np.int64)
+        return column.astype(np.int64, copy=False)
     require_range("id", column, MAX_TYPED_ID, TYPED_ID_ADVICE)
     return column.astype(np.int64, copy=False) | type_number << TYPE_SHIFT
+
+
+def are_plain_ids(ids: object) -> bool:
+    """Whether `check_ids` would only copy them, in a graph without types or text."""
+    is_column = type(ids) is np.ndarray and ids.dtype is _INT64 and ids.ndim == 1
+    return is_column and len(ids) > 0 and ids.item(ids.argmin()) >= 0  # type: ignore[attr-defined, arg-type]
 
 
 def encode(batch: Batch) -> bytes:

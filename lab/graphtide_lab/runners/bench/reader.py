@@ -24,6 +24,7 @@ READ_TIMEOUT_S = 3.0
 SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make one sample
 MOST_REMEMBERED = 1 << 22  # vertices
 
+_BEGUN_AT_ONCE = 128  # reads, while it is late. Thousands would outgrow the cache, and keep it late
 _VERTEX, _POSITION = range(2)
 _write_row, _ROW_BYTES = struct.Struct("=dddi?iiqq").pack_into, READ.itemsize
 _NOTHING_FOUND = 0, 0, NO_ROW, NO_ROW
@@ -174,7 +175,7 @@ class Reader:
         Waking costs more than a request does, so it sleeps at least `nap_s` at a time. The delay
         counts in the latencies.
         """
-        tables, now, start = [], clock.now(), asyncio.get_running_loop().create_task
+        tables, now, begun, start = [], clock.now(), 0, asyncio.get_running_loop().create_task
         self._start_s, block = clock.start, next(blocks, None)
         while block is not None:
             coming = start(asyncio.to_thread(next, blocks, None))
@@ -183,6 +184,9 @@ class Reader:
             for row, due in enumerate(block.due):
                 if due > now and due > (now := clock.now()):
                     await clock.reach(due, nap_s)
+                    begun = 0
+                elif (begun := begun + 1) % _BEGUN_AT_ONCE == 0:
+                    await asyncio.sleep(0)
                 self._sent[self._count] = start(self._read(self._count, block, row, rows, sampled))
                 self._count += 1
             block = await coming
@@ -197,7 +201,9 @@ class Reader:
 
         Each is a period's middle, so that none is of the loaded graph or of a quiet cluster.
         """
-        moments, into = np.divmod(np.array(block.due) - self._sample_period / 2, self._sample_period)
+        moments, into = np.divmod(
+            np.array(block.due) - self._sample_period / 2, self._sample_period
+        )
         return {row: int(moments[row]) for row in np.flatnonzero(into < SAMPLE_SECONDS).tolist()}
 
     async def _read(

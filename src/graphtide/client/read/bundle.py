@@ -7,10 +7,8 @@ its own rows have come, so a partition that is held up does not delay those that
 import asyncio
 import time
 from collections.abc import Callable
-from itertools import accumulate
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -58,14 +56,28 @@ def put_rows(result: ReadResult, rows: slice | Bools, new: ReadResult) -> None:
     result.stale[rows], result.clocks[rows] = new.stale, new.clocks
 
 
-class Read(msgspec.Struct, eq=False):
-    """One caller's request."""
+class Read(asyncio.Future[ReadResult]):
+    """One caller's request, and its result. Make it with `begin_read`."""
+
+    __slots__ = ("began_s", "bundle", "deadline", "ids", "start")
 
     ids: Int64s  # [1 or more]
     began_s: float  # by `time.monotonic`
     deadline: float  # likewise
-    result: asyncio.Future[ReadResult]
-    bundle: "Bundle | None" = None  # once it has left
+    bundle: "Bundle | None"  # while it waits in one
+    start: int  # of its ids, among those of that bundle's reads
+
+    def cancel(self, msg: object = None) -> bool:
+        """Or it would take room until its deadline. A callback would cost every read a turn."""
+        if (is_cancelled := super().cancel(msg)) and self.bundle:
+            self.get_loop().call_soon(self.bundle.forget, self)
+        return is_cancelled
+
+
+def begin_read(ids: Int64s, began_s: float, deadline: float) -> Read:
+    read = Read()
+    read.ids, read.began_s, read.deadline, read.bundle = ids, began_s, deadline, None
+    return read
 
 
 class Bundle:
@@ -80,31 +92,40 @@ class Bundle:
         on_unproven: Callable[[Read, ReadResult, Bools], None],
         on_end: Callable[["Bundle"], None],
     ) -> None:
-        wanted = joined_rows([read.ids for read in reads])
-        deadline = max([read.deadline for read in reads])
-        self.lookup = RowLookup(wanted, at_least, deadline, replica_set, self._progress)
+        start = 0
+        for read in reads:
+            read.bundle, read.start = self, start
+            start += len(read.ids)
+        self.awaited_ids = start  # of the reads that have not ended
+        self._reads = dict.fromkeys(reads)  # those
+        deadlines, wanted = [read.deadline for read in reads], [read.ids for read in reads]
+        asked = joined_rows(wanted), at_least, max(deadlines)
+        self.lookup = RowLookup(*asked, replica_set, self._progress)
         self._model = replica_set.model
         self._route = route
         self._on_unproven = on_unproven
         self._on_end = on_end
-        starts = accumulate([len(read.ids) for read in reads], initial=0)
-        # Those that have not ended, with where their ids begin in `wanted`.
-        self._reads = dict(zip(reads, starts, strict=False))
-        self._timer = self._next_expiry()
-        for read in reads:
-            read.bundle = self
+        self._timer = self._expire_at(min(deadlines))
 
     def fail(self, error: Callable[[], Exception]) -> None:
         """End every read that remains with such an error."""
-        for read in self._reads:
+        for read in self._take_out(list(self._reads)):
             fail(read, error())
-        self._reads.clear()
         self._end()
 
     def forget(self, read: Read) -> None:
-        """Or a read that was cancelled as it waited would take room until its deadline."""
-        if self._reads.pop(read, None) is not None and not self._reads:
+        """Its caller was cancelled."""
+        if read in self._reads and self._take_out([read]) and not self._reads:
             self._end()
+
+    def _take_out(self, reads: list[Read]) -> list[Read]:
+        if len(reads) == len(self._reads):
+            self._reads, self.awaited_ids = {}, 0
+            return reads
+        for read in reads:
+            del self._reads[read]
+            self.awaited_ids -= len(read.ids)
+        return reads
 
     def _progress(self) -> None:
         self._end_answered_reads()
@@ -112,49 +133,52 @@ class Bundle:
             self._end()
 
     def _end_answered_reads(self) -> None:
-        lookup = self.lookup
-        rows, take_rows, model = lookup.rows, lookup.embeddings.take, self._model
+        lookup, model = self.lookup, self._model
+        rows, take_rows = lookup.rows, lookup.embeddings.take
+        positions = lookup.positions.take(rows)
+        is_whole = positions.item(positions.argmin()) != MISSING
+        if not (answered := list(self._reads) if is_whole else self._answered_reads(positions)):
+            return
         # The reads get views of these narrow columns, and embeddings of their own.
-        positions, marks = lookup.positions.take(rows), lookup.marks.take(rows)
-        stale, may_be_unproven = (marks & STALE).view(np.bool_), marks.max() >= UNPROVEN
-        clocks = lookup.clocks.take(rows).view(TIME)
-        is_whole = positions.min() != MISSING
-        for read in list(self._reads) if is_whole else self._answered_reads(positions):
-            own = slice(start := self._reads.pop(read), start + len(read.ids))
-            if not read.result.done():  # or else its caller was cancelled
-                columns = take_rows(rows[own], 0), positions[own], stale[own], model, clocks[own]
-                result = tuple.__new__(ReadResult, (*columns, 0.0))
+        marks, clocks = lookup.marks.take(rows), lookup.clocks.take(rows).view(TIME)
+        stale, may_be_unproven = (marks & STALE).view(np.bool_), marks[marks.argmax()] >= UNPROVEN
+        for read in self._take_out(answered):
+            own, read.bundle = slice(read.start, read.start + len(read.ids)), None
+            if not read.done():  # or else its caller was cancelled
+                columns = (
+                    take_rows(rows[own], 0),
+                    positions[own],
+                    stale[own],
+                    model,
+                    clocks[own],
+                    0.0,
+                )
+                result = tuple.__new__(ReadResult, columns)
                 if may_be_unproven and (is_unproven := marks[own] == UNPROVEN).any():
                     self._on_unproven(read, result, is_unproven)
                 else:
-                    read.result.set_result(result)
+                    read.set_result(result)
 
     def _answered_reads(self, positions: Int64s) -> list[Read]:
-        gaps = np.flatnonzero(positions == MISSING)
-        spans = [(start, start + len(read.ids)) for read, start in self._reads.items()]
+        if len(gaps := np.flatnonzero(positions == MISSING)) == len(positions):
+            return []
+        spans = [(read.start, read.start + len(read.ids)) for read in self._reads]
         found = zip(self._reads, gaps.searchsorted(spans).tolist(), strict=True)
         return [read for read, (gaps_before, gaps_by_end) in found if gaps_before == gaps_by_end]
 
-    def _rows(self, read: Read) -> Int64s:
-        start = self._reads[read]
-        return self.lookup.rows[start : start + len(read.ids)]
-
-    def _next_expiry(self) -> asyncio.TimerHandle:
-        deadline = min([read.deadline for read in self._reads])
+    def _expire_at(self, deadline: float) -> asyncio.TimerHandle:
         return asyncio.get_running_loop().call_later(
             deadline - time.monotonic(), self._expire, deadline
         )
 
     def _expire(self, deadline: float) -> None:
         self._end_answered_reads()
-        for read in list(self._reads):
-            if read.deadline <= deadline:
-                rows = self._rows(read)
-                why = self._route.explain(self.lookup, rows[self.lookup.positions[rows].argmin()])
-                fail(read, Unavailable(f"the read timed out waiting for {why}"))
-                del self._reads[read]
+        for read in self._take_out([read for read in self._reads if read.deadline <= deadline]):
+            rows = self.lookup.rows[read.start : read.start + len(read.ids)]
+            why = self._route.explain(self.lookup, rows[self.lookup.positions[rows].argmin()])
+            fail(read, Unavailable(f"the read timed out waiting for {why}"))
         if self._reads:
-            self._timer = self._next_expiry()
+            self._timer = self._expire_at(min([read.deadline for read in self._reads]))
         else:
             self._end()
 
@@ -167,5 +191,6 @@ class Bundle:
 
 def fail(read: Read, error: Exception) -> None:
     """End a read with an error, unless its caller was cancelled."""
-    if not read.result.done():
-        read.result.set_exception(error)
+    read.bundle = None
+    if not read.done():
+        read.set_exception(error)

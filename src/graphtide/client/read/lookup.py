@@ -110,7 +110,9 @@ def _distinct(ids: Int64s, replica_set: ReplicaSet) -> tuple[Int64s, list[int], 
     else:
         is_first[1:-1] = False
         is_first[1 + np.flatnonzero(ordered[1:] != ordered[:-1]) // ids.shape[1]] = True
-    places = is_first.cumsum() - 1
+    places = is_first.astype(np.int64)  # NumPy adds up booleans far more slowly
+    places[0] = 0
+    np.add.accumulate(places, out=places)
     rows = np.empty(len(ids), np.int64)
     rows[order] = places[:-1]
     distinct = ordered.compress(is_first[:-1], axis=0)

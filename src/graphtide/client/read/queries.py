@@ -14,7 +14,7 @@ from functools import partial
 import numpy as np
 
 from graphtide.client.read.asking import Asker
-from graphtide.client.read.bundle import Read, ReadResult, result_at
+from graphtide.client.read.bundle import ReadResult, begin_read, result_at
 from graphtide.client.read.inspection import EdgesResult, FeaturesResult, edges_result
 from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.min_positions import MinPositions
@@ -75,9 +75,9 @@ class Questions:
         async def again(ids: Int64s, at_least: int, deadline: float, _: float) -> ReadResult:
             return (await self._assume(batch, ids, at_least, deadline))[0]
 
-        read = Read(ids, began_s, deadline, asyncio.get_running_loop().create_future())
+        read = begin_read(ids, began_s, deadline)
         UnprovenRows(self._recent, again).settle(read, result, np.ones(len(ids), np.bool_))
-        return await read.result
+        return await read
 
     async def features(
         self, ids: Int64s, width: int, at_least: int, deadline: float

@@ -10,13 +10,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import accumulate, chain
 
 import numpy as np
 
-from graphtide.client.read.bundle import TIME, Bundle, Read, ReadResult, fail, put_rows
+from graphtide.client.read.bundle import TIME, Bundle, Read, ReadResult, begin_read, fail, put_rows
 from graphtide.client.read.direct import MEETING_S, Addresses
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
-from graphtide.client.read.overload import FEW_IDS, ReadAdmission
+from graphtide.client.read.overload import BUSY_FOR_S, FEW_IDS, ReadAdmission
 from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.queries import Questions
 from graphtide.client.read.recent_positions import RecentPositions
@@ -66,7 +67,6 @@ class ReplicaSetReader:
         self._loop = asyncio.get_running_loop()
         self._gathering: dict[int, _Gathering] = {}  # by at_least
         self._bundles: set[Bundle] = set()
-        self._awaited_ids = 0  # of reads that have not ended. A bundle may outlive some of its own
         self._last_was_shared = False
         self._has_relays = False
         self._closed_with: Callable[[], Exception] | None = None
@@ -114,9 +114,10 @@ class ReplicaSetReader:
 
     def read(self, ids: Int64s, at_least: int, deadline: float) -> Awaitable[ReadResult]:
         """Read checked ids, int64 [n]. Many ids go a piece at a time, so that others get by."""
-        self._admission.check(ids, deadline)
+        if (now_s := time.monotonic()) - self._pacer.busy_s <= BUSY_FOR_S:
+            self._admission.check(ids, deadline)
         if 0 < len(ids) <= self._full:
-            return self._gather(ids, at_least, deadline)
+            return self._gather(ids, at_least, deadline, now_s)
         return self._in_pieces(ids, self._full, lambda some: self._gather(some, at_least, deadline))
 
     def read_assuming(
@@ -155,42 +156,33 @@ class ReplicaSetReader:
         self.set_servers({}, [])
 
     def _awaits_few(self, more: int) -> bool:
-        return self._awaited_ids + more <= FEW_IDS
-
-    def _note_end(self, read: Read, _: object) -> None:
-        self._awaited_ids -= len(read.ids)
-        if read.bundle in self._bundles:
-            read.bundle.forget(read)
+        gathered = (each.ids for each in self._gathering.values())
+        sums = accumulate(chain([more], gathered, (each.awaited_ids for each in self._bundles)))
+        return all(ids <= FEW_IDS for ids in sums)
 
     def _gather(
         self, ids: Int64s, at_least: int, deadline: float, began_s: float | None = None
-    ) -> asyncio.Future[ReadResult]:
-        if self._closed_with is not None:
-            raise self._closed_with()
-        gathering = self._gathering.get(at_least)
-        if gathering is not None and gathering.ids + len(ids) > self._full:
-            self._send(at_least)
-            gathering = None
-        if gathering is None:
+    ) -> Read:
+        gathering, count = self._gathering.get(at_least), len(ids)
+        if gathering is None or gathering.ids + count > self._full:
+            if self._closed_with is not None:
+                raise self._closed_with()
+            if gathering:
+                self._send(at_least)
             gathering = self._gathering[at_least] = _Gathering()
-        result: asyncio.Future[ReadResult] = self._loop.create_future()
-        read = Read(ids, began_s or time.monotonic(), deadline, result)
-        result.add_done_callback(partial(self._note_end, read))  # before its caller wakes
-        self._awaited_ids += len(ids)
-        gathering.reads.append(read)
-        gathering.ids += len(ids)
+            self._pacer.expect(overlapping=bool(self._bundles) or self._last_was_shared)
+        gathering.reads.append(read := begin_read(ids, began_s or time.monotonic(), deadline))
+        gathering.ids += count
         if gathering.ids == self._full:
             self._send(at_least)
-        else:
-            self._pacer.expect(overlapping=bool(self._bundles) or self._last_was_shared)
-        return result
+        return read
 
     def _depart(self) -> None:
         for at_least in list(self._gathering):
             self._send(at_least)
 
     def _send(self, at_least: int) -> None:
-        reads = [read for read in self._gathering.pop(at_least).reads if not read.result.done()]
+        reads = [read for read in self._gathering.pop(at_least).reads if not read.done()]
         if not reads:  # their callers were cancelled
             return
         self._last_was_shared = len(reads) > 1

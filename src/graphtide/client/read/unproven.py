@@ -31,12 +31,12 @@ class UnprovenRows:
         """Give the read its result, at once if no row is in doubt."""
         self._recent.expect_reads()
         if result.positions[is_unproven].min() >= self._recent.bounds(read.began_s).fresh_from:
-            read.result.set_result(result)
+            read.set_result(result)
             return
         task = asyncio.create_task(self._settle(read, result, is_unproven))
         self._settling[task] = read
         task.add_done_callback(self._end)
-        read.result.add_done_callback(lambda _: task.cancel())
+        read.add_done_callback(lambda _: task.cancel())
 
     def _end(self, task: asyncio.Task[None]) -> None:
         read = self._settling.pop(task)
@@ -55,5 +55,5 @@ class UnprovenRows:
                     read.ids[rows], int(fresh_from), deadline, read.began_s
                 )
                 put_rows(result, rows, new)
-        if not read.result.done():
-            read.result.set_result(result)
+        if not read.done():
+            read.set_result(result)
