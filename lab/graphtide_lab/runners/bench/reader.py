@@ -25,9 +25,12 @@ SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make on
 MOST_REMEMBERED = 1 << 22  # vertices
 
 _BEGUN_AT_ONCE = 128  # reads, while it is late. Thousands would outgrow the cache, and keep it late
+_MOST_IDLE = 1024  # callers
 _VERTEX, _POSITION = range(2)
 _write_row, _ROW_BYTES = struct.Struct("=dddi?iiqq").pack_into, READ.itemsize
 _NOTHING_FOUND = 0, 0, NO_ROW, NO_ROW
+# A block, one of its requests, the block's records, and as `Reader._sampled`.
+_Job = tuple[Requests, int, memoryview, dict[int, int]]
 
 
 class Reads(NamedTuple):
@@ -166,8 +169,7 @@ class Reader:
         self._seen: Any = _SeenOfAll() if is_lone else _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
         self._failures = Reasons()
-        self._sent: dict[int, asyncio.Task[None]] = {}  # those that have not been recorded
-        self._count, self._start_s, self._has_crashed = 0, 0.0, False
+        self._has_ended = False
 
     async def run(self, blocks: Iterator[Requests], clock: Clock, nap_s: float = 0.0) -> Reads:
         """Send them all. The next block is made in a thread while this one goes out.
@@ -175,24 +177,27 @@ class Reader:
         Waking costs more than a request does, so it sleeps at least `nap_s` at a time. The delay
         counts in the latencies.
         """
-        tables, now, begun, start = [], clock.now(), 0, asyncio.get_running_loop().create_task
-        self._start_s, block = clock.start, next(blocks, None)
-        while block is not None:
-            coming = start(asyncio.to_thread(next, blocks, None))
-            tables.append(table := np.zeros(len(block.due), READ))
-            rows, sampled = table.view(np.uint8).data, self._sampled(block)
-            for row, due in enumerate(block.due):
-                if due > now and due > (now := clock.now()):
-                    await clock.reach(due, nap_s)
-                    begun = 0
-                elif (begun := begun + 1) % _BEGUN_AT_ONCE == 0:
-                    await asyncio.sleep(0)
-                self._sent[self._count] = start(self._read(self._count, block, row, rows, sampled))
-                self._count += 1
-            block = await coming
-            if self._has_crashed:
-                break
-        await asyncio.gather(*self._sent.values())
+        tables, now, begun, idle = [], clock.now(), 0, list[asyncio.Future[_Job]]()
+        block = next(blocks, None)
+        async with asyncio.TaskGroup() as tasks:
+            while block is not None:
+                coming = tasks.create_task(asyncio.to_thread(next, blocks, None))
+                tables.append(table := np.zeros(len(block.due), READ))
+                rows, sampled = table.view(np.uint8).data, self._sampled(block)
+                for row, due in enumerate(block.due):
+                    if due > now and due > (now := clock.now()):
+                        await clock.reach(due, nap_s)
+                        begun = 0
+                    elif (begun := begun + 1) % _BEGUN_AT_ONCE == 0:
+                        await asyncio.sleep(0)
+                    if idle:
+                        idle.pop().set_result((block, row, rows, sampled))
+                    else:
+                        tasks.create_task(self._call((block, row, rows, sampled), idle, clock))
+                block = await coming
+            self._has_ended = True
+            for each in idle:
+                each.cancel()
         self._failures.report("reads failed")
         return Reads(np.concatenate(tables), self._samples)
 
@@ -206,29 +211,34 @@ class Reader:
         )
         return {row: int(moments[row]) for row in np.flatnonzero(into < SAMPLE_SECONDS).tolist()}
 
-    async def _read(
-        self, nth: int, block: Requests, row: int, rows: memoryview, sampled: dict[int, int]
-    ) -> None:
-        first, end, start_s = block.firsts[row], block.ends[row], self._start_s
-        numbers, seen = block.numbers[first:end], self._seen
-        min_positions, began = seen.of(numbers), monotonic() - start_s
-        try:
-            result = await self._send(block.ids[first:end], timeout=READ_TIMEOUT_S)
-            ended = monotonic() - start_s
-            found = seen.judge(numbers, min_positions, result.positions, result.stale)
-        except Unavailable as error:
-            self._failures.note(error)
-            ended, found, result = monotonic() - start_s, _NOTHING_FOUND, None
-        except Exception:
-            self._has_crashed = True
-            raise
-        count, has_failed = end - first, result is None
-        _write_row(rows, row * _ROW_BYTES, block.due[row], began, ended, count, has_failed, *found)
-        del self._sent[nth]
-        if result is not None:
-            self._on_answer(count, found[2])
-            if row in sampled:
-                self._sample(sampled[row], numbers, result)
+    async def _call(self, job: _Job, idle: list[asyncio.Future[_Job]], clock: Clock) -> None:
+        """One read at a time. A task for each would cost half as much as the read."""
+        seen, start_s, wait = self._seen, clock.start, asyncio.get_running_loop().create_future
+        while True:
+            block, row, rows, sampled = job
+            first, end = block.firsts[row], block.ends[row]
+            numbers, count, has_failed = block.numbers[first:end], end - first, False
+            min_positions, began = seen.of(numbers), monotonic() - start_s
+            try:
+                result = await self._send(block.ids[first:end], timeout=READ_TIMEOUT_S)
+            except Unavailable as error:
+                self._failures.note(error)
+                ended, found, has_failed = monotonic() - start_s, _NOTHING_FOUND, True
+            else:
+                ended = monotonic() - start_s
+                found = seen.judge(numbers, min_positions, result.positions, result.stale)
+                self._on_answer(count, found[2])
+                if row in sampled:
+                    self._sample(sampled[row], numbers, result)
+                del result
+            _write_row(
+                rows, row * _ROW_BYTES, block.due[row], began, ended, count, has_failed, *found
+            )
+            if self._has_ended or len(idle) >= _MOST_IDLE:
+                return
+            del block, numbers, job  # or it would keep their arrays
+            idle.append(wait())
+            job = await idle[-1]
 
     def _sample(self, moment: int, numbers: Int32s, result: ReadResult) -> None:
         rows = Rows(numbers.copy(), result.positions.copy(), result.embeddings.copy())
