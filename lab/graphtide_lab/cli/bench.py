@@ -142,6 +142,12 @@ def bench(
             min=1, help="Divides both rates, and multiplies giants' lags.", rich_help_panel=LARGE
         ),
     ] = 1,
+    merge_reads: Annotated[
+        bool,
+        typer.Option(
+            "--merge-reads", help="Large rig: make one call of a reader's requests of 3 ms."
+        ),
+    ] = False,
     load_cores: Annotated[
         int | None,
         typer.Option(
@@ -193,9 +199,11 @@ def bench(
             "it may run on: leave out --workers, --cores, --cpus, --model and --fault"
         )
     for_large = celebrities is not None or slowdown != 1 or load_cores or real_stores or then
+    for_large = for_large or merge_reads
     if (for_large or removal) and not is_large:
         raise typer.BadParameter(
-            "--celebrities, --removal, --then, --slowdown, --load-cores and --real-stores "
+            "--celebrities, --removal, --then, --slowdown, --load-cores, --merge-reads and "
+            "--real-stores "
             "need --rig large"
         )
     if victim and fault_at + fault_for >= seconds:
@@ -227,6 +235,7 @@ def bench(
             for each in (_on_the_large_rig(each, famous, slowdown) for each in scenarios)
         ]
         rig = plan_large_rig(scenarios[0], load_cores, not real_stores, replicas)
+        rig = replace(rig, merges_reads=merge_reads)
     else:
         rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores)
     at_second = scenario.warm_up_seconds + fault_at

@@ -10,6 +10,7 @@ from graphtide.client.read.slices import Slices
 from graphtide.protocol.schema import Schema
 from graphtide_lab.checkers.freshness import saved
 from graphtide_lab.runners.bench.board import Board
+from graphtide_lab.runners.bench.merging import MergedRequests
 from graphtide_lab.runners.bench.reader import Reader
 from graphtide_lab.runners.bench.records import NO_ROW
 from graphtide_lab.runners.bench.writer import Writer, write_all
@@ -103,3 +104,30 @@ def test_on_the_large_rig_no_vertex_may_be_behind_any_other_that_was_seen():
     table = asyncio.run(reader.run(iter([requests]), started_board().clock())).table
     found = table[["marked", "backwards", "lowest", "lowest_unmarked"]].tolist()
     assert found == [(0, 0, 5, 5), (1, 1, 4, 6), (0, 0, 6, 6)]
+
+
+class EchoingWorkers(ScriptedWorkers):
+    """Marks a call that has vertex 5, and keeps what it was asked."""
+
+    def __init__(self):
+        self.asked = []
+
+    async def read(self, ids, timeout):
+        self.asked.append(ids.tolist())
+        stale = np.full(len(ids), 5 in ids)
+        return ReadResult(np.zeros((len(ids), 16)), np.full(len(ids), 7), stale, "a model")
+
+
+def test_merged_requests_keep_their_own_records():
+    numbers, due = np.arange(10, dtype=np.int32), [0.001, 0.002, 0.011, 0.012]
+    block = Requests(due, [7, 0, 4, 1], [10, 1, 7, 4], numbers, numbers.astype(np.int64))
+    workers, merged = EchoingWorkers(), MergedRequests(0.01)
+    reading = Reader(workers, SCENARIO, lambda *_: None).run(
+        merged.calls(iter([block])), started_board().clock()
+    )
+    table = merged.apart(asyncio.run(reading).table)
+    assert workers.asked == [[7, 8, 9, 0], [4, 5, 6, 1, 2, 3]]
+    assert table[["due", "ids", "marked"]].tolist() == list(
+        zip(due, [3, 1, 3, 3], [0, 0, 3, 3], strict=True)
+    )
+    assert (table["began"] >= table["due"]).all()

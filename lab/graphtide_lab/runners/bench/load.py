@@ -23,6 +23,7 @@ from graphtide.client.target import Target
 from graphtide.node.tuning import keep_freed_memory
 from graphtide_lab.runners.bench.board import Board
 from graphtide_lab.runners.bench.children import child, receive
+from graphtide_lab.runners.bench.merging import MergedRequests
 from graphtide_lab.runners.bench.meter import peak_resident_bytes
 from graphtide_lab.runners.bench.reader import Reader, Reads
 from graphtide_lab.runners.bench.records import Recording, Rows, join_rows
@@ -51,6 +52,8 @@ class Duty(NamedTuple):
     clients_per_process: int = 1  # of writers
     giant_writers: int = 0  # which follow the last of `writers`, each with a client of its own
     writer_nap_s: float = 0.0
+    lingers: bool = True  # as in `Rig`, like the next
+    merges_reads: bool = False
 
 
 class _Part(NamedTuple):
@@ -193,8 +196,14 @@ async def _read(part: _Part) -> Reads:
     board, readers = part.board, part.duty.readers_in_all
     reader = Reader(client, part.scenario, board.read_counter(part.nth))
     requests = shopper_requests(part.scenario, part.nth, readers, board.recent_parties)
+    if not part.duty.lingers:
+        client.stop_lingering()
     await part.await_start()
-    return await reader.run(part.until_cut_short(requests), board.clock(), part.duty.reader_nap_s)
+    blocks, nap_s = part.until_cut_short(requests), part.duty.reader_nap_s
+    if not part.duty.merges_reads:
+        return await reader.run(blocks, board.clock(), nap_s)
+    reads = await reader.run((merged := MergedRequests(nap_s)).calls(blocks), board.clock())
+    return reads._replace(table=merged.apart(reads.table))
 
 
 async def _score(part: _Part) -> Scores:

@@ -24,7 +24,7 @@ READ_TIMEOUT_S = 3.0
 SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make one sample
 MOST_REMEMBERED = 1 << 22  # vertices
 
-_BEGUN_AT_ONCE = 128  # reads, while it is late. Thousands would outgrow the cache, and keep it late
+_BEGUN_AT_ONCE = 64  # reads, while it is late. Thousands would outgrow the cache, and keep it late
 _MOST_IDLE = 1024  # callers
 _VERTEX, _POSITION = range(2)
 _write_row, _ROW_BYTES = struct.Struct("=dddi?iiqq").pack_into, READ.itemsize

@@ -98,6 +98,8 @@ def describe(scenario: Scenario, rig: Rig) -> str:
         notes.append(
             f"the rates are divided, and giants' lags multiplied, by {scenario.slowdown:g}"
         )
+    if rig.merges_reads:
+        notes.append(f"a reader makes one call of its requests of {1e3 * rig.reader_nap_s:g} ms")
     return (
         f"{describe_load(scenario)}; {rig.replicas} x {scenario.workers} workers of {rig.cores} "
         f"cores and the log, on {len(rig.server_cpus)} cores {apart}; {'; '.join(notes)}"

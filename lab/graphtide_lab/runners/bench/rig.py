@@ -17,7 +17,8 @@ LARGE_CORES, LARGE_LOG_CORES, LARGE_LOAD_CORES = 32, 3, 5  # the worker has the 
 PAIRED_LOAD_CORES = 7  # which leaves 11 for each of two copies
 LARGE_IDS_PER_READER_SECOND, PAIRED_IDS_PER_READER_SECOND = 850_000, 500_000
 LARGE_WRITERS_PER_PROCESS = 25
-LARGE_READER_NAP_S = 0.002  # the client then takes a third less CPU
+LARGE_READER_NAP_S, LARGE_WRITER_NAP_S = 0.003, 0.005
+FLOOD_READER_NAP_S = 0.002  # the client then takes a third less CPU
 FLOOD_READERS_PER_CORE = 2  # of the worker's
 FLOOD_WRITERS_PER_PROCESS = 2
 
@@ -35,6 +36,11 @@ class Rig:
     discards_snapshots: bool = False
     has_network: bool = False  # each node has a namespace, whose links a fault can harm
     memory_limit_bytes: int | None = None  # of each worker
+    writer_nap_s: float = 0.0
+    lingers: bool = True  # or else a reader's nap has gathered its reads, and they leave at once
+    # It halves a reader's CPU. It is off since the client then gets no call for each request. Turn
+    # it on where the load runs late: see journal/a-load-that-fits.md.
+    merges_reads: bool = False
 
 
 def plan_rig(
@@ -85,6 +91,8 @@ def plan_large_rig(
         writers_per_process=LARGE_WRITERS_PER_PROCESS,
         reader_nap_s=LARGE_READER_NAP_S,
         discards_snapshots=discards_snapshots,
+        writer_nap_s=LARGE_WRITER_NAP_S,
+        lingers=False,
     )
 
 
@@ -100,7 +108,7 @@ def plan_flood_rig(cores: int) -> Rig:
         server_cpus=servers,
         load_cpus=load,
         writers_per_process=FLOOD_WRITERS_PER_PROCESS,
-        reader_nap_s=LARGE_READER_NAP_S,
+        reader_nap_s=FLOOD_READER_NAP_S,
     )
 
 

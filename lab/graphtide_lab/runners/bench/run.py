@@ -143,6 +143,9 @@ def exercise(
         probed=range(scenario.workers),
         probe_every_s=PROBE_EVERY_S,
         reader_nap_s=rig.reader_nap_s,
+        writer_nap_s=rig.writer_nap_s,
+        lingers=rig.lingers,
+        merges_reads=rig.merges_reads,
         clients_per_process=rig.writers_per_process,
         giant_writers=len(giant_writers(scenario)),
     )
