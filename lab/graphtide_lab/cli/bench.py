@@ -145,7 +145,7 @@ def bench(
     merge_reads: Annotated[
         bool,
         typer.Option(
-            "--merge-reads", help="Large rig: make one call of a reader's requests of 3 ms."
+            "--merge-reads", help="One call for a reader's requests of 3 ms.", rich_help_panel=LARGE
         ),
     ] = False,
     load_cores: Annotated[

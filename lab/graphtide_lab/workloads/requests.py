@@ -227,6 +227,7 @@ def _popular(random: np.random.Generator, listings: int, seconds: float, count: 
     """Zipf ranks. Cold listings keep coming in at the top, and push all the others down."""
     power = 1 - ZIPF_EXPONENT
     mass = random.uniform(0.5**power, (listings + 0.5) ** power, count)
-    ranks = (mass ** (1 / power) - 0.5).astype(np.int32).clip(0, listings - 1)
+    ranks: Int32s = (mass ** (1 / power) - 0.5).astype(np.int32).clip(0, listings - 1)
     ranks -= int(seconds * DRIFT_RANKS_PER_SECOND) % listings
-    return ranks + (ranks >> 31 & listings)  # a remainder would take longer than all the rest
+    ranks += ranks >> 31 & listings  # a remainder would take longer than all the rest
+    return ranks

@@ -9,8 +9,8 @@ from __future__ import annotations  # keeps the signatures in `help` short
 import asyncio
 import functools
 import time
-from collections.abc import Callable, Coroutine, Generator, Iterator
-from contextlib import AsyncExitStack, contextmanager
+from collections.abc import Callable, Coroutine, Generator
+from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NoReturn, ParamSpec, Self, TypeVar
 
@@ -91,7 +91,7 @@ class _Session:
         self.process = this_process()
         self.loop = asyncio.get_running_loop()
         self.follower = follower
-        self.backlog = Backlog()
+        self.write_bytes = 0  # in flight
         self.is_replaced = log.is_replaced
         self.log = log
         self.writer = LogWriter(log)
@@ -109,30 +109,30 @@ class _Session:
         tables: KnownTables,
     ) -> int:
         began_s = self.loop.time() if began_s is None else began_s
+        self._count_write(1, len(record))
         try:
-            with self._writing(len(record)):
-                return await self.writer.write(record, writer, sequence, timeout_s, began_s, tables)
+            return await self.writer.write(record, writer, sequence, timeout_s, began_s, tables)
         except OutcomeUnknown as error:
             error.reason = self.log.error_since(began_s)
             raise
+        finally:
+            self._count_write(-1, len(record))
 
     async def advance_clock(self, time_ms: int, timeout_s: float) -> int:
-        with self._writing(0):
-            return await self.writer.advance_clock(time_ms, timeout_s)
-
-    @contextmanager
-    def _writing(self, size_bytes: int) -> Iterator[None]:
-        """`close` waits for the block to end."""
-        self._writes += 1
-        self.backlog.write_bytes += size_bytes
-        self._not_writing.clear()
+        self._count_write(1, 0)
         try:
-            yield
+            return await self.writer.advance_clock(time_ms, timeout_s)
         finally:
-            self._writes -= 1
-            self.backlog.write_bytes -= size_bytes
-            if not self._writes:
-                self._not_writing.set()
+            self._count_write(-1, 0)
+
+    def _count_write(self, sign: int, size_bytes: int) -> None:
+        """As it begins, and ends. `close` waits for that."""
+        self._writes += sign
+        self.write_bytes += sign * size_bytes
+        if self._writes:
+            self._not_writing.clear()
+        else:
+            self._not_writing.set()
 
     async def close(self) -> None:
         self.follower.close()
@@ -197,7 +197,7 @@ class AsyncClient(
     @property
     def backlog(self) -> Backlog:
         """The bytes of writes, and the number of reads, that are in flight now."""
-        return self._session.backlog
+        return Backlog(self._session.write_bytes, self._session.follower.reads)
 
     if not TYPE_CHECKING:  # which would lose the methods' types
         write = _raising_when_awaited(Methods.write)
@@ -334,13 +334,9 @@ class AsyncClient(
         assuming = None if query.assuming is None else encode(query.assuming)
         if assuming:
             width_of = functools.partial(self._width_assuming, query, assuming)
-        session.backlog.reads += 1
-        try:
-            result = await session.follower.read(
-                query.ids, query.at_least, query.timeout_s, width_of, assuming, query.model
-            )
-        finally:
-            session.backlog.reads -= 1
+        result = await session.follower.read(
+            query.ids, query.at_least, query.timeout_s, width_of, assuming, query.model
+        )
         if query.assuming and len(query.ids) and not self._has_manual_clock:
             refuse_far_ahead(query.assuming.time, int(result.clocks.view("int64")[0]))
         return result

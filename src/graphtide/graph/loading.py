@@ -200,7 +200,8 @@ class _Loading:
     def _as_arcs(self, batch: Batch) -> tuple[Arcs, bool]:
         """The arcs into the edges' sources, and whether all ends have numbers."""
         graph = self._graph
-        src, dst, kinds = (np.require(each, None, ["C", "W", "A"]) for each in batch[1:4])
+        src, dst = (np.require(ids, None, ["C", "W", "A"]) for ids in (batch.src, batch.dst))
+        kinds = np.require(batch.kind, None, ["C", "W"])
         arcs = Arcs.empty(len(src), width := graph.widths.payload)
         arcs.attributes.fill(0)
         if graph.widths.has_times:

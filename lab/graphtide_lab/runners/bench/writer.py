@@ -73,10 +73,8 @@ class _Sender:
         if market.has_text_ids:
             whole |= {name: as_uuids(whole[name]) for name in ("src", "dst")}
         rows = starmap(slice, pairwise(accumulate(sizes, initial=0)))
-        updates = (
-            Updates(*[column if column is None else column[own] for column in whole.values()])
-            for own in rows
-        )
+        columns = {name: column for name, column in whole.items() if column is not None}
+        updates = (Updates(**{name: each[own] for name, each in columns.items()}) for own in rows)
         return list(map(_Batch, numbers, ticks, made, updates))
 
     async def _write(self, batch: _Batch, attempt: int, due: float, clock: Clock) -> None:

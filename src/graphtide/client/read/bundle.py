@@ -69,9 +69,9 @@ class Read(asyncio.Future[ReadResult]):
 
     def cancel(self, msg: object = None) -> bool:
         """Or it would take room until its deadline. A callback would cost every read a turn."""
-        if (is_cancelled := super().cancel(msg)) and self.bundle:
-            self.get_loop().call_soon(self.bundle.forget, self)
-        return is_cancelled
+        if self.bundle and not self.done():
+            self.get_loop().call_soon(self.bundle.forget, self)  # before its caller wakes
+        return super().cancel(msg)
 
 
 def begin_read(ids: Int64s, began_s: float, deadline: float) -> Read:

@@ -46,6 +46,7 @@ class ReplicaSetFollower:
         named: dict[str, ReplicaSet],
     ) -> None:
         self.counters = LookupCounters()
+        self.reads = 0  # in flight
         self._directory = directory
         self._token = token
         self._lingers = True
@@ -129,27 +130,35 @@ class ReplicaSetFollower:
     ) -> ReadResult:
         """Read checked ids, int64 [n]. `width_of` says how many of a model's columns they have."""
         deadline, recent = time.monotonic() + timeout_s, self._directory.recent
-        if not recent.has_had_read:
-            await recent.prepare_first_read(deadline)
-        if model is not None:
-            await self.hear_of(model, deadline)
-        while True:  # as `call` does, which would cost each read two more coroutines
-            reader = self.reader_of(model)
-            width = width_of(reader.replica_set) if width_of else None
-            try:
-                if assuming:
-                    result = await reader.read_assuming(assuming, ids, at_least, deadline)
-                else:
-                    result = await reader.read(ids, at_least, deadline)
-            except _HandedOver:
-                continue
-            if reader is not self.reader_of(model):  # and it goes on under another name
-                continue
-            if (complete_s := recent.complete_s) is not None:
-                result = tuple.__new__(ReadResult, (*result[:-1], time.monotonic() - complete_s))
-            if width is None:
-                return result
-            return result._replace(embeddings=np.ascontiguousarray(result.embeddings[:, :width]))
+        self.reads += 1
+        try:
+            if not recent.has_had_read:
+                await recent.prepare_first_read(deadline)
+            if model is not None:
+                await self.hear_of(model, deadline)
+            while True:  # as `call` does, which would cost each read two more coroutines
+                reader = self.reader_of(model)
+                width = width_of(reader.replica_set) if width_of else None
+                try:
+                    if assuming:
+                        result = await reader.read_assuming(assuming, ids, at_least, deadline)
+                    else:
+                        result = await reader.read(ids, at_least, deadline)
+                except _HandedOver:
+                    continue
+                if reader is not self.reader_of(model):  # and it goes on under another name
+                    continue
+                if (complete_s := recent.complete_s) is not None:
+                    result = tuple.__new__(
+                        ReadResult, (*result[:-1], time.monotonic() - complete_s)
+                    )
+                if width is None:
+                    return result
+                return result._replace(
+                    embeddings=np.ascontiguousarray(result.embeddings[:, :width])
+                )
+        finally:
+            self.reads -= 1
 
     async def call(
         self, attempt: Callable[[ReplicaSetReader], Awaitable[T]], model: str | None = None

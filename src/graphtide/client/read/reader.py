@@ -17,7 +17,7 @@ import numpy as np
 from graphtide.client.read.bundle import TIME, Bundle, Read, ReadResult, begin_read, fail, put_rows
 from graphtide.client.read.direct import MEETING_S, Addresses
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
-from graphtide.client.read.overload import BUSY_FOR_S, FEW_IDS, ReadAdmission
+from graphtide.client.read.overload import FEW_IDS, ReadAdmission
 from graphtide.client.read.pacing import ReadPacer
 from graphtide.client.read.queries import Questions
 from graphtide.client.read.recent_positions import RecentPositions
@@ -114,10 +114,9 @@ class ReplicaSetReader:
 
     def read(self, ids: Int64s, at_least: int, deadline: float) -> Awaitable[ReadResult]:
         """Read checked ids, int64 [n]. Many ids go a piece at a time, so that others get by."""
-        if (now_s := time.monotonic()) - self._pacer.busy_s <= BUSY_FOR_S:
-            self._admission.check(ids, deadline)
+        self._admission.check(ids, deadline)
         if 0 < len(ids) <= self._full:
-            return self._gather(ids, at_least, deadline, now_s)
+            return self._gather(ids, at_least, deadline)
         return self._in_pieces(ids, self._full, lambda some: self._gather(some, at_least, deadline))
 
     def read_assuming(
@@ -156,8 +155,9 @@ class ReplicaSetReader:
         self.set_servers({}, [])
 
     def _awaits_few(self, more: int) -> bool:
-        gathered = (each.ids for each in self._gathering.values())
-        sums = accumulate(chain([more], gathered, (each.awaited_ids for each in self._bundles)))
+        reads = chain.from_iterable(each.reads for each in self._gathering.values())
+        gathered = (len(read.ids) for read in reads if not read.done())
+        sums = accumulate(chain([more], (each.awaited_ids for each in self._bundles), gathered))
         return all(ids <= FEW_IDS for ids in sums)
 
     def _gather(

@@ -129,9 +129,7 @@ def _move_on(lists: Adjacency, runs: Int64s, place: int) -> tuple[int, int]:
     for index in range(len(runs)):
         run = runs[index]
         first = run[_FIRST] + 4 * run[_CELLS] * stride_of(lists, run[_WIDTH])
-        cells = (
-            np.int64(number_at(run[_ADDRESS], place, np.uint8(0))) if place < run[_PLACES] else 0
-        )
+        cells: int = number_at(run[_ADDRESS], place, np.uint8(0)) if place < run[_PLACES] else 0
         if cells == MANY:
             cells, first = word_at(first, 0), first + 4
         run[_FIRST], run[_CELLS] = first, cells

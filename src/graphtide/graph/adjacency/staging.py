@@ -296,12 +296,12 @@ def _sort_run(slices: Int64s, bucket: int, stride: int, run: int, cursors: Words
         if cells >= MANY:
             put_at(run, at, cells)
             at += 1
-        cursors[place], at = at, at + np.int64(cells) * stride
+        cursors[place], at = at, at + np.int64(cells) * stride  # type: ignore[assignment]
     for index, source in enumerate(slices):
         word, stop = _records_in(slices, index, bucket)
         while word < stop:
             own = np.uint64(word_at(source, word))
-            at = np.int64(cursors[own])
+            at = np.int64(cursors[own])  # type: ignore[assignment]
             for each in range(stride):
                 put_at(run, at + each, np.uint32(word_at(source, word + 1 + each)))
             cursors[own], word = at + stride, word + 1 + stride
