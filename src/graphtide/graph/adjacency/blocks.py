@@ -56,7 +56,7 @@ def most_repeats(lists: Adjacency) -> int:
 
 
 @inline
-def _narrow_cell(key: int) -> int:
+def narrow_cell(key: int) -> int:
     return key >> TAG_BITS << NARROW_TAG_BITS | key & NARROW_TAG_MASK
 
 
@@ -73,7 +73,7 @@ def _has_payload_of(lists: Adjacency, block: int, cell: int, arc: Arc) -> bool:
 def find(lists: Adjacency, block: int, arc: Arc, room: int) -> int:
     """A cell of the arc's that could count `room` more copies if it were wide, or -1."""
     if stride_of(lists, block) == 1:
-        wanted, start, found = np.uint32(_narrow_cell(arc.key)), start_of(block), np.int32(0)
+        wanted, start, found = np.uint32(narrow_cell(arc.key)), start_of(block), np.int32(0)
         for cell in range(length_of(block) * is_narrow(arc.key)):  # no early exit: it vectorises
             is_match = lists.words[np.uint64(start + cell)] == wanted
             found = np.int32(max(found, np.int32(cell + 1) if is_match else np.int32(0)))
@@ -94,7 +94,7 @@ def put_cell(lists: Adjacency, word: int, block: int, arc: Arc, copies: int) -> 
         entry = arc.key << COPY_BITS | copies
         lists.words[at], lists.words[at + np.uint64(1)] = entry, entry >> 32
     else:
-        lists.words[at] = _narrow_cell(arc.key)
+        lists.words[at] = narrow_cell(arc.key)
     for column in range(lists.payload):
         place = at + np.uint64(stride - lists.payload + column)
         lists.words[place] = number_at(arc.attributes, column, np.uint32(0))

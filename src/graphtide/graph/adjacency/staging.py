@@ -1,6 +1,6 @@
 """Sorting any number of arcs by list, in little more memory than the lists will take.
 
-No arc costs a cache miss or an atomic operation. A *bucket* is about one in 4,000 of the lists, all
+No arc costs a cache miss or an atomic operation. A *bucket* is about one in 2,000 of the lists, all
 of one allocator, and a list's *place* is its rank there. Narrow and wide cells have buckets apart.
 
 1. A thread *deals* a slice of arcs: it sorts them by bucket, as records of a place and a cell.
@@ -22,9 +22,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.graph.adjacency.arcs import Arcs, Filter, arc_of, is_wanted
-from graphtide.graph.adjacency.blocks import is_narrow, most_repeats, put_cell
+from graphtide.graph.adjacency.blocks import is_narrow, most_repeats, narrow_cell, put_cell
 from graphtide.graph.adjacency.cells import WIDE, Adjacency, stride_of
-from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, TAG_BITS, Arc
+from graphtide.graph.adjacency.entries import MAX_COPIES, NUMBER_SHIFT, TAG_BITS, Arc
 from graphtide.graph.adjacency.lists import Lists
 from graphtide.graph.checksums import Sums, note_arc
 from graphtide.graph.columns import Column, Reservation, room_for
@@ -40,7 +40,7 @@ MANY = 255
 
 # `shard_of` keeps a *group* of lists together, and repeats itself after a *lap* of groups.
 _GROUP_BITS, _LAP_BITS = 6, 22
-_RANK_BITS = 4  # a bucket has up to 2^this groups of each lap
+_RANK_BITS = 5  # a bucket has up to 2^this groups of each lap
 _LEAST_DEALT = 1 << 15  # arcs, or the start of a slice would outweigh its records
 _WORDS_FOR_A_LIST = 6  # in a wave
 _LEAST_WAVE_WORDS, _MOST_WAVE_WORDS = 1 << 22, 1 << 31
@@ -94,12 +94,21 @@ def list_at(buckets: Buckets, bucket: int, place: int) -> int:
     return lap << _LAP_BITS | group << _GROUP_BITS | place & (1 << _GROUP_BITS) - 1  # type: ignore[no-any-return]
 
 
+class _Slice(NamedTuple):
+    arcs: Arcs
+    reverse: Filter
+    is_plain: bool  # each arc, and its reverse, is one narrow cell with no payload
+    buckets: Buckets
+    cursors: Words  # by bucket
+
+
 class _Dealer:
     """One thread's part of the next wave."""
 
     def __init__(self, buckets: Buckets) -> None:
         self.words, self.used, self.starts = Column(np.uint32), 0, list[int]()
         self.sizes = np.zeros(2 * len(buckets.groups), np.int64)  # in words of records
+        self.cursors = np.zeros(len(self.sizes), np.uint32)
         self.held: list[Arcs] = []
         self.sums: Sums = np.zeros((1, 0), np.uint64)
         self.copies = 0
@@ -126,12 +135,10 @@ class Staging:
         return sum(each.used for each in list(self._dealers.values())) >= full
 
     def add(self, arcs: Arcs) -> None:
-        """They must not be changed afterwards. Raises `Unsound`."""
+        """They must not be changed afterwards. This or `sort` raises `Unsound`."""
         count = len(arcs.vertices)
         assert len(arcs.keys) == len(arcs.copies) == count
         assert arcs.attributes.size == count * self._lists.attribute_width
-        if not _are_sound(arcs, len(self._lists.heads)):
-            raise Unsound("the edges are not those of any graph")
         if (dealer := self._dealers.get(threading.get_ident())) is None:
             dealer = self._dealers[threading.get_ident()] = _Dealer(self.buckets)
         dealer.held.append(arcs)
@@ -161,13 +168,15 @@ class Staging:
         lists, arcs, dealer.held = self._lists.adjacency, Arcs.join(*dealer.held), []
         if more := self._lists.checksums.sums.shape[1] - dealer.sums.shape[1]:
             dealer.sums = np.pad(dealer.sums, ((0, 0), (0, more)))
-        given = self.buckets, arcs, self._reverse, np.empty_like(dealer.sizes)
+        is_sound, is_plain = _survey(arcs, len(lists.heads))
+        if not is_sound:
+            raise Unsound("the edges are not those of any graph")
+        is_plain &= not (lists.payload or self._reverse.mask or self._reverse.value)
+        given = _Slice(arcs, self._reverse, is_plain, self.buckets, dealer.cursors)
         start = dealer.used
-        stop = start + _measure(lists, *given, dealer.sizes)
+        stop = start + _measure(lists, given, dealer.sizes)
         dealer.words.extend_to(stop)
-        dealer.copies += _deal(
-            lists._replace(words=dealer.words.array[start:]), *given, dealer.sums
-        )
+        dealer.copies += _deal(lists._replace(words=dealer.words.array[start:]), given, dealer.sums)
         dealer.starts.append(start)
         dealer.used = stop
 
@@ -185,23 +194,24 @@ class Staging:
 
 
 @kernel
-def _are_sound(arcs: Arcs, lists: int) -> bool:
-    signs = 0
+def _survey(arcs: Arcs, lists: int) -> tuple[bool, bool]:
+    """Whether they are sound, and whether each is one copy that fits a narrow cell both ways."""
+    signs = keys = counts = 0
     for i in range(len(arcs.vertices)):
         vertex, neighbour, copies = arcs.vertices[i], arcs.keys[i] >> TAG_BITS, arcs.copies[i]
         signs |= vertex - 1 | lists - 1 - vertex | neighbour - 1 | lists - 1 - neighbour
         signs |= copies - 1 | MAX_COPIES - copies
-    return signs >= 0
+        keys, counts = keys | arcs.keys[i] | vertex << TAG_BITS, counts | copies
+    return signs >= 0, is_narrow(keys) and counts == 1
 
 
 @inline
-def _side_of(arcs: Arcs, i: int, side: int, reverse: Filter) -> tuple[int, int]:
-    """The list and the key of an arc, or on side 1 of its reverse. List 0 if that is not wanted."""
+def _side_of(arcs: Arcs, i: int, side: int) -> tuple[int, int]:
+    """The list and the key of an arc, or on side 1 of its reverse."""
     vertex, key = arcs.vertices[np.uint64(i)], arcs.keys[np.uint64(i)]
     if side == 0:
         return vertex, key
-    is_added = is_wanted(reverse, key << COPY_BITS) if reverse.mask else reverse.value == 0
-    return (key >> TAG_BITS) * is_added, vertex << TAG_BITS | key & TAG_MASK ^ 1
+    return key >> TAG_BITS, vertex << TAG_BITS | key & TAG_MASK ^ 1
 
 
 @inline
@@ -212,24 +222,32 @@ def _bucket_and_place(buckets: Buckets, number: int) -> tuple[int, int]:
 
 
 @inline
-def _cells_for(lists: Adjacency, key: int, copies: int) -> tuple[int, int]:
+def _cells_for(lists: Adjacency, given: _Slice, i: int, side: int) -> tuple[int, int]:
     """How many, and 1 if they are wide."""
+    number, key = _side_of(given.arcs, i, side)
+    reverse, copies = given.reverse, given.arcs.copies[np.uint64(i)]
+    is_added = is_wanted(reverse, number << NUMBER_SHIFT) if reverse.mask else reverse.value == 0
     is_wide = np.int64((copies > most_repeats(lists)) | (not is_narrow(key)))
-    return 1 if is_wide else copies, is_wide  # type: ignore[return-value]
+    return (1 if is_wide else copies) * (is_added or side == 0), is_wide  # type: ignore[return-value]
+
+
+@inline
+def _count(lists: Adjacency, given: _Slice, i: int, side: int, is_plain: bool) -> None:
+    cells, is_wide = (1, 0) if is_plain else _cells_for(lists, given, i, side)
+    bucket, _ = _bucket_and_place(given.buckets, _side_of(given.arcs, i, side)[0])
+    given.cursors[np.uint64(2 * bucket + is_wide)] += cells
 
 
 @kernel
-def _measure(
-    lists: Adjacency, buckets: Buckets, arcs: Arcs, reverse: Filter, cursors: Int64s, sizes: Int64s
-) -> int:
+def _measure(lists: Adjacency, given: _Slice, sizes: Int64s) -> int:
     """Set where each bucket's records will begin in a slice, and return how long that is."""
+    cursors, count = given.cursors, len(given.arcs.vertices)
     cursors[:] = 0
-    for i in range(len(arcs.vertices)):
-        for side in range(2):
-            number, key = _side_of(arcs, i, side, reverse)
-            cells, is_wide = _cells_for(lists, key, arcs.copies[i])
-            bucket = 2 * _bucket_and_place(buckets, number)[0] + is_wide
-            cursors[np.uint64(bucket)] += cells * (number != 0)
+    for i in range(count if given.is_plain else 0):
+        _count(lists, given, i, 0, True)
+        _count(lists, given, i, 1, True)
+    for i in range(0 if given.is_plain else 2 * count):
+        _count(lists, given, i >> 1, i & 1, False)
     total = len(cursors) + 2
     for bucket in range(len(cursors)):
         words = cursors[bucket] * (1 + stride_of(lists, WIDE * (bucket & 1)))
@@ -238,29 +256,46 @@ def _measure(
     return total
 
 
+@inline
+def _put_plain(into: Adjacency, given: _Slice, i: int, side: int, sums: Sums) -> None:
+    number, key = _side_of(given.arcs, i, side)
+    bucket, place = _bucket_and_place(given.buckets, number)
+    at = address_of(into.words, 0) + 4 * np.int64(given.cursors[np.uint64(2 * bucket)])
+    given.cursors[np.uint64(2 * bucket)] += 2
+    put_at(at, 0, narrow_cell(key) << 32 | place)
+    prefetch_at(at + 64)
+    bare = Adjacency(into.heads, into.words, into.directories, 0, 0, 0, into.multiplier)
+    note_arc(sums, 0, bare, number, Arc(key, 0), 1)
+
+
+@inline
+def _put(into: Adjacency, given: _Slice, i: int, side: int, sums: Sums) -> int:
+    """Returns how many copies."""
+    number, key = _side_of(given.arcs, i, side)
+    cells, is_wide = _cells_for(into, given, i, side)
+    arc, copies = Arc(key, arc_of(given.arcs, i).attributes), given.arcs.copies[i] * (cells > 0)
+    bucket, place = _bucket_and_place(given.buckets, number)
+    at = np.int64(given.cursors[np.uint64(2 * bucket + is_wide)])
+    for _ in range(cells):
+        into.words[np.uint64(at)] = place
+        put_cell(into, at + 1, WIDE * is_wide, arc, copies)  # type: ignore[arg-type]
+        at += 1 + stride_of(into, WIDE * is_wide)
+    given.cursors[np.uint64(2 * bucket + is_wide)] = at
+    prefetch_at(address_of(into.words, at + 16))  # type: ignore[arg-type]
+    note_arc(sums, 0, into, number, arc, copies)
+    return copies  # type: ignore[no-any-return]
+
+
 @kernel
-def _deal(
-    into: Adjacency, buckets: Buckets, arcs: Arcs, reverse: Filter, cursors: Int64s, sums: Sums
-) -> int:
+def _deal(into: Adjacency, given: _Slice, sums: Sums) -> int:
     """Write a slice to the start of `into.words`. Returns how many copies it has."""
-    into.words[0], dealt = cursors[0], 0
-    for i in range(len(arcs.vertices)):
-        for side in range(2):
-            number, key = _side_of(arcs, i, side, reverse)
-            if number == 0:
-                continue
-            arc, copies = Arc(key, arc_of(arcs, i).attributes), arcs.copies[i]
-            cells, is_wide = _cells_for(into, key, copies)
-            bucket, place = _bucket_and_place(buckets, number)
-            at = cursors[np.uint64(2 * bucket + is_wide)]
-            for _ in range(cells):
-                into.words[np.uint64(at)] = place
-                put_cell(into, at + 1, WIDE * is_wide, arc, copies)
-                at += 1 + stride_of(into, WIDE * is_wide)
-            cursors[np.uint64(2 * bucket + is_wide)] = at
-            prefetch_at(address_of(into.words, at + 8))
-            note_arc(sums, 0, into, number, arc, copies)
-            dealt += copies
+    cursors, count = given.cursors, len(given.arcs.vertices)
+    into.words[0], dealt = cursors[0], 2 * count * given.is_plain
+    for i in range(count if given.is_plain else 0):
+        _put_plain(into, given, i, 0, sums)
+        _put_plain(into, given, i, 1, sums)
+    for i in range(0 if given.is_plain else 2 * count):
+        dealt += _put(into, given, i >> 1, i & 1, sums)
     for bucket in range(len(cursors)):
         into.words[bucket + 1] = cursors[bucket]
     return dealt
