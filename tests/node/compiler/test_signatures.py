@@ -31,7 +31,7 @@ def test_a_model_is_given_only_the_kernels_that_it_needs():
     timed = needed(stand_in(keep=Keep(latest=3)))
     for prefix, expected in {
         "node.": [False, True, False],
-        "graph.loading:_add_tags": [False, True, False],
+        "graph.loading:_find_arcs": [False, True, False],
         "graph.loading:_keep_frequent": [False, True, False],
         "graph.retention.recency": [False, False, True],
     }.items():
