@@ -170,6 +170,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [stores-on-every-node.md](stores-on-every-node.md): placing, repairing and pacing snapshots at 250 workers
 - [replacing-replicas.md](replacing-replicas.md): resizing and rolling out a model
 - [rolling-out-tables.md](rolling-out-tables.md): one handover that changes weights and embedding tables
+- [two-models.md](two-models.md): a candidate beside the default, from one log
 - [writes-of-x-alone.md](writes-of-x-alone.md): leaving out the tables, and looking categories up
 - [declared-identities.md](declared-identities.md): identities, a writer's tables and new vertices in a rollout, declared instead of guessed
 - [copies-and-restores.md](copies-and-restores.md): telling a folder from its copy, new tokens for a restore, and files that load only together

@@ -41,3 +41,5 @@ so a folder that still has it gives it a row again. The time on a large graph ha
 **Test.** `tests/cluster/test_table_rollout.py`. It kills the command, and compares every read during the next run with the oracle of the model that it names.
 In one further trial, an exported model with two types and a table beside `x` was rolled out twice, on two replicas of two workers. Six nodes were killed meanwhile:
 four workers, old and new, and two log nodes. Each rollout ended in under 20 s, and all 297 reads equalled PyG's output for the model that they named. So did one after a restart.
+
+Since [two models can be read](two-models.md), a replica takes only the rows of its own tables from the log.

@@ -126,9 +126,8 @@ class Placer:
 
     def _dismiss(self, topology: Topology, answered: set[str]) -> None:
         """Give up on workers that are lost or left over, or whose replica is gone."""
-        self._sizes = {
-            each.number: Size(each.workers, each.cores or 1) for each in topology.replicas
-        }
+        replicas = sorted(topology.replicas, key=lambda each: bool(each.name))  # candidates last
+        self._sizes = {each.number: Size(each.workers, each.cores or 1) for each in replicas}
         if not self._sizes:  # the graph is yet to be loaded, perhaps into the workers' stores
             shape = self._config.shape
             self._sizes = dict.fromkeys(
