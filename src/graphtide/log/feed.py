@@ -1,7 +1,8 @@
 """One worker's share of the log, fetched on the event loop and taken by the dataflow thread.
 
 In a large replica only the first few workers, the *log readers*, have a share, so that what the log
-sends out does not grow with the square of the workers. Record batches go to them by turns.
+sends out does not grow with the square of the workers. Record batches go to them by turns, each of
+about `TURN_BYTES` of one cut. So a small cut costs only one of them any requests.
 
 What is offered has no gaps, and has been checked against its cut. A record that is not a valid
 batch takes its position and changes nothing, for every reader alike, but only once it has been
@@ -58,7 +59,8 @@ HELD_BYTES_PER_FURTHER_CORE = 16 << 20
 OFFERED_BYTES_PER_FURTHER_CORE = 6 << 20
 MAX_OFFERED_REMOVALS = 1 << 19  # of vertices, by all log readers together
 BEHIND_MS = 500
-LEAST_LOG_READERS = 32
+TURN_BYTES = 64 << 10
+LEAST_LOG_READERS = 16
 WORKERS_PER_LOG_READER = 16  # beyond that
 REPLAY_BYTES = 4 << 20
 REPLAY_AGE_MS = 1000  # of a cut, from which on fetching its record batches counts as a replay
@@ -400,12 +402,11 @@ class LogFeed:
     def _own_placements(self, cut: OrderRecord, after: int) -> Iterator[tuple[int, BatchPlacement]]:
         """This worker's batches beyond `after`, with the first position of each placement."""
         first = cut.first_batch
-        for placement in cut.placements:
-            location = placement.location
-            if (location.shard + location.offset) % self._log_readers == self._index:
+        for placement, turn in zip(cut.placements, _turns_in(cut), strict=True):
+            if turn % self._log_readers == self._index:
                 passed = max(0, after + 1 - first)
                 if slots := placement.slots[passed:]:
-                    yield first + passed, BatchPlacement(location, slots)
+                    yield first + passed, BatchPlacement(placement.location, slots)
             first += len(placement.slots)
 
     async def _fetch(
@@ -498,6 +499,17 @@ class LogFeed:
                 if step.position > stretch.offered:
                     stretch.offered = step.position
                     self._changed.notify_all()
+
+
+def _turns_in(cut: OrderRecord) -> list[int]:
+    """That of each placement. They rise by ones, and go on from a like cut's before it."""
+    turns, turn, size_bytes = [], 0, 0
+    for placement in cut.placements:
+        if size_bytes >= TURN_BYTES:
+            turn, size_bytes = turn + 1, 0
+        turns.append(turn)
+        size_bytes += placement.location.size_bytes
+    return [cut.index * (turn + 1) + each for each in turns]
 
 
 def _early_in(cut: OrderRecord) -> list[AnnouncedBatch]:

@@ -15,7 +15,7 @@ import asyncio
 import functools
 import logging
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -44,6 +44,7 @@ _POLL_S_PER_WATCHER = 0.005
 _WATCHES_PER_CLIENT = 3
 _REST_S_PER_KEY = 0.001  # after a change, so that a burst of them is taken in a few steps
 _REREAD_S_PER_KEY_AND_WATCHER = 0.0005  # a damaged copy can hide a change
+_FIRST_PAUSE_S, _LAST_PAUSE_S, _PAUSE_PER_WAIT = 0.1, 1.0, 0.04
 _FIRST_PAGE_KEYS = 32
 _PAGE_KEYS = 500
 _PATIENCE_S_PER_KEY = 0.01
@@ -132,8 +133,9 @@ class Registry:
 
     async def constant(self, key: str) -> bytes:
         """The value of a key that is only ever given one. Waits until it has been."""
+        pauses_s = growing_pauses_s()
         while (entry := await self.peek(key)) is None:  # noqa: ASYNC110
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(next(pauses_s))
         return entry.value
 
     async def put(self, key: str, value: bytes) -> int:
@@ -233,6 +235,14 @@ class Registry:
             if (last_barrier.sequence if last_barrier else 0) >= barrier:
                 return found
             await asyncio.sleep(0.002)
+
+
+def growing_pauses_s() -> Iterator[float]:
+    """Between looks for what a load will bring. A thousand nodes may wait minutes for that."""
+    waited_s = 0.0
+    while True:
+        yield (pause_s := min(max(_FIRST_PAUSE_S, waited_s * _PAUSE_PER_WAIT), _LAST_PAUSE_S))
+        waited_s += pause_s
 
 
 def binding_by(key: str, identity: str, identity_in: Callable[[bytes], str]) -> Binding:

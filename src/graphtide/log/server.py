@@ -5,8 +5,8 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 
 from graphtide.log.config import ServerConfig
-from graphtide.log.nats.server.forwarder import Forwarder as Forwarder
-from graphtide.log.nats.server.forwarder import forwarders as forwarders
+from graphtide.log.nats.server.forwarder import ForwardedPort as ForwardedPort
+from graphtide.log.nats.server.forwarder import forwarded_ports as forwarded_ports
 from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.supervision import LogServer
 

@@ -14,7 +14,7 @@ import msgspec
 
 from graphtide.log.connection import RETRY_PAUSE_S, Log
 from graphtide.log.cuts import last_position
-from graphtide.log.registry import Entry, Registry, binding_by, change_record
+from graphtide.log.registry import Entry, Registry, binding_by, change_record, growing_pauses_s
 from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
 from graphtide.protocol.conventions import (
@@ -49,7 +49,6 @@ REMOVALS_KEY = "removals"  # the operator's word for an upgrade, apart from what
 _READS_OF_AN_OLDER_FORMAT = 12
 _WITH_TABLES_IN_LAYOUTS = 8  # the first format
 _WITH_REMOVALS_IN_LAYOUTS = 11  # likewise
-_POLL_S = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -156,11 +155,12 @@ async def read_description(registry: Registry) -> Description:
     """The cluster's final description. Waits until there is one. Raises `UnknownFormat`."""
     if (draft := await _read_draft(registry)).load is None:
         return draft
+    pauses_s = growing_pauses_s()
     while True:
         found = await registry.peek_all([DESCRIPTION_KEY, TOPOLOGY_KEY])  # as of one moment
         if DESCRIPTION_KEY in found and as_topology(found.get(TOPOLOGY_KEY)).replicas:
             return _description(found[DESCRIPTION_KEY].value)
-        await asyncio.sleep(_POLL_S)
+        await asyncio.sleep(next(pauses_s))
 
 
 async def join_cluster(registry: Registry) -> None:

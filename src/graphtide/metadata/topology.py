@@ -20,7 +20,7 @@ from typing import Literal, NamedTuple, Self
 import msgspec
 from msgspec.structs import replace
 
-from graphtide.log.registry import Entry, Registry, change_record
+from graphtide.log.registry import Entry, Registry, change_record, growing_pauses_s
 from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.model_names import unknown_model
 from graphtide.protocol.schema import KeepRule, Schema
@@ -33,7 +33,6 @@ MAX_MODEL_BYTES = 1 << 30
 
 _MODEL_PART_BYTES = 1 << 20
 _IN_PARTS = b"in parts: "  # and how many. No model file begins so
-_POLL_S = 0.1
 
 State = Literal["joining", "serving", "candidate", "retiring"]
 
@@ -314,8 +313,9 @@ async def current_topology(registry: Registry) -> Topology:
 
 async def read_topology(registry: Registry) -> Topology:
     """A recent topology. Waits until the graph has been loaded, and so there are replicas."""
+    pauses_s = growing_pauses_s()
     while not (topology := as_topology(await registry.peek(TOPOLOGY_KEY))).replicas:  # noqa: ASYNC110
-        await asyncio.sleep(_POLL_S)
+        await asyncio.sleep(next(pauses_s))
     return topology
 
 

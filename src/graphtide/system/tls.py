@@ -59,11 +59,6 @@ def server_context(token: str) -> ssl.SSLContext | None:
     return _accepting(certificate(token) + private_key(token)) if is_encrypted(token) else None
 
 
-def identity_contexts(token: str, identity: bytes) -> tuple[ssl.SSLContext, ssl.SSLContext]:
-    """For accepting and for dialling, in both of which this certificate and key are shown."""
-    return _accepting(identity), _showing(identity, _trusting(token))
-
-
 def _trusting(token: str) -> ssl.SSLContext:
     context = _context(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
@@ -78,10 +73,6 @@ def _trusting(token: str) -> ssl.SSLContext:
 def _accepting(identity: bytes) -> ssl.SSLContext:
     context = _context(ssl.PROTOCOL_TLS_SERVER)
     context.num_tickets = 0  # so nothing arrives but what the peer's program sent
-    return _showing(identity, context)
-
-
-def _showing(identity: bytes, context: ssl.SSLContext) -> ssl.SSLContext:
     with in_memory(identity) as descriptor:
         context.load_cert_chain(f"/dev/fd/{descriptor}")
     return context

@@ -17,7 +17,7 @@ from graphtide.dataflow.exchange.rounds import END, WORTH_TAKING_BYTES, Chunk, R
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES
 from graphtide.node.exchange import transfer as columns
 from graphtide.node.exchange.link import HEADER, ROUND_NUMBERS, LinkBroken, PeerLink
-from graphtide.node.exchange.secure_socket import Connection, SecureSocket
+from graphtide.node.exchange.secure_socket import session_of
 from graphtide.node.exchange.transfer import Transfer, move
 from graphtide.node.reads import openssl
 
@@ -55,7 +55,7 @@ class Pump:
         self.slept_s = self.moving_s = 0.0
         self._links, count = links, len(links)
         self._number = 0
-        sessions = [_session_of(link.connection) for link in links]
+        sessions = [session_of(link.connection) for link in links]
         self._places = {link.peer: place for place, link in enumerate(links)}
         self._transfer = Transfer(
             np.zeros((count, columns.LINK_COLUMNS), np.int64),
@@ -173,10 +173,6 @@ class Pump:
             return f"the connection to worker {peer} was closed, or its TLS failed"
         doing = "sending to" if outcome == columns.SEND_FAILED else "receiving from"
         return f"{doing} worker {peer}: {os.strerror(detail)}"
-
-
-def _session_of(connection: Connection) -> int:
-    return connection.session.address if isinstance(connection, SecureSocket) else 0
 
 
 def compile_pump() -> None:

@@ -62,6 +62,11 @@ def secured(connection: socket.socket, context: int, *, is_client: bool) -> Conn
     return SecureSocket(connection, Session(connection, context, is_client=is_client))
 
 
+def session_of(connection: Connection) -> int:
+    """Its address, for a kernel, or 0 without TLS."""
+    return connection.session.address if isinstance(connection, SecureSocket) else 0
+
+
 def channel_binding(connection: Connection, *, is_client: bool) -> bytes:
     """What both ends of a connection agree on, and the ends of two joined by a third do not.
 
@@ -87,14 +92,17 @@ async def send_short(connection: Connection, message: bytes) -> None:
 
 
 async def receive_exactly(connection: Receiving, size_bytes: int) -> bytes:
-    message = bytearray(size_bytes)
-    missing = memoryview(message)
-    while missing:
-        count = await _when_heard(connection, partial(connection.recv_into, missing))
-        if not count:
-            raise ConnectionError("closed during the handshake")
-        missing = missing[count:]
-    return bytes(message)
+    message = b""
+    while len(message) < size_bytes:
+        message += await receive_some(connection, size_bytes - len(message))
+    return message
+
+
+async def receive_some(connection: Receiving, most_bytes: int) -> bytes:
+    room = memoryview(bytearray(most_bytes))
+    if not (count := await _when_heard(connection, partial(connection.recv_into, room))):
+        raise ConnectionError("closed during the handshake")
+    return bytes(room[:count])
 
 
 async def _when_heard(connection: Receiving, attempt: Callable[[], T]) -> T:

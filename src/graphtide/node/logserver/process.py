@@ -1,18 +1,23 @@
 """The process that runs a log node's server, for `graphtide.log.server`."""
 
 import asyncio
+import functools
 import signal
 import threading
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import uvloop
 
 from graphtide.log.config import ServerConfig
-from graphtide.log.server import Forwarder, forwarders, serving
-from graphtide.node.listener import Listener, descriptor_limit, raise_descriptor_limit
+from graphtide.log.server import ForwardedPort, forwarded_ports, serving
+from graphtide.node.listener import Caller, Listener, descriptor_limit, raise_descriptor_limit
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
 from graphtide.system.linux import bound_to_this_process, place_of
+
+if TYPE_CHECKING:
+    from graphtide.node.logserver.forwarder import Forwarder
 
 _STOP_S = 2.0  # to stop in order; a supervisor waits longer
 
@@ -30,18 +35,28 @@ def run(config: ServerConfig) -> None:
     raise_descriptor_limit()  # the scrubber keeps the blocks open
     max_admins = descriptor_limit() // 4  # each takes two
     ports = {
-        Listener.at("log", config.host, port): forwarder
-        for port, forwarder in forwarders(config, max_admins).items()
+        Listener.at("log", config.host, port.server[1]): port
+        for port in forwarded_ports(config, max_admins)
     }
     # On a loop of their own, since the other is held up while the server prints.
     threading.Thread(target=uvloop.run, args=[_forward(ports)], daemon=True).start()
     asyncio.run(_serve_until_signalled(config))
 
 
-async def _forward(ports: dict[Listener, Forwarder]) -> None:
+async def _forward(ports: dict[Listener, ForwardedPort]) -> None:
+    @functools.cache
+    def forwarder_at(port: ForwardedPort) -> "Forwarder":
+        """Numba takes a second and 100 MB, and on one machine nobody calls at these ports."""
+        from graphtide.node.logserver.forwarder import Forwarder
+
+        return Forwarder(port)
+
+    async def attend(port: ForwardedPort, caller: Caller) -> None:
+        await forwarder_at(port).attend(caller)
+
     crash_on_failed_callbacks()
-    for listener, forwarder in ports.items():
-        listener.start(forwarder.attend)
+    for listener, port in ports.items():
+        listener.start(functools.partial(attend, port))
     await asyncio.Event().wait()
 
 

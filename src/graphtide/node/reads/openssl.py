@@ -1,4 +1,4 @@
-"""A worker's ends of TLS as OpenSSL's own objects, which a kernel can use and Python's cannot.
+"""A node's ends of TLS as OpenSSL's own objects, which a kernel can use and Python's cannot.
 
 It has the settings of the contexts in `system.tls`, and calls only OpenSSL's public functions.
 """
@@ -20,8 +20,8 @@ from graphtide.system import tls
 
 WANT_READ, WANT_WRITE = int(ssl.SSL_ERROR_WANT_READ), int(ssl.SSL_ERROR_WANT_WRITE)
 
-_SET_MODE, _SET_READ_AHEAD, _SET_MIN_VERSION = 33, 41, 123  # for `SSL_CTX_ctrl`
-_PARTIAL_WRITES_FROM_ANY_BUFFER = 0b11
+_SET_MODE, _SET_READ_AHEAD, _CLEAR_MODE, _SET_MIN_VERSION = 33, 41, 78, 123  # for `*_ctrl`
+_PARTIAL_WRITES_FROM_ANY_BUFFER, _AUTO_RETRY = 0b11, 0b100
 _PEM = _VERIFY_PEER = 1
 _BINDING_LABEL, _BINDING_BYTES = b"EXPORTER-Channel-Binding", 32  # RFC 9266
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the arguments
@@ -34,6 +34,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
     "SSL_CTX_set_verify": (None, c_void_p, c_int, c_void_p),
     "SSL_CTX_use_PrivateKey_file": (c_int, c_void_p, c_char_p, c_int),
     "SSL_CTX_use_certificate_file": (c_int, c_void_p, c_char_p, c_int),
+    "SSL_ctrl": (c_long, c_void_p, c_int, c_long, c_void_p),
     "SSL_export_keying_material": (
         *(c_int, c_void_p, c_char_p, c_size_t),
         *(c_char_p, c_size_t, c_char_p, c_size_t, c_int),
@@ -45,6 +46,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
     "SSL_set_accept_state": (None, c_void_p),
     "SSL_set_connect_state": (None, c_void_p),
     "SSL_set_fd": (c_int, c_void_p, c_int),
+    "SSL_set_read_ahead": (None, c_void_p, c_int),
     "SSL_write": (c_int, c_void_p, c_void_p, c_int),
     "TLS_client_method": (c_void_p,),
     "TLS_server_method": (c_void_p,),
@@ -79,6 +81,12 @@ class Session:
     def sendmsg(self, buffers: Sequence[memoryview]) -> int:
         return self._transfer(_library().SSL_write, memoryview(b"".join(buffers)))
 
+    def set_trusted(self, is_trusted: bool) -> None:
+        """If not, a read ends after one record. Records without data could make it endless."""
+        command = _SET_MODE if is_trusted else _CLEAR_MODE
+        _library().SSL_ctrl(self.address, command, _AUTO_RETRY, None)
+        _library().SSL_set_read_ahead(self.address, is_trusted)
+
     def channel_binding(self) -> bytes:
         """What the two ends of this session know after the handshake, and no other session has."""
         value = ctypes.create_string_buffer(_BINDING_BYTES)
@@ -103,19 +111,29 @@ class Session:
 
 
 @inline
+def move_record(
+    openssl: OpenSslFunctions, function: int, session: int, address: int, size: int
+) -> int:
+    """Read or write once. Returns how many bytes: 0 if that would block, or -1 if TLS has ended."""
+    count = libc.call(function, session, address, size)
+    if count > 0:
+        return count
+    if libc.call(openssl.get_error, session, count) in (WANT_READ, WANT_WRITE):
+        return 0
+    libc.call(openssl.clear_error)  # or the next connection takes it for its own
+    return -1
+
+
+@inline
 def move_records(
     openssl: OpenSslFunctions, function: int, session: int, address: int, size: int
 ) -> int:
     """Read or write until that would block. Returns how many bytes, or -1 if TLS has ended."""
     moved = 0
     while moved < size:
-        count = libc.call(function, session, address + moved, size - moved)
+        count = move_record(openssl, function, session, address + moved, size - moved)
         if count <= 0:
-            error = libc.call(openssl.get_error, session, count)
-            if error in (WANT_READ, WANT_WRITE):
-                break
-            libc.call(openssl.clear_error)  # or the next connection takes it for its own
-            return -1
+            return count or moved
         moved += count
     return moved
 
@@ -126,24 +144,28 @@ def functions() -> OpenSslFunctions:
 
 
 @functools.cache
-def server_context(token: str) -> int:
-    """The address of an `SSL_CTX`, which is never freed."""
+def server_context(token: str, identity: bytes = b"") -> int:
+    """The address of an `SSL_CTX`, which is never freed. It shows `identity`, or the authority."""
     context = _context(_library().TLS_server_method())
     _checked("SSL_CTX_set_num_tickets", context, 0)
-    with tls.in_memory(tls.certificate(token) + tls.private_key(token)) as descriptor:
-        for function in ("SSL_CTX_use_certificate_file", "SSL_CTX_use_PrivateKey_file"):
-            _checked(function, context, f"/dev/fd/{descriptor}".encode(), _PEM)
-    return context
+    return _showing(identity or tls.certificate(token) + tls.private_key(token), context)
 
 
 @functools.cache
-def client_context(token: str) -> int:
+def client_context(token: str, identity: bytes = b"") -> int:
     """As `server_context`. It accepts any node of the cluster, at whatever address."""
     context = _context(_library().TLS_client_method())
     _library().SSL_CTX_set_verify(context, _VERIFY_PEER, None)
     _checked("X509_VERIFY_PARAM_set_flags", _checked("SSL_CTX_get0_param", context), tls.ANY_TIME)
     with tls.in_memory(tls.certificate(token)) as descriptor:
         _checked("SSL_CTX_load_verify_locations", context, f"/dev/fd/{descriptor}".encode(), None)
+    return _showing(identity, context) if identity else context
+
+
+def _showing(identity: bytes, context: int) -> int:
+    with tls.in_memory(identity) as descriptor:
+        for function in ("SSL_CTX_use_certificate_file", "SSL_CTX_use_PrivateKey_file"):
+            _checked(function, context, f"/dev/fd/{descriptor}".encode(), _PEM)
     return context
 
 
@@ -176,4 +198,4 @@ def _library() -> ctypes.PyDLL:
             reasons.append(str(error))
         else:
             return library
-    raise OSError(f"a worker with TLS needs OpenSSL's libssl: {'; '.join(reasons)}")
+    raise OSError(f"a node with TLS needs OpenSSL's libssl: {'; '.join(reasons)}")

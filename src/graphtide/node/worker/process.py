@@ -20,7 +20,7 @@ import uvloop
 
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.log.connection import Log, connect
-from graphtide.log.registry import Registry
+from graphtide.log.registry import MOST_WATCHERS, Registry
 from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import join_cluster, read_description
@@ -199,6 +199,7 @@ class WorkerProcess:
         async for topology in watch_topology(self._registry):
             if topology.has_retired(replica.number):
                 raise StartOver(f"replica {replica.number} has been retired")
+            self._registry.watchers = min(len(topology.assignments()), MOST_WATCHERS)
             self._topology, self._is_compared = topology, bool(topology.peers_of(replica.number))
             if self._view.worker:
                 self._view.worker.is_compared = self._is_compared

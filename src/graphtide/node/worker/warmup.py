@@ -13,6 +13,7 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
 from graphtide.node.compiler.child import Compiler, CompileRequest
 from graphtide.node.exchange.pump import compile_pump
+from graphtide.node.logserver.splicing import compile_splicing
 from graphtide.node.reads.source import compile_source
 from graphtide.node.reads.threads import compile_threads
 from graphtide.node.worker.threads import process_cpu_s
@@ -23,6 +24,7 @@ def compile_all(model: Model | None = None) -> None:
     if model is None:
         compile_threads()
         compile_pump()
+        compile_splicing()  # for log nodes that share the cache, as those of an image do
         compile_kernels()
     else:
         compile_for(model)

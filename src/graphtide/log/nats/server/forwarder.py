@@ -1,64 +1,57 @@
-"""What answers at a log node's ports for admins and for routes, in place of its NATS server.
+"""Whom a log node's forwarders join to its NATS server, at its ports for admins and for routes.
 
 The server accepts callers without any bound, and fails once it cannot open a file. So it listens
-only on loopback, and a caller is joined to it once its login has shown the admin token. Until then
-it is one of a listener's strangers, whatever it has sent. From then on only its two ends hang up.
-The login is inside any TLS, so a forwarder decrypts, and encrypts again for the server.
+only on loopback, and a caller is joined to it once its login has shown the admin token.
 """
 
 import hmac
 import math
-import ssl
+from typing import NamedTuple
 
 from graphtide.log.config import ServerConfig
 from graphtide.log.inner_hosts import inner_host
-from graphtide.log.nats.client.link import LONGEST_HANDSHAKE_S, Endpoint
 from graphtide.log.nats.proxy import wire
-from graphtide.log.nats.proxy.connection import AcceptedConnection, ProxyConnection, attend
 from graphtide.log.nats.server.settings import has_tls_routes, route_password, server_identity
+from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import password
 from graphtide.system.certificates import with_authority
-from graphtide.system.tls import identity_contexts, is_encrypted
+from graphtide.system.tls import is_encrypted
 
 
-class Forwarder:
-    """Joins to `server` the callers who log in with `secret`, and up to `max_joined` of them."""
+class ForwardedPort(NamedTuple):
+    """The callers who log in with `secret` may be joined to `server`, up to `max_joined`."""
 
-    def __init__(
-        self, server: Endpoint, secret: str, tls: ssl.SSLContext | None, max_joined: float
-    ) -> None:
-        self._server, self._secret, self._tls = server, secret.encode(), tls
-        self._places = max_joined
+    server: Address  # whose port is also the forwarder's
+    secret: str
+    max_joined: float
+    authority: str  # a token with its certificate
+    identity: bytes  # to show to callers and to the server, or nothing if they use no TLS
 
-    async def attend(self, caller: AcceptedConnection) -> None:
-        """Serve one connection to its end."""
-        await attend(caller, self._tls, self._converse)
+    def has_login(self, received: bytes) -> bool:
+        """Whether a caller has sent enough for `refusal`."""
+        return wire.END in received or len(received) > wire.MAX_LINE_BYTES
 
-    async def _converse(self, caller: AcceptedConnection, connection: ProxyConnection) -> None:
-        line = await connection.read_line()
-        if not hmac.compare_digest(wire.parse_login(line).password.encode(), self._secret):
-            raise wire.Violation("Authorization Violation")
-        caller.release()
-        if not self._places:
-            return  # an admin then stays with the proxy
-        self._places -= 1
+    def refusal(self, received: bytes) -> bytes:
+        """What to tell a caller that began with these bytes. Nothing if it may be joined."""
+        line, is_whole, _ = received[: wire.MAX_LINE_BYTES].partition(wire.END)
+        if not is_whole:
+            return wire.error("Maximum Control Line Exceeded")
         try:
-            await connection.splice(line, self._server, LONGEST_HANDSHAKE_S)
-        finally:
-            self._places += 1
+            shown = wire.parse_login(line).password
+        except wire.Violation as violation:
+            return wire.error(str(violation))
+        is_right = hmac.compare_digest(shown.encode(), self.secret.encode())
+        return b"" if is_right else wire.error("Authorization Violation")
 
 
-def forwarders(config: ServerConfig, max_admins: int) -> dict[int, Forwarder]:
-    """By port. Routes have their own, so no crowd of admins can keep them out."""
-    token, host = config.token, inner_host(config.host)
-    secure = identity_contexts(with_authority(token), server_identity(config))
-    of_admins = secure if is_encrypted(token) else (None, None)
-    of_routes = secure if has_tls_routes(config) else (None, None)
+def forwarded_ports(config: ServerConfig, max_admins: int) -> list[ForwardedPort]:
+    """Routes have their own, so no crowd of admins can keep them out."""
+    token, host, identity = config.token, inner_host(config.host), server_identity(config)
     ports = [
-        (config.port, password(token), max_admins, of_admins),
-        (config.route_port, route_password(token), math.inf, of_routes),
+        (config.port, password(token), max_admins, is_encrypted(token)),
+        (config.route_port, route_password(token), math.inf, has_tls_routes(config)),
     ]
-    return {
-        port: Forwarder(Endpoint(host, port, dialling), secret, accepting, most)
-        for port, secret, most, (accepting, dialling) in ports
-    }
+    return [
+        ForwardedPort((host, port), secret, most, with_authority(token), identity * has_tls)
+        for port, secret, most, has_tls in ports
+    ]

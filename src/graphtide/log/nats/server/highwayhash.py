@@ -1,6 +1,6 @@
 """HighwayHash with 64 bits (arXiv:1612.06257), the checksum of JetStream's files.
 
-It is compiled by LLVM alone. Numba would add a second and 100 MB to each start of a log node.
+It is compiled by LLVM alone. Numba would add a second and 100 MB to a log node on loopback.
 The state is four vectors, each of four 64-bit lanes, and takes in 32 bytes at a time.
 """
 

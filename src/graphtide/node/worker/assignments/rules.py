@@ -20,7 +20,8 @@ LAST_HEARTBEATS = 2  # for a holder that was given up on before the spare starte
 # Among many workers some are always stalling, or finding another log server, and a needless
 # takeover holds up all of them. So a holder whose port still takes connections is given more calls.
 ASSIGNMENTS_PER_EXTRA_HEARTBEAT = 100
-ASSIGNMENTS_PER_HEARTBEAT = 512  # besides those that have missed the last
+ASSIGNMENTS_PER_HEARTBEAT = 512  # of all spares together, besides those that have missed the last
+MOST_SHARING_SPARES = 8  # so that each calls all holders soon, in case it alone is fit
 
 Plan = dict[str, int | None]  # by host, the replica whose new assignments its workers take
 
@@ -163,11 +164,17 @@ class Heartbeats:
         self._missed: dict[tuple[Assignment, int], int] = {}  # by assignment and revision
         self._out_of_reach: set[Assignment] = set()  # of those, since they last answered
         self._calls = 0
+        self._spares = 1
         self._lost_nodes = set(lost_nodes)
+
+    def share_calls(self, spares: int, own_turn: int) -> None:
+        """There are so many, itself included. Not between `due` and `abandoned_assignments`."""
+        if (spares := min(max(1, spares), MOST_SHARING_SPARES)) != self._spares:
+            self._spares, self._calls = spares, own_turn
 
     def due(self) -> list[Assignment]:
         """Whom the next call is for: those who missed the last, and the others by turns."""
-        turns = math.ceil(len(self.assignments) / ASSIGNMENTS_PER_HEARTBEAT)
+        turns = math.ceil(len(self.assignments) * self._spares / ASSIGNMENTS_PER_HEARTBEAT)
         suspects = {assignment.key for assignment, _ in self._missed}
         return [
             Assignment(*key)

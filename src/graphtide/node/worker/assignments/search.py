@@ -34,7 +34,9 @@ from graphtide.metadata.topology import Topology, current_topology, read_topolog
 from graphtide.metadata.worker_faults import Fault
 from graphtide.node.worker.assignments.machine_plan import is_plan_open, planned_replica
 from graphtide.node.worker.assignments.rules import (
+    ASSIGNMENTS_PER_HEARTBEAT,
     HEARTBEAT_S,
+    MOST_SHARING_SPARES,
     Heartbeats,
     allowed_assignments,
     borrowed_assignments,
@@ -56,6 +58,7 @@ from graphtide.system.events import happens_within
 
 RECONSIDER_S = 4.0  # in which another spare that has reserved the assignment can take it
 
+_COUNTING_S = 3.0  # between two counts of the spares, by any of them
 _MOST_PORTS_TRIED = 16  # at once
 _RESERVATIONS_PREFIX = "reservations."
 _TAKEOVERS_PREFIX = "takeovers."
@@ -86,7 +89,9 @@ async def find_assignment(
     ):
         async with asyncio.TaskGroup() as tasks:
             duties = search.follow(), search.log_trouble.watch(registry.log), search.test_itself()
-            running = list(map(tasks.create_task, (*duties, search.try_ports())))
+            running = list(
+                map(tasks.create_task, (*duties, search.try_ports(), search.count_spares()))
+            )
             while not (
                 assignment := await search.abandoned_assignment()
                 or await search.free_assignment()
@@ -119,6 +124,7 @@ class _Search:
         self._planned: dict[int, int | None] = {}  # this machine's replica, by the first new one
         self._joining: set[int] = set()  # where its other spares were found to be taking over
         self._declined_s = -math.inf
+        self._spares = 1  # that would take what this one would
         self._has_called = asyncio.Event()
         self._fit_for: set[int] = set()  # replicas with silent holders, in which it would do well
 
@@ -147,6 +153,14 @@ class _Search:
                 doubtful = self._heartbeats.doubtful_assignments()[:_MOST_PORTS_TRIED]
                 are_gone = await asyncio.gather(*map(self._is_out_of_reach, doubtful))
                 self._heartbeats.note_ports(list(compress(doubtful, are_gone)))
+
+    async def count_spares(self) -> None:
+        """Or the calls of a few would be most of a large fleet's messages."""
+        while True:
+            await asyncio.sleep(_COUNTING_S * self._spares)
+            if len(self._heartbeats.assignments) * MOST_SHARING_SPARES > ASSIGNMENTS_PER_HEARTBEAT:
+                counts = await _replicas_of_spares(self._registry.log)
+                self._spares = max(1, sum(counts[each] for each in {None, self._config.replica}))
 
     async def _is_out_of_reach(self, assignment: Assignment) -> bool:
         holder = self.membership.members.get(assignment.key)
@@ -177,6 +191,7 @@ class _Search:
         return await self._reserve(free)
 
     async def abandoned_assignment(self) -> Assignment | None:
+        self._heartbeats.share_calls(self._spares, random.getrandbits(16))
         holders = [
             self.membership.members.get(assignment.key) for assignment in self._heartbeats.due()
         ]
