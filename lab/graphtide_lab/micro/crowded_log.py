@@ -46,7 +46,7 @@ from tests.log.helpers import SCHEMA, found_cluster, record
 from tests.log.rig import LogCluster
 
 REPLICAS, SPARES, PROCESSES, CLIENTS, WRITERS_PER_CLIENT = 4, 9, 4, 30, 8
-BATCHES_PER_S, UPDATES = 4000, 38  # in all, and in a batch
+BATCHES_PER_S, UPDATES = 1000, 150  # in all, and in a batch
 
 search.is_loopback = lambda _: False  # so that the machines are planned, as a fleet's are
 machine_plan.slowness = lambda _: random.random()
@@ -70,7 +70,7 @@ Link.publish, Link.open = counted_publish, counted_open
 
 
 async def stand_in(number, urls, token, workers, joined):
-    await asyncio.sleep(random.uniform(0, workers / 8))
+    await asyncio.sleep(random.uniform(0, workers / 4))
     host = f"127.1.{number // 250}.{1 + number % 250}"
     config = WorkerConfig(node=host, log_urls=urls, token=token, assignment=None, host=host)
     log, _store = await connect(urls, token), await connect(urls, token)
@@ -189,7 +189,7 @@ def main(workers=240, seconds=10):
             for numbers in np.array_split(range(workers * REPLICAS + SPARES), PROCESSES):
                 arguments = numbers.tolist(), *settings
                 multiprocessing.Process(target=run_stand_ins, args=arguments).start()
-            time.sleep(workers / 8 + 5)
+            time.sleep(workers / 4 + 5)
             before = used(cluster)
             time.sleep(5)
             report("waiting for the load", before, used(cluster))

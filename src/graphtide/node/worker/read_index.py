@@ -1,4 +1,4 @@
-"""Getting read indexes, so that the sequencer hears from 32 workers however many there are.
+"""Getting read indexes, so that the sequencer hears from 16 workers of a replica, however large.
 
 Those are the *roots*. Each other worker asks a parent. A parent answers only with the result of a
 question of its own that it asked after the child's had arrived. So every answer comes from a cut
@@ -29,8 +29,8 @@ from graphtide.node.worker.freshness import boot_time_s
 from graphtide.protocol.access import Address
 from graphtide.protocol.datagrams import SignedDatagrams
 
-ROOTS = 32
-FAN_OUT = 7  # one level for 256 workers, and two for 1,824
+ROOTS = 16
+FAN_OUT = 8  # one level for 144 workers, and two for 1,168
 LEAD_S = 0.02  # by which a child asks before its parent
 PARENT_PATIENCE_S = 0.3
 
