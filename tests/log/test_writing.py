@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -403,3 +404,13 @@ def test_a_record_batch_with_more_batches_than_can_be_committed_is_not_unpacked(
         == MAX_BATCHES_PER_RECORD
     )
     assert unpack(msgspec.msgpack.encode([b""] * (MAX_BATCHES_PER_RECORD + 1))) == []
+
+
+def test_a_small_cut_has_one_log_reader_and_large_ones_are_shared_evenly():
+    def turns(index, count, size_bytes):
+        placements = [BatchPlacement(Location(n % 3, n, 0, size_bytes), [0]) for n in range(count)]
+        return feed_module._turns_in(SimpleNamespace(index=index, placements=placements))
+
+    assert [set(turns(index, 20, 3000)) for index in (7, 8)] == [{7}, {8}]
+    large = [turn % 16 for index in range(16) for turn in turns(index, 12, 40_000)]
+    assert {large.count(reader) for reader in range(16)} == {12}

@@ -1,27 +1,26 @@
-"""What a thousand workers cost a real log, behind its forwarders and with TLS.
+"""What a thousand workers cost a real log, whose place and token are in the environment.
 
-python lab/graphtide_lab/micro/crowded_log.py [WORKERS_IN_A_REPLICA [SECONDS]]
+crowded_log.py streams                makes them
+crowded_log.py stand-ins FIRST COUNT  on some machines, for 969 in all
+crowded_log.py found                  as if the graph had been loaded
+crowded_log.py write SECONDS
 
-The stand-ins find their assignments as workers do, and then send and hear all that workers and
-their stores would. They compute nothing. It prints the CPU time of the log's programs.
+The stand-ins find their assignments as workers do, and then send and hear what workers would.
+They compute nothing.
 """
 # mypy: ignore-errors
 
 import asyncio
 import contextlib
 import multiprocessing
+import os
 import random
 import sys
-import tempfile
 import time
 from collections import Counter
-from pathlib import Path
 
 import numpy as np
-import psutil
 import uvloop
-
-sys.path.insert(0, str(Path.cwd()))
 
 from graphtide.log.connection import NoAnswer, connect
 from graphtide.log.feed import LogFeed, log_readers
@@ -30,23 +29,27 @@ from graphtide.log.messages import Progress
 from graphtide.log.nats.client.link import Link
 from graphtide.log.registry import MOST_WATCHERS, Registry
 from graphtide.log.sequencer_client import dated_probe
+from graphtide.log.stream_replicas import create_streams
 from graphtide.log.writer import LogWriter
-from graphtide.metadata.description import join_cluster
-from graphtide.metadata.membership import Member
-from graphtide.metadata.topology import watch_topology
+from graphtide.metadata.description import Description, describe, join_cluster
+from graphtide.metadata.membership import Member, watch_membership
+from graphtide.metadata.storage import Stores
+from graphtide.metadata.topology import Design, change_topology, watch_topology
 from graphtide.node.listener import raise_descriptor_limit
 from graphtide.node.worker import process, read_index
 from graphtide.node.worker.assignments import machine_plan, search
 from graphtide.node.worker.assignments.ownership import Ownership
 from graphtide.node.worker.config import WorkerConfig
+from graphtide.protocol.partition import UNKEYED
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.protocol.updates import Updates, check, encode
 from graphtide.snapshots.holds import Hold, holding_log
-from graphtide.system.certificates import new_admin_token
-from tests.log.helpers import SCHEMA, found_cluster, record
-from tests.log.rig import LogCluster
 
-REPLICAS, SPARES, PROCESSES, CLIENTS, WRITERS_PER_CLIENT = 4, 9, 4, 30, 8
-BATCHES_PER_S, UPDATES = 1000, 150  # in all, and in a batch
+URLS, TOKEN = os.environ["GRAPHTIDE_LOG"].split(","), os.environ["GRAPHTIDE_TOKEN"]
+SCHEMA = Schema(4)
+REPLICAS, WORKERS, PROCESSES, CLIENTS = 4, 240, 8, 30
+BATCHES_PER_S, UPDATES = 4000, 38  # in all, and in a batch
 
 search.is_loopback = lambda _: False  # so that the machines are planned, as a fleet's are
 machine_plan.slowness = lambda _: random.random()
@@ -69,8 +72,8 @@ async def counted_open(link, *others):
 Link.publish, Link.open = counted_publish, counted_open
 
 
-async def stand_in(number, urls, token, workers, joined):
-    await asyncio.sleep(random.uniform(0, workers / 4))
+async def stand_in(number, urls, token, workers):
+    await asyncio.sleep(random.uniform(0, 5))
     host = f"127.1.{number // 250}.{1 + number % 250}"
     config = WorkerConfig(node=host, log_urls=urls, token=token, assignment=None, host=host)
     log, _store = await connect(urls, token), await connect(urls, token)
@@ -104,8 +107,6 @@ async def stand_in(number, urls, token, workers, joined):
                 tasks.create_task(ownership.follow())
                 tasks.create_task(follow_topology())
                 await ownership.current()
-                with joined.get_lock():
-                    joined.value += 1
                 if read_index.parent_of(place.partition, workers) is None:
                     tasks.create_task(probe())
                 if place.partition < log_readers(workers):
@@ -132,86 +133,62 @@ def run_stand_ins(numbers, *settings):
     uvloop.run(run())
 
 
-async def write(urls, token, seconds):
-    delays_s, batch = [], record(1, UPDATES)
+def write(seconds):
+    delays_s, zeros = [], np.zeros(UPDATES, np.int64)
+    batch = encode(check(Updates(zeros, zeros + 1, np.arange(UPDATES)), SCHEMA))
 
     async def one(writer, due_s):
         await writer.write(batch, None, None, 60)
         delays_s.append(time.monotonic() - due_s)
 
-    async def client():
-        writer = LogWriter(await connect(urls, narrow(token, Role.WRITE)))
-        due_s = began_s = time.monotonic() + random.random()
+    async def client(tasks):
+        writer = LogWriter(await connect(URLS, narrow(TOKEN, Role.WRITE)))
+        due_s = began_s = time.monotonic() + 2 + random.random()
         while due_s < began_s + seconds:
             await asyncio.sleep(due_s - time.monotonic())
             tasks.create_task(one(writer, due_s))
             due_s += CLIENTS / BATCHES_PER_S
 
-    async with asyncio.TaskGroup() as tasks:
-        for _ in range(CLIENTS):
-            tasks.create_task(client())
-    return np.percentile(delays_s, [50, 99]) * 1e3
+    async def run():
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(CLIENTS // 6):
+                tasks.create_task(client(tasks))
+
+    uvloop.run(run())
+    return delays_s
 
 
-def used(cluster):
-    totals = Counter()
-    for (_, program), each in cluster.processes.items():
-        totals[program] += sum(psutil.Process(each.pid).cpu_times()[:2])
-        for child in psutil.Process(each.pid).children():
-            totals["nats-server"] += sum(child.cpu_times()[:2])
-            totals["its reads and writes"] += sum(child.io_counters()[:2])
-    totals["stand-ins"] = sum(
-        sum(psutil.Process(each.pid).cpu_times()[:2]) for each in multiprocessing.active_children()
+async def found(has_graph):
+    await create_streams(log := await connect(URLS, TOKEN))
+    registry, design = Registry(log), Design(REPLICAS, WORKERS, "no-model", 4)
+    if not has_graph:
+        return await describe(
+            registry, Description(schema=SCHEMA, storage=Stores(), partitioner=UNKEYED)
+        )
+    began_s = time.monotonic()
+    await change_topology(
+        registry, lambda old: old.with_load_begun().with_first_replicas(design, 0)
     )
-    totals["seconds"] = time.monotonic()
-    return totals
+    async with asyncio.timeout(100):
+        async for membership in watch_membership(registry):
+            print(f"{time.monotonic() - began_s:.0f} s: {len(membership.members)}", end="; ")
+            if len(membership.members) == REPLICAS * WORKERS:
+                return None
+            await asyncio.sleep(2)
 
 
-def report(title, before, after):
-    seconds = after.pop("seconds") - before["seconds"]
-    rates = ", ".join(f"{name} {(after[name] - before[name]) / seconds:.2f}" for name in after)
-    print(f"{title}, {seconds:.0f} s, for each second: {rates}", flush=True)
-
-
-def main(workers=240, seconds=10):
-    token, joined = new_admin_token(True), multiprocessing.Value("i")
-
-    async def found():
-        async with cluster.connected() as log:
-            await found_cluster(log, SCHEMA, workers, REPLICAS)
-
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LogCluster(Path(folder), token=token, host="127.0.0.2") as cluster,
-    ):
-        try:
-            settings = list(cluster.urls), token, workers, joined
-            for numbers in np.array_split(range(workers * REPLICAS + SPARES), PROCESSES):
-                arguments = numbers.tolist(), *settings
-                multiprocessing.Process(target=run_stand_ins, args=arguments).start()
-            time.sleep(workers / 4 + 5)
-            before = used(cluster)
-            time.sleep(5)
-            report("waiting for the load", before, used(cluster))
-            before = used(cluster)
-            asyncio.run(found())
-            while joined.value < workers * REPLICAS and time.monotonic() < before["seconds"] + 100:
-                time.sleep(0.2)
-            report(f"{joined.value} have joined", before, used(cluster))
-            time.sleep(8)
-            before = used(cluster)
-            time.sleep(seconds)
-            report("no writes", before, used(cluster))
-            before = used(cluster)
-            p50, p99 = uvloop.run(write(cluster.urls, token, seconds))
-            report(f"acknowledged in {p50:.0f} and {p99:.0f} ms", before, used(cluster))
-        finally:
-            for each in multiprocessing.active_children():
-                each.kill()
-            lines = [line for log in Path(folder).glob("*.log") for line in log.open()]
-            print(sum("active from" in line for line in lines), "terms of sequencers")
-            print(*[line for line in lines if '"info"' not in line.lower()][-5:], sep="")
+def main(step, *numbers):
+    if step == "stand-ins":
+        for some in np.array_split(range(numbers[0], sum(numbers)), PROCESSES):
+            arguments = some.tolist(), URLS, TOKEN, WORKERS
+            multiprocessing.Process(target=run_stand_ins, args=arguments).start()
+    elif step == "write":
+        with multiprocessing.Pool(6) as pool:
+            delays_s = np.concatenate(pool.map(write, numbers * 6, 1))
+        print("acknowledged: p50, p99, most", np.percentile(delays_s, [50, 99, 100]).round(3))
+    else:
+        asyncio.run(found(step == "found"))
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(sys.argv[1], *map(int, sys.argv[2:]))

@@ -72,9 +72,12 @@ async def read_membership(registry: Registry) -> Membership:
     return _membership(await registry.entries(_MEMBERS_PREFIX))
 
 
-async def watch_membership(registry: Registry) -> AsyncIterator[Membership]:
-    """The membership: at once, and after changes. It may lag, but never goes back."""
-    async for entries in registry.watch(_MEMBERS_PREFIX):
+async def watch_membership(
+    registry: Registry, replica: int | None = None
+) -> AsyncIterator[Membership]:
+    """Of all replicas, or of one: at once, and after changes. It may lag, but never goes back."""
+    prefix = _MEMBERS_PREFIX if replica is None else f"{_MEMBERS_PREFIX}{replica}."
+    async for entries in registry.watch(prefix):
         yield _membership(entries)
 
 

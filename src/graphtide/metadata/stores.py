@@ -11,6 +11,7 @@ just one, a large snapshot has only two copies, since a third would only fill th
 """
 
 import math
+import random
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from typing import NamedTuple
@@ -49,6 +50,7 @@ class StoreDirectory:
         self._registry = registry
         self._recent: list[Store] = []
         self._listed_s = 0.0
+        self._part_of_life = random.uniform(0.5, 1)  # or all of a fleet would list them at once
         self._retired: set[str] = set()
 
     async def register(self, store: Store) -> None:
@@ -89,8 +91,8 @@ class StoreDirectory:
 
     async def list_recent(self) -> list[Store]:
         """As `list_all`, but the more stores there are, the older the list may be."""
-        is_old = time.monotonic() - self._listed_s > _RING_LIFE_S_PER_STORE * len(self._recent)
-        if is_old or len(self._recent) < COPIES:
+        life_s = _RING_LIFE_S_PER_STORE * len(self._recent) * self._part_of_life
+        if time.monotonic() - self._listed_s > life_s or len(self._recent) < COPIES:
             self._recent, self._listed_s = await self.list_all(), time.monotonic()
         return self._recent
 

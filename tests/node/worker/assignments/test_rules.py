@@ -105,6 +105,18 @@ def test_a_thousand_assignments_are_called_by_turns_and_given_longer() -> None:
     assert (found, missed) == ([Assignment(0, 999)], 18)
 
 
+def test_spares_share_the_calls_and_each_still_calls_every_holder() -> None:
+    nodes = [f"w{partition}" for partition in range(1000)]
+    members, called = membership(*nodes), set[Assignment]()
+    heartbeats = Heartbeats(list(members.members))
+    for own_turn in range(0, 160, 10):
+        heartbeats.share_calls(8, own_turn)
+        assert 8 * len(due := heartbeats.due()) <= ASSIGNMENTS_PER_HEARTBEAT
+        called.update(due)
+        assert not heartbeats.abandoned_assignments(members, nodes)
+    assert len(called) == 1000
+
+
 def test_among_a_thousand_only_a_holder_whose_port_is_silent_too_gets_no_extra_calls() -> None:
     nodes = [f"w{partition}" for partition in range(1000)]
     members, lost = membership(*nodes), Assignment(0, 0)

@@ -7,6 +7,7 @@ until the plan is closed.
 """
 
 import asyncio
+import random
 
 import msgspec
 
@@ -16,6 +17,8 @@ from graphtide.metadata.topology import Topology
 from graphtide.node.worker.assignments.machine_speed import slowness
 from graphtide.node.worker.assignments.rules import HEARTBEAT_S, Applicant, Plan, extend_plan
 from graphtide.node.worker.config import WorkerConfig
+
+_SPREAD_S = 0.005  # for each assignment, so that few look before the first has written the plan
 
 
 async def planned_replica(
@@ -28,6 +31,7 @@ async def planned_replica(
     application = msgspec.json.encode(Applicant(config.host, config.replica, timed))
     await registry.put(prefix + config.node.encode().hex(), application)
     await _let_others_apply()
+    await asyncio.sleep(random.uniform(0, _SPREAD_S * len(topology.assignments())))
     if config.host in (plan := _as_plan(await registry.get(plan_key))):
         return plan[config.host]
     applicants = {

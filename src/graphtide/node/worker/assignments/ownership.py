@@ -25,6 +25,8 @@ from graphtide.system.events import happens_within
 END_DELAY_S = 0.3
 END_STAGGER_S = 0.1
 END_TURNS = 8
+# Workers of a larger replica have witnesses enough in it, and need not know the other replicas.
+MOST_WATCHING_ALL = 64
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +59,8 @@ class Ownership:
         self._registry = registry
         self.assignment = assignment
         self.member = member
-        self.members: dict[tuple[int, int], Member] = {}  # of all replicas; replaced, never changed
+        self.members: dict[tuple[int, int], Member] = {}  # replaced, never changed
+        self._watched = assignment.replica if workers > MOST_WATCHING_ALL else None
         self._keys = [(assignment.replica, partition) for partition in range(workers)]
         self._since = 0
         self._epoch: Epoch | None = None
@@ -72,7 +75,7 @@ class Ownership:
 
     async def follow(self) -> None:
         """Start and end epochs as the registry changes. Raises `StartOver` when displaced."""
-        async for membership in watch_membership(self._registry):
+        async for membership in watch_membership(self._registry, self._watched):
             if membership.revisions.get(self.assignment.key, 0) >= self._since:
                 self._adopt(membership)
 

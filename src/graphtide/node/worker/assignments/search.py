@@ -373,8 +373,10 @@ class _Search:
             key = random.choice(unreserved)
             if await self._registry.compare_and_set(key, self._config.node.encode(), 0):
                 return keys[key]
-            known = self._reservations  # or hundreds of losers would each read hundreds again
-            self._reservations = await self._registry.entries(_RESERVATIONS_PREFIX, known)
+            # Only that replica's news, or hundreds of losers would each read hundreds again.
+            prefix = f"{_RESERVATIONS_PREFIX}{keys[key].replica}."
+            known = {at: each for at, each in self._reservations.items() if at.startswith(prefix)}
+            self._reservations |= await self._registry.entries(prefix, known)
         return None
 
 
