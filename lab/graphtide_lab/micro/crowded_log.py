@@ -162,9 +162,8 @@ async def found(has_graph):
     await create_streams(log := await connect(URLS, TOKEN))
     registry, design = Registry(log), Design(REPLICAS, WORKERS, "no-model", 4)
     if not has_graph:
-        return await describe(
-            registry, Description(schema=SCHEMA, storage=Stores(), partitioner=UNKEYED)
-        )
+        await describe(registry, Description(schema=SCHEMA, storage=Stores(), partitioner=UNKEYED))
+        return
     began_s = time.monotonic()
     await change_topology(
         registry, lambda old: old.with_load_begun().with_first_replicas(design, 0)
@@ -173,7 +172,7 @@ async def found(has_graph):
         async for membership in watch_membership(registry):
             print(f"{time.monotonic() - began_s:.0f} s: {len(membership.members)}", end="; ")
             if len(membership.members) == REPLICAS * WORKERS:
-                return None
+                return
             await asyncio.sleep(2)
 
 

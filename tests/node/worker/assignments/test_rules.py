@@ -111,8 +111,8 @@ def test_spares_share_the_calls_and_each_still_calls_every_holder() -> None:
     heartbeats = Heartbeats(list(members.members))
     for own_turn in range(0, 160, 10):
         heartbeats.share_calls(8, own_turn)
-        assert 8 * len(due := heartbeats.due()) <= ASSIGNMENTS_PER_HEARTBEAT
-        called.update(due)
+        assert 8 * len(heartbeats.due()) <= ASSIGNMENTS_PER_HEARTBEAT
+        called.update(heartbeats.due())
         assert not heartbeats.abandoned_assignments(members, nodes)
     assert len(called) == 1000
 
