@@ -13,7 +13,7 @@ _SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that i
 _DIRECTORY_BYTES = 16  # for a segment
 _LONG = 7 / 8  # of a short list's limit
 _FEW_LINKS = 1 / 256  # of the memory of the lists
-_BEGUN_PAGES = 32  # for each core: about one of each usual size class
+_BEGUN_PAGES = 32  # for each shard: about one of each usual size class
 
 
 class Doublings(NamedTuple):
@@ -54,7 +54,7 @@ class Footprint:
             of_all = self._graph.owned_count * int(latest.limits.most.sum())
             lacking_bytes += min(of_all, self._graph.cell_count) * self._graph.lists.cell_bytes
         begun_bytes = min(self._graph.lists.page_bytes, MOST_DENSE_PAGE_BYTES)
-        return lacking_bytes + len(usages) * _BEGUN_PAGES * begun_bytes * self._graph.pool.cores
+        return lacking_bytes + len(usages) * _BEGUN_PAGES * begun_bytes * self._graph.pool.shards
 
     def longest_list_bytes(self) -> int:
         """It is read whole, to be removed."""

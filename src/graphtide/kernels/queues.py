@@ -61,7 +61,7 @@ def scatter_by(
 ) -> tuple[Queues, list[T]]:
     """Likewise, by a kernel that takes the queues last, and `send`s each range that it claims."""
     size = pool.grain(min(max(-(-count // pool.cores), _LEAST_RUN), RUN))
-    owners = pool.cores if count > pool.grain(grain) else 1
+    owners = pool.shards if count > pool.grain(grain) else 1
     queues = empty_queues(count, -(-count // size), owners, 1, pool.cores)
     per_thread = size if owners > 1 else count
     return queues, pool.share(count, size, sender, *arguments, queues, per_thread=per_thread)

@@ -32,6 +32,7 @@ from graphtide.protocol.arrays import Float64s, Int64s
 T = TypeVar("T")
 Task = Callable[[int], T]  # is given a number below `Pool.cores` that no other running task has
 
+_CORES_FOR_A_SHARD_EACH, _MOST_SHARDS_EACH = 5, 4
 
 _intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
 
@@ -83,6 +84,9 @@ class Pool:
         largest_grain: int = 1 << 62,
     ) -> None:
         self.cores = cores
+        # Of work that cannot be divided further. Among many threads some always lack a core, and
+        # with one shard each, all would wait for those.
+        self.shards = cores * min(max(1, cores // _CORES_FOR_A_SHARD_EACH), _MOST_SHARDS_EACH)
         self._start = start or ThreadPoolExecutor(max(1, cores - 1), "pool").submit
         self._largest_grain = largest_grain
         self._queue: deque[tuple[Task[Any], Future[Any]]] = deque()

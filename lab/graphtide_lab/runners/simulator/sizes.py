@@ -24,6 +24,7 @@ _TINY = {
     "graphtide.graph.partition.RECORDS_IN_A_SLICE": 50,
     "graphtide.graph.idle._SWEEP_SLACK": 0,
     "graphtide.graph.idle._SWEPT_AT_ONCE": 15,
+    "graphtide.kernels.threads._CORES_FOR_A_SHARD_EACH": 1,
 }
 # Past each of these, the engine gives up a shortcut. So only some trials have them.
 _SOMETIMES = {

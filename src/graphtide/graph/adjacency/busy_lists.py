@@ -41,7 +41,7 @@ class BusyLists(NamedTuple):
 
 def divide(pool: Pool, lists: Adjacency, arcs: Arcs, longest: int) -> tuple[Queues, BusyLists]:
     """The indexes of the arcs for each shard. No list is busy if it might pass `longest`."""
-    count, growth = len(arcs.copies), np.zeros((pool.cores, 2 * _MOST_BUSY), np.int64)
+    count, growth = len(arcs.copies), np.zeros((pool.shards, 2 * _MOST_BUSY), np.int64)
     if pool.cores > 1 and count > pool.grain(ARCS_FOR_THREADS):
         numbers = _commonest(arcs.vertices)
         lengths = uncompiled(length_of)(lists.heads[numbers])

@@ -116,7 +116,7 @@ class Bookkeeping(NamedTuple):
     page_top: Int64s
     directory_top: Int64s
     ranking: Ranking
-    allocators: Int64s  # [cores, ALLOCATOR_CELLS]
+    allocators: Int64s  # [shards, ALLOCATOR_CELLS]
     published: Int64s  # heads
     is_published: bool
     touched: Members
@@ -153,10 +153,10 @@ class Lists:
         self._multiplier = hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
         self._heads, self._published, self._directories = (Column(np.int64) for _ in range(3))
         self._page_order = pages.page_order_for(attribute_width, short_order)
-        self._reserved = pages.reservation_for(self.page_bytes, threads.cores)
+        self._reserved = pages.reservation_for(self.page_bytes, threads.shards)
         self._words = Column(np.uint32, reserved=self._reserved)
         self._pages = Column(np.int32, pages.PAGE_CELLS)
-        self._allocators = np.zeros((threads.cores, pages.ALLOCATOR_CELLS), np.int64)
+        self._allocators = np.zeros((threads.shards, pages.ALLOCATOR_CELLS), np.int64)
         self._page_top = np.array([pages.FIRST_PAGE])
         self._directory_top = np.array([pages.FIRST_DIRECTORY])
 
