@@ -159,6 +159,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [why-acknowledgements-failed.md](why-acknowledgements-failed.md): a log on two cores, cold memory, and deleting a gigabyte at once
 - [a-thousand-writers.md](a-thousand-writers.md): the message budget, record batches, and verifying a batch before it is acknowledged
 - [a-thousand-workers.md](a-thousand-workers.md): log readers, a tree of read indexes, and membership that settles once
+- [one-log-for-a-fleet.md](one-log-for-a-fleet.md): a compiled forwarder, and what 960 workers no longer send the log
 - [pacing-a-replay.md](pacing-a-replay.md): how log readers that were far behind stopped the log, and a fixed share for each
 - [nats-client.md](nats-client.md): why we have a client of our own
 - [own-log-nodes-only.md](own-log-nodes-only.md): why the log no longer runs on someone else's NATS servers
