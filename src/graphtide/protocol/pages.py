@@ -1,8 +1,9 @@
 """The wire format of the feed of changed embeddings, whose consumer asks for one *page* at a time.
 
 A page has some of one partition's live vertices, all at one position. First come those that writes
-have lately named, and then the next ones of a *sweep* through all. A worker remembers nothing of a
-consumer: each page has the cursor to ask for the next one with.
+have lately named, and then the next ones of a *sweep* through all. Each page has the cursor to ask
+for the next one with. So that several can be on their way, a request may instead say that it
+follows the last one. If the worker has forgotten that one's cursor, it puts the request off.
 """
 
 import struct
@@ -15,11 +16,11 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.text_ids import NO_WORDS, NamedIds
 
 DEFAULT_MOVED_BY = 0.01
-MAX_PAGE_BYTES = 8 << 20
+MAX_PAGE_BYTES = 4 << 20
 NEVER = -1  # in place of a position
 
 _CURSOR = struct.Struct("<3q2qd2qd")
-_REQUEST = struct.Struct("<qqdd")
+_REQUEST = struct.Struct("<qqddq?")
 _PAGE = struct.Struct("<qqd?7x5q")
 
 
@@ -53,6 +54,8 @@ class PageRequest(NamedTuple):
     most_bytes: int  # with 0 it only has a worker note the named vertices, in case it is needed
     asked_s: float = 0.0  # by the consumer's clock
     through_age_s: float = 0.0  # for the metrics
+    serial: int = 0  # one more than that of the consumer's last request
+    follows: bool = False  # that one, and so has no cursor
 
     def encode(self) -> bytes:
         return self.cursor.encode() + _REQUEST.pack(*self[1:])

@@ -107,8 +107,9 @@ class QueryReply(NamedTuple):
         return _REPLY.pack(*self[:-1]) + self.body
 
     @staticmethod
-    def decode(frame: bytes | bytearray) -> "QueryReply":
-        return QueryReply._make([*_REPLY.unpack_from(frame), frame[_REPLY.size :]])
+    def decode(frame: bytes | memoryview) -> "QueryReply":
+        """Its body is a copy, which arrays may be written to."""
+        return QueryReply._make([*_REPLY.unpack_from(frame), bytearray(frame[_REPLY.size :])])
 
     @staticmethod
     def failure(outcome: QueryOutcome, reason: object) -> "QueryReply":

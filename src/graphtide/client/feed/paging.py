@@ -1,14 +1,17 @@
 """Fetching a feed's pages from the replicas that serve, through faults, resizes and rollouts.
 
-Each partition has one request open at a time, which leaves before its last page is compared. It
+During a sweep a partition has several requests open, so folding, sending and comparing overlap. It
 stays with one replica for as long as that gives fresh pages. A cursor is good only at the worker
 that gave it, so each replica's is kept, and a sweep goes on when the feed comes back to it.
 """
 
 import asyncio
+import itertools
 import logging
 import random
+import secrets
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Any, Self
 
@@ -33,6 +36,7 @@ from graphtide.protocol.type_names import embedding_width
 
 PAUSE_S = 0.1  # after a whole sweep, and before asking again
 ROUND_BYTES, LEAST_PAGE_BYTES = 2 * MAX_PAGE_BYTES, 1 << 18  # the first is of all partitions
+PAGES_IN_FLIGHT = 4  # of one partition
 REMIND_EVERY_S = 5.0  # the other replicas, so that they note the named vertices too
 COMPLAIN_AFTER_S = 10.0
 
@@ -40,16 +44,55 @@ logger = logging.getLogger(__name__)
 
 
 class _Partition:
-    def __init__(self, replicas: tuple[int, ...]) -> None:
+    def __init__(self, number: int, replicas: tuple[int, ...], at_least: int) -> None:
+        self.number, self.at_least = number, at_least
         self.cursors = dict.fromkeys(replicas, PageCursor())
         self.turn = random.randrange(len(replicas))  # so that feeds spread over the replicas
-        self.asking: asyncio.Task[QueryReply] | None = None
-        self.pause_s, self.trouble = 0.0, "it has not answered yet"
+        self.serials = itertools.count(secrets.randbits(62))
+        self.asking: deque[asyncio.Task[QueryReply]] = deque()  # each follows the one before
+        self.pause_s, self.is_sweeping = 0.0, False
+        self.trouble = "it has not answered yet"
         self.waited_s = 0.0  # since its last page, while the consumer wanted one
 
     @property
     def replica(self) -> int:
         return list(self.cursors)[self.turn % len(self.cursors)]
+
+    @property
+    def reply(self) -> QueryReply | None:
+        """The next, if it has come."""
+        return self.asking[0].result() if self.asking[0].done() else None
+
+    def note_wait(self, waited_s: float, timeout_s: float) -> None:
+        """It raises before any page is taken, so the feed may go on afterwards."""
+        if (reply := self.reply) and reply.outcome != QueryOutcome.LATER:
+            raise_if_refused(reply)
+            return
+        before_s, self.waited_s = self.waited_s, self.waited_s + waited_s
+        message = f"the feed is waiting for partition {self.number} ({self.trouble})"
+        if self.waited_s > timeout_s:
+            self.waited_s = 0.0
+            raise Unavailable(message)
+        if before_s <= COMPLAIN_AFTER_S < self.waited_s:
+            logger.warning(message)
+
+    def take(self) -> FeedPage | None:
+        if not (reply := self.reply):
+            return None
+        self.asking.popleft()
+        page = FeedPage.decode(reply.body) if reply.outcome == QueryOutcome.DONE else None
+        if page:
+            self.cursors[self.replica], self.at_least = page.cursor, page.position
+            self.waited_s = 0.0
+        else:
+            self.trouble = reply.body.decode(errors="replace")
+        moves_on = not page or (bool(reply.mark & STALE) and len(self.cursors) > 1)
+        while moves_on and self.asking:
+            self.asking.pop().cancel()
+        self.turn += moves_on
+        self.pause_s = 0.0 if page and page.has_more else PAUSE_S
+        self.is_sweeping = not (moves_on or self.pause_s)
+        return page
 
 
 class PageFetcher:
@@ -69,33 +112,30 @@ class PageFetcher:
         self._query, self._schema, self._proof, self._connection = query, schema, proof, connection
         self._reader: ReplicaSetReader | None = None
         self._partitions: list[_Partition] = []
-        self._at_least: int | None = None
-        self._reminders: set[asyncio.Task[QueryReply]] = set()
+        self._tasks: set[asyncio.Task[QueryReply]] = set()  # the loop does not keep tasks alive
         self._reminded_s = 0.0
 
     async def fetch(self) -> Pages:
         """The pages that come within a heartbeat. Each must be given to `sent`."""
-        log, reader = self._connection()
-        began_s = time.monotonic()
-        if self._at_least is None:
-            self._at_least = await self._newest_position(log)
+        (log, reader), began_s = self._connection(), time.monotonic()
         if reader is not self._reader:
-            replicas = reader.replica_set.replicas
-            self._partitions = [_Partition(replicas) for _ in range(reader.replica_set.workers)]
+            reached = [each.at_least for each in self._partitions]
+            at_least = max(reached or [await self._newest_position(log)])
+            replicas, numbers = reader.replica_set.replicas, range(reader.replica_set.workers)
+            self._partitions = [_Partition(each, replicas, at_least) for each in numbers]
             self._reader = reader
         self._ask_all(reader)
         awaited = [each for each in self._partitions if not each.pause_s] or self._partitions
-        await asyncio.wait([each.asking for each in awaited if each.asking], timeout=HEARTBEAT_S)
-        if self._connection()[1] is not reader:  # so no page follows a later model's read
-            return self._source(reader), {}
+        await asyncio.wait([each.asking[0] for each in awaited], timeout=HEARTBEAT_S)
         source, waited_s = self._source(reader), time.monotonic() - began_s
-        for number, partition in enumerate(self._partitions):
-            self._note_wait(number, partition, waited_s)
-        pages = {at: page for at, each in enumerate(self._partitions) if (page := self._take(each))}
+        if self._connection()[1] is not reader:  # so no page follows a later model's read
+            return source, {}
+        for each in self._partitions:
+            each.note_wait(waited_s, self._query.timeout_s)
+        pages = {each.number: page for each in self._partitions if (page := each.take())}
+        ranges = reader.replica_set.slices.ranges_in_partition
         for number, page in pages.items():
-            self._at_least, ranges = max(self._at_least, page.position), reader.replica_set.slices
-            count = ranges.ranges_in_partition
-            reader.min_positions.lift(number * count, page.position, count)
+            reader.min_positions.lift(number * ranges, page.position, ranges)
         self._ask_all(reader)
         return source, pages
 
@@ -118,55 +158,27 @@ class PageFetcher:
         if is_due := time.monotonic() > self._reminded_s + REMIND_EVERY_S:
             self._reminded_s = time.monotonic()
         size = min(max(ROUND_BYTES // len(self._partitions), LEAST_PAGE_BYTES), MAX_PAGE_BYTES)
-        for number, each in enumerate(self._partitions):
-            if not each.asking:
-                each.asking = asyncio.create_task(self._ask(reader, number, each, size))
+        for each in self._partitions:
+            while len(each.asking) < (PAGES_IN_FLIGHT if each.is_sweeping else 1):
+                about = self._query.type, size, time.monotonic(), self.sent.age_s
+                place = next(each.serials), bool(each.asking)
+                request = PageRequest(each.cursors[each.replica], *about, *place)
+                each.asking.append(self._ask(reader, each, each.replica, request))
             for replica in each.cursors.keys() - {each.replica} if is_due else ():
-                reminder = self._send(reader, replica, number, PageCursor(), 0)
-                self._reminders.add(task := asyncio.create_task(reminder))
-                task.add_done_callback(self._reminders.discard)
+                self._ask(reader, each, replica, PageRequest(PageCursor(), self._query.type, 0))
 
-    async def _ask(
-        self, reader: ReplicaSetReader, number: int, partition: _Partition, size: int
-    ) -> QueryReply:
-        await asyncio.sleep(partition.pause_s)
-        replica = partition.replica
-        return await self._send(reader, replica, number, partition.cursors[replica], size)
+    def _ask(
+        self, reader: ReplicaSetReader, partition: _Partition, replica: int, request: PageRequest
+    ) -> asyncio.Task[QueryReply]:
+        async def after(pause_s: float) -> QueryReply:
+            await asyncio.sleep(pause_s)
+            return await reader.questions.asker.ask_worker(question, replica)
 
-    async def _send(
-        self, reader: ReplicaSetReader, replica: int, number: int, cursor: PageCursor, size: int
-    ) -> QueryReply:
-        request = PageRequest(cursor, self._query.type, size, time.monotonic(), self.sent.age_s)
-        at_least = max(self._at_least or 0, int(reader.min_positions.column.max())) * bool(size)
-        question = QueryRequest(Topic.PAGE, number, at_least, request.encode() + self._proof)
-        return await reader.questions.asker.ask_worker(question, replica)
-
-    def _take(self, partition: _Partition) -> FeedPage | None:
-        if not (partition.asking and partition.asking.done()):
-            return None
-        reply, partition.asking = partition.asking.result(), None
-        page = FeedPage.decode(reply.body) if reply.outcome == QueryOutcome.DONE else None
-        if page:
-            partition.cursors[partition.replica], partition.waited_s = page.cursor, 0.0
-        else:
-            partition.trouble = reply.body.decode(errors="replace")
-        partition.turn += not page or bool(reply.mark & STALE)
-        partition.pause_s = 0.0 if page and page.has_more else PAUSE_S
-        return page
-
-    def _note_wait(self, number: int, partition: _Partition, waited_s: float) -> None:
-        """It raises before any page is taken, so the feed may go on afterwards."""
-        asking, before_s = partition.asking, partition.waited_s
-        if asking and asking.done() and (reply := asking.result()).outcome != QueryOutcome.LATER:
-            raise_if_refused(reply)
-            return
-        partition.waited_s += waited_s
-        message = f"the feed is waiting for partition {number} ({partition.trouble})"
-        if partition.waited_s > self._query.timeout_s:
-            partition.waited_s = 0.0
-            raise Unavailable(message)
-        if before_s <= COMPLAIN_AFTER_S < partition.waited_s:
-            logger.warning(message)
+        at_least, body = partition.at_least * bool(request.most_bytes), request.encode()
+        question = QueryRequest(Topic.PAGE, partition.number, at_least, body + self._proof)
+        self._tasks.add(task := asyncio.create_task(after(partition.pause_s)))
+        task.add_done_callback(self._tasks.discard)
+        return task
 
 
 class AsyncChanges:

@@ -100,7 +100,7 @@ class QuestionLink(ServerChannel):
         return self._open[number][1] if kind == Answer.REPLY and number in self._open else None
 
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
-        (asked_s, _, hear), reply = self._open.pop(number), QueryReply.decode(bytearray(body))
+        (asked_s, _, hear), reply = self._open.pop(number), QueryReply.decode(body)
         arrived_s = self._clock_s - (self.heard_s - asked_s)  # at the earliest. It was marked then
         if mark := self._judge_clock(asked_s) or self._frozen_clock.mark_at(arrived_s):
             reply = reply._replace(mark=reply.mark | mark)

@@ -1,7 +1,7 @@
 """Requests for pages of the feed, on their way from the event loop to the dataflow's thread.
 
 Making pages is a chore, and happens only while a request waits. So a consumer that is slow or stuck
-costs nothing but the reply that it has not read, which the connections' bound covers.
+costs nothing but the few replies that it has not read, which the connections' bound covers.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from graphtide.dataflow.worker import Worker
-from graphtide.protocol.pages import PageRequest
+from graphtide.protocol.pages import PageCursor, PageRequest
 from graphtide.protocol.queries import QueryOutcome, QueryReply
 
 KEPT_FOR_S = 1.0  # after which a request is put off, so that its consumer may ask another replica
@@ -22,6 +22,7 @@ LISTENING_S = 15.0  # after the last request
 LEAST_PAGE_S, MOST_PAGE_S = 0.005, 0.04
 FIRST_CELLS_PER_S = 20e6  # until a page has been timed
 
+_CURSORS_KEPT = 64
 _SWEEPING_S = 0.25  # after a page that left more to ask for
 
 
@@ -38,6 +39,7 @@ class PageRequests:
         self._waiting: deque[_Waiting] = deque()
         self._changed = threading.Condition()
         self._callers: dict[int, tuple[float, float]] = {}  # when each last asked, and its age then
+        self._cursors: dict[int, PageCursor] = {}  # of the last pages, by the serial that follows
         self._cells_per_s = FIRST_CELLS_PER_S
         self._asked_s = self._aged_s = self._unfinished_s = -math.inf
 
@@ -90,7 +92,11 @@ class PageRequests:
             return self._waiting.popleft() if self._waiting else None
 
     def _answer(self, request: PageRequest, deadline_s: float) -> QueryReply:
-        began_s = time.monotonic()
+        began_s, cursor = time.monotonic(), self._cursors.pop(request.serial, None)
+        if request.follows:
+            if not cursor:
+                return QueryReply.failure(QueryOutcome.LATER, "it has put an earlier request off")
+            request = request._replace(cursor=cursor)
         page_s = min(max(deadline_s - began_s, LEAST_PAGE_S), MOST_PAGE_S)
         if not (made := self._worker.page(request, most_cells := int(page_s * self._cells_per_s))):
             return QueryReply.failure(QueryOutcome.LATER, "it is recovering, or ahead of the log")
@@ -98,6 +104,9 @@ class PageRequests:
         body, ended_s = page.encode(), time.monotonic()
         if 4 * cells > most_cells:  # or else the time says little about cells
             self._cells_per_s = (self._cells_per_s + cells / (ended_s - began_s)) / 2
+        self._cursors[request.serial + 1] = page.cursor
+        if len(self._cursors) > _CURSORS_KEPT:
+            del self._cursors[next(iter(self._cursors))]
         if page.has_more:
             self._unfinished_s = ended_s
         return QueryReply(QueryOutcome.DONE, position=page.position, body=body)
