@@ -81,6 +81,8 @@ class _Partition:
             return None
         self.asking.popleft()
         page = FeedPage.decode(reply.body) if reply.outcome == QueryOutcome.DONE else None
+        if page and reply.mark & STALE:  # its position was not the newest, so it has no known age
+            page = page._replace(through_s=0.0)
         if page:
             self.cursors[self.replica], self.at_least = page.cursor, page.position
             self.waited_s = 0.0

@@ -51,6 +51,7 @@ _MERGE = """
     ON CONFLICT (id) DO UPDATE
     SET embedding = excluded.embedding, position = excluded.position, model = excluded.model
     WHERE (held.embedding, held.model) IS DISTINCT FROM (excluded.embedding, excluded.model)
+        OR held.position > excluded.position
 """
 
 logger = logging.getLogger(__name__)

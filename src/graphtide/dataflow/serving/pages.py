@@ -36,6 +36,7 @@ from graphtide.protocol.text_ids import (
 
 MOST_NAMED_BYTES = 32 << 20
 
+_BYTES_FOR_AN_ARRAY = 128
 _NAMED_SHARE = 7 / 8  # of a page, at most, so that the sweep always gets on
 _NAMED_FOR_A_ROW = 4  # that are looked at, since many are repeats or of other types
 _NUMBERS_AT_ONCE, _NUMBERS_IN_A_PAGE = 1 << 15, 1 << 20
@@ -50,7 +51,8 @@ class _NamedList:
 
     def append(self, rows: Int64s) -> None:
         self._parts.append(rows)
-        self.end, self._size_bytes = self.end + len(rows), self._size_bytes + rows.nbytes
+        self.end += len(rows)
+        self._size_bytes += rows.nbytes + _BYTES_FOR_AN_ARRAY
         while self._size_bytes > MOST_NAMED_BYTES:
             self._drop_oldest()
 
@@ -71,7 +73,8 @@ class _NamedList:
 
     def _drop_oldest(self) -> None:
         rows = self._parts.popleft()
-        self.start, self._size_bytes = self.start + len(rows), self._size_bytes - rows.nbytes
+        self.start += len(rows)
+        self._size_bytes -= rows.nbytes + _BYTES_FOR_AN_ARRAY
 
 
 class Pager:
@@ -91,7 +94,7 @@ class Pager:
         """Once they have been applied, and before any number is released."""
         self.note_change()
         if self.is_listened_to:
-            self._note_named(records[-MOST_NAMED_BYTES // self._id_bytes :, VERTEX].copy())
+            self._note_named(records[-MOST_NAMED_BYTES // 2 // self._id_bytes :, VERTEX].copy())
 
     def note_peers(self, have_sent_rows: bool) -> None:
         """After a window among peers, to whom the records of split vertices' edges go."""

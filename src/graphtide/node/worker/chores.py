@@ -63,6 +63,12 @@ class Chores:
             self.pages.answer_until(self._deadline_s)
             self._on_phase(REST)
 
+    def go_on_sweeping(self, until_s: float) -> None:
+        """Long windows leave little rest. So a consumer that keeps up may have the chores' time."""
+        until_s = min(until_s, self._deadline_s)
+        while self.pages.is_sweeping and time.monotonic() < until_s and self.pages.wait(STEP_S):
+            self.pause(0)
+
     def audit(self) -> None:
         """The one that the last window has asked for, if any. It cannot be put off."""
         self._on_phase(AUDIT)

@@ -141,7 +141,10 @@ class Driver:
         # Log readers set the pace. The others wait for them in the next window's first round.
         is_pressed = self.worker.is_cut_short
         if isinstance(self.feed, LogFeed) and not (self.feed.offer().behind or is_pressed):
-            rest(ended_s + self.allowance.rest_s(cost_s), self.is_hurried, self.chores.pause)
+            until_s = ended_s + self.allowance.rest_s(cost_s)
+            rest(until_s, self.is_hurried, self.chores.pause)
+            if time.monotonic() >= until_s:
+                self.chores.go_on_sweeping(ended_s + cost_s)
 
     def _await_batches(self, feed: LogFeed) -> None:
         until_s, position = time.monotonic() + IDLE_WINDOW_INTERVAL_S, self.worker.position

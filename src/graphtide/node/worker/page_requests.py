@@ -51,7 +51,8 @@ class PageRequests:
     def through_age_s(self) -> float:
         """The greatest among the consumers that have lately asked."""
         self._forget_silent_callers()
-        return max((age_s for _, age_s in self._callers.values()), default=0.0)
+        now_s = time.monotonic()
+        return max((now_s - at_s + age_s for at_s, age_s in self._callers.values()), default=0.0)
 
     def take(self, request: PageRequest, caller: int, reply: Callable[[QueryReply], None]) -> None:
         self._asked_s, loop = time.monotonic(), asyncio.get_running_loop()
