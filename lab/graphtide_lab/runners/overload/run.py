@@ -30,7 +30,6 @@ from graphtide_lab.workloads.marketplace import Marketplace
 from graphtide_lab.workloads.scenario import Rates, Scenario
 
 _RAMP_WARM_UP_S, _RAMP_S, _RAMP_STEP = 4, 30, 1.15
-_BEHIND_S = 2.5
 _AFTER_A_CHORE_S = 4
 
 
@@ -56,7 +55,8 @@ class NoCapacity(Error):
 def find_capacity(known: Capacities, flood: Flood) -> None:
     """Add it to those known, which must include all before it.
 
-    The load rises each second, until the worker falls behind or does only half of it.
+    The load rises each second, until the worker has done only half of it over a span. One slow
+    window, or a lag, would end it far below the capacity.
     """
     shape = known.shape
     guess = cases.first_guess(flood, shape.width, shape.cores, known.mixes)
@@ -68,10 +68,10 @@ def find_capacity(known: Capacities, flood: Flood) -> None:
         history.append(now)
         if len(history) <= _RAMP_WARM_UP_S + judging.SPAN_S:
             return False
-        then, offered = history[-3], scenario.flood[len(history) - 3]
+        then = history[-1 - judging.SPAN_S]
+        offered = scenario.flood[len(history) - 1 - judging.SPAN_S // 2]
         done = Rates(now.updates - then.updates, now.ids_read - then.ids_read)
-        is_halved = guess.factor(done) / (now.seconds - then.seconds) < guess.factor(offered) / 2
-        return is_halved or now.lag_s > _BEHIND_S
+        return guess.factor(done) / (now.seconds - then.seconds) < guess.factor(offered) / 2
 
     with live_view(scenario) as view, cluster_for(scenario, rig, view, None) as cluster:
         if not known.cold_bytes:
