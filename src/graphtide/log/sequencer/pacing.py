@@ -84,11 +84,9 @@ class _Replica:
         if running_s > 2 * (window_s + SLACK_S) + GIANT_S * has_giant:
             return -math.inf
         if has_slack:
-            spare_s = self.cost.spare_s(self._began_bytes - self.applied.size_bytes)
-            slack_s = SLACK_S if self.excused_s else min(spare_s, SLACK_S)
             done_s = min(running_s, window_s + SLACK_S + GIANT_S * has_giant)
-            work_s = done_s + window_s + slack_s + self.excused_s
-            return self.applied.size_bytes + self.cost.bytes_per_s(slack_s) * work_s
+            work_s = done_s + window_s + SLACK_S + self.excused_s
+            return self.applied.size_bytes + self.cost.bytes_per_s(SLACK_S) * work_s
         rate = self.cost.bytes_per_s()
         done_bytes = self.applied.size_bytes + rate * min(running_s, window_s)
         # No more than it holds, or a window that is slow would be followed by one that is large.

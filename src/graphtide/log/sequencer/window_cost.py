@@ -104,11 +104,6 @@ class WindowCost:
         window_s = self.window_s + slack_s
         return self._line.bytes_in(window_s) / window_s
 
-    def spare_s(self, size_bytes: int) -> float:
-        """By how much the window after such a one may exceed the aim, and leave rows fresh."""
-        took_s = self._line.fixed_s + size_bytes * self._line.s_per_byte
-        return math.inf if self.is_guess else max(0.0, _FRESH_LAG_S - took_s - self.window_s)
-
     def note_window(self, window: Window, is_full: bool, may_go_stale: bool) -> None:
         """A short one that was not full may have had too little to do, so it lowers no estimate.
 
