@@ -11,7 +11,7 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.reserve import Overdraft, Reserve
+from graphtide.dataflow.reserve import Overdraft, Reserve, reserve_for
 from graphtide.dataflow.worker import Budget, Tuning
 from graphtide.graph.adjacency import cells
 from graphtide.graph.footprint import Doublings
@@ -267,6 +267,28 @@ def test_a_cheap_stream_gets_the_room_that_its_worst_would_take_from_the_readers
     assert budget.old_bytes == pytest.approx(370 * MIB, rel=0.01)
     assert 2 * rooms[-1] * budget.vertex_bytes == pytest.approx(budget.old_bytes, rel=0.01)
     assert budget.least_additions >= 2 * rooms[-1]
+
+
+WITH_PEERS = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/nearly_full_shard_refuses_a_cheap_stream.md",
+)
+
+
+@pytest.mark.parametrize("workers", [1, pytest.param(2, marks=WITH_PEERS)])
+def test_a_nearly_full_worker_takes_more_of_a_stream_that_has_cost_nothing(workers):
+    model, ids = load_model(stand_in()), np.arange(20_000) % 5000
+    replica, capacity, rooms = Replica(model, workers, 0), Capacity("w", model, workers, 1), []
+    for op in (0, 1, 0, 1, 0, 1, 0):
+        replica.log.batches.append(check(Updates(ids * 0 + op, ids, ids[::-1]), model.schema))
+        replica.run_until_quiet()
+        if op == 0:
+            reserve = reserve_for(replica.workers[0])
+            noted(probe := Capacity("w", model, workers, 1), 0, reserve=reserve)
+            resident_mib = 940 - int(1000 * probe.fullness["memory"])
+            rooms.append(noted(capacity, resident_mib, reserve=reserve).additions)
+    assert rooms[-1] > 3 * rooms[0]
 
 
 @pytest.mark.parametrize("change", ["turns dear", "stops", "fills the worker"])

@@ -69,6 +69,17 @@ def test_a_few_changed_rows_do_not_hurry_a_dump_that_cannot_keep_them_all(monkey
     assert max(timed.finish(0)) < 5 * STEP_S
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/dump_short_of_memory_marks_reads.md"
+)
+def test_nor_do_many(monkeypatch):
+    timed = Timed(monkeypatch, 2e-5, memory_bytes=len(IDS) * 64 * 3 // 4)
+    timed.work_for(0)
+    changed = np.arange(0, 2500, 4)
+    timed.lone.write(Op.SET_FEATURES, changed, rows=np.ones((len(changed), 16), np.float32))
+    assert max(timed.finish(0)) < 5 * STEP_S
+
+
 def test_a_dump_does_not_wait_for_a_slow_disk(monkeypatch):
     timed, is_free, write = Timed(monkeypatch, 2e-5), threading.Event(), DumpFile._write
     monkeypatch.setattr(DumpFile, "_write", lambda *given: is_free.wait(20) and write(*given))

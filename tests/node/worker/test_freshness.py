@@ -2,9 +2,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from graphtide.node.worker.freshness import (
+    BUSY_PROBE_INTERVAL_S,
     FRESH_FOR_S,
     MAX_PENDING_READ_INDEXES,
     PROMISE_S,
+    QUIET_PROBE_INTERVAL_S,
     Freshness,
 )
 
@@ -17,6 +19,14 @@ def test_nothing_is_fresh_before_a_probe_has_been_reached() -> None:
     assert not freshness.has_caught_up(9)
     assert not freshness.is_stale(10, now_s=0.1)
     assert freshness.has_caught_up(10)
+
+
+def test_a_worker_goes_on_reporting_promptly_while_writes_are_held_for_it() -> None:
+    freshness = Freshness()
+    for asked_s, position in enumerate([9, 10, 10]):
+        freshness.record(asked_s / 10, position)
+    assert freshness.probe_interval_s(freshness.lag_s(9, 0.2)) == BUSY_PROBE_INTERVAL_S
+    assert freshness.probe_interval_s(freshness.lag_s(10, 0.2)) == QUIET_PROBE_INTERVAL_S
 
 
 def test_a_read_index_ages_from_when_it_was_asked_for_and_ends_early() -> None:

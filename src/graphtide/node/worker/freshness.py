@@ -93,8 +93,11 @@ class Freshness:
         return math.isfinite(self.lag_s(position, 0.0))
 
     def probe_interval_s(self, lag_s: float) -> float:
-        """How long after the last probe to send the next."""
-        if not self._log_is_moving:
+        """How long after the last probe to send the next.
+
+        Probes also tell the sequencer that a window has ended, and it may hold writes until then.
+        """
+        if not (self._log_is_moving or self._pending):
             return QUIET_PROBE_INTERVAL_S
         return (
             PRESSED_PROBE_INTERVAL_S if PRESSED_LAG_S < lag_s < PROMISE_S else BUSY_PROBE_INTERVAL_S
