@@ -34,6 +34,7 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.pages import MAX_PAGE_BYTES, PageCursor, PageRequest
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
 from graphtide.protocol.text_ids import from_rows
 from graphtide.protocol.times import NO_TIME
@@ -76,6 +77,8 @@ def compile_kernels(model: Model | None = None) -> None:
             worker.audit()
         workers[0].read(ids)
         workers[0].begin_dump()
+        workers[0].pager.is_listened_to = True
+        workers[0].page(PageRequest(PageCursor(), 0, MAX_PAGE_BYTES), MAX_PAGE_BYTES)
         workers[0].vertex_cuts.learn(ids[1:2])
     for layer in workers[0].layers:
         if transposed := layer.owned_hubs.transposed:

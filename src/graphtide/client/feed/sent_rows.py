@@ -7,12 +7,12 @@ since such a sweep began has been removed.
 
 import time
 from collections.abc import Callable, Generator, Iterable
-from itertools import repeat
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from graphtide.client.feed.slots import IntegerSlots, TextSlots
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.pages import NEVER, FeedPage
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -78,7 +78,7 @@ class SentRows:
         self._moved_by, self._schema = query.moved_by, schema
         self._is_text = query.type in schema.text_types
         self._source = FeedSource("", None, 0)
-        self._slots: dict[int | str, int] = {}
+        self._slots = TextSlots() if self._is_text else IntegerSlots()
         self._free: list[int] = []
         self._ids = np.zeros(0, object if self._is_text else np.int64)  # these four are by slot
         self._keys, self._looked_at = np.zeros(0, np.int64), np.zeros(0, np.int64)
@@ -133,9 +133,9 @@ class SentRows:
     def _take_page(
         self, partition: int, page: FeedPage
     ) -> tuple[NDArray[Any], Float32s, Int64s, NDArray[Any]]:
-        gone = self._find(self._own(page.gone))
+        gone = self._slots.find(self._own(page.gone), self._ids)
         removed = self._remove(np.unique(gone.compress(gone >= 0), return_index=True)[0])
-        slots = self._find(ids := self._own(page.live))
+        slots = self._slots.find(ids := self._own(page.live), self._ids)
         new = np.flatnonzero(slots < 0)
         slots[new] = self._add(ids[new])
         self._keys[slots], self._looked_at[slots] = page.live.ids, page.position
@@ -175,18 +175,13 @@ class SentRows:
             return own_ids(named, self._schema)
         return named.ids & MAX_TYPED_ID if self._schema.is_typed else named.ids
 
-    def _find(self, ids: NDArray[Any]) -> Int64s:
-        """Their slots, or -1."""
-        return np.fromiter(map(self._slots.get, ids.tolist(), repeat(-1)), np.int64, len(ids))
-
     def _add(self, ids: NDArray[Any]) -> Int64s:
         if (lacking := len(ids) - len(self._free)) > 0:
             self._grow(max(lacking, len(self._ids) // 8))
         kept = len(self._free) - len(ids)
-        taken, self._free[kept:] = self._free[kept:][::-1], []
-        self._slots.update(zip(ids.tolist(), taken, strict=True))
-        slots = np.array(taken, np.int64)
+        slots, self._free[kept:] = np.array(self._free[kept:][::-1], np.int64), []
         self._ids[slots], self._looked_at[slots], self._rows[slots] = ids, NEVER, np.nan
+        self._slots.add(slots, self._ids)
         return slots
 
     def _grow(self, more: int) -> None:
@@ -194,13 +189,14 @@ class SentRows:
         old = len(self._ids)
         for column in (self._ids, self._keys, self._looked_at, self._rows):
             column.resize((old + more, *column.shape[1:]), refcheck=False)
-        self._looked_at[old:] = _FREE
+        self._ids[old:], self._looked_at[old:] = -1, _FREE
         self._free[:0] = range(old + more - 1, old - 1, -1)
 
     def _remove(self, slots: Int64s) -> NDArray[Any]:
         ids = self._ids.take(slots)
-        self._free += map(self._slots.pop, ids.tolist())
-        self._ids[slots], self._looked_at[slots] = 0, _FREE
+        self._slots.remove(ids)
+        self._free += slots.tolist()
+        self._ids[slots], self._looked_at[slots] = -1, _FREE
         return ids
 
 

@@ -38,7 +38,8 @@ MOST_NAMED_BYTES = 32 << 20
 
 _BYTES_FOR_AN_ARRAY = 128
 _NAMED_SHARE = 7 / 8  # of a page, at most, so that the sweep always gets on
-_NAMED_FOR_A_ROW = 4  # that are looked at, since many are repeats or of other types
+_NAMED_FOR_A_ROW = 2  # that are looked at, since many are repeats or of other types
+_SHORTENING = 0.95
 _NUMBERS_AT_ONCE, _NUMBERS_IN_A_PAGE = 1 << 15, 1 << 20
 
 
@@ -156,16 +157,19 @@ class Pager:
         if graph.workers > 1:
             is_wanted &= graph.partitioner.owners(rows, graph.workers) == graph.worker
         places = np.flatnonzero(is_wanted)
-        ids = graph.names.find(from_rows(rows[places], graph.schema), graph.pool)
-        numbers = graph.numbers_of(ids)
-        is_new = numbers == 0
-        is_new[np.unique(numbers, return_index=True)[1]] = True
-        places, numbers = places.compress(is_new), numbers.compress(is_new)
-        count = self._count_affordable(numbers, most, most_cells)
-        stop = first + (int(places[count]) if count < len(places) else len(rows))
-        places, numbers = places[:count], numbers[:count]
-        is_live = graph.are_live(numbers)
-        return numbers.compress(is_live), rows[places.compress(~is_live)], stop
+        ids = rows[places]
+        if ids.ndim > 1:
+            ids = graph.names.find(from_rows(ids, graph.schema), graph.pool)
+        numbers, stop = graph.numbers_of(ids), len(rows)
+        while True:  # on ever fewer, until they fit
+            found = distinct(numbers)
+            live = found.compress(is_live := graph.are_live(found))
+            are_gone = np.isin(numbers, found.compress(~is_live))
+            fill = max((len(live) + are_gone.sum()) / most, self._cells(live).sum() / most_cells)
+            if fill <= 1 or len(numbers) == 1:
+                return live, rows[places.compress(are_gone)], first + stop
+            kept = max(1, int(_SHORTENING * len(numbers) / fill))
+            stop, places, numbers = int(places[kept]), places[:kept], numbers[:kept]
 
     def _next_swept(
         self, first: int, vertex_type: int, most: int, most_cells: int
