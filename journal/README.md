@@ -190,6 +190,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [whose-name-is-it.md](whose-name-is-it.md): writers' names and repeated sequences: what is fixed, and proofs for the rest
 - [nats-server-flaws.md](nats-server-flaws.md): what a client can do to a NATS server, written to be sent upstream
 - [text-ids.md](text-ids.md): ids that are text, and why two never become one vertex
+- [the-feed.md](the-feed.md): a feed of changed embeddings whose state is all with its consumer
 - [keyed-partitioning.md](keyed-partitioning.md): ids that outsiders cannot aim at one worker, and a hash table inside NumPy
 
 **Data in and out, and watching**
