@@ -180,7 +180,8 @@ async def what_is_amiss(
     A log node's problem, such as a disk that is nearly full, counts only as a likely cause.
     """
     answers = await _connect_and_ask(access, roster)
-    lacking = _amiss_in_candidates(answers) if of_candidates else _amiss(answers, roster)
+    is_of_candidates = of_candidates and answers.topology is not None
+    lacking = _amiss_in_candidates(answers) if is_of_candidates else _amiss(answers, roster)
     if amiss := answers.alarm or lacking:
         amiss = ", and ".join([amiss, *answers.health.problems().values()])
     restored = [each.restored for each in answers.workers if each.assignment]
@@ -272,8 +273,6 @@ def _amiss_in_saving(answers: Answers) -> str | None:
 
 
 def _amiss_in_candidates(answers: Answers) -> str | None:
-    if answers.topology is None:
-        return "the log"
     for each in model_states(answers.topology, answers.workers)[1:]:
         if each.fresh_replicas < len(each.replicas):
             return f"fresh rows in every replica of the candidate {each.name!r}"

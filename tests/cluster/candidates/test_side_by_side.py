@@ -19,6 +19,8 @@ from tests.cluster.waiting import eventually
 from tests.e2e.rig import send
 from tests.feed.consumer import Consumer
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(scope="module")
 def trial(tmp_path_factory) -> Iterator[Trial]:

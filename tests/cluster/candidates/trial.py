@@ -144,4 +144,5 @@ def open_trial(root: Path, *options: str) -> Iterator[Trial]:
         with graphtide.connect(trial.folder) as trial.client:
             yield trial
     finally:
-        local.down(trial.folder)
+        if trial.folder.exists():
+            local.down(trial.folder)

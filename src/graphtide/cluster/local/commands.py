@@ -104,7 +104,8 @@ def up(
         if was_stopped:
             _end_replacement(folder, report, timeout_s)
         config = load_config(folder.config_file)
-        if not any(processes.is_paused(folder.run(name)) for name in config.names):
+        is_paused = any(processes.is_paused(folder.run(name)) for name in config.names)
+        if (config.ray or _has_further_workers(config)) and not is_paused:
             bootstrap.await_candidates(config.access, waiting.StepWaiter(timeout_s, report))
     except OSError as error:
         raise ClusterError(f"cannot start a cluster in {folder.path}: {error}") from error
@@ -364,9 +365,9 @@ def _withdraw_joining(
 
     Only nodes with a store run meanwhile: snapshots may have to be moved from one to another.
     """
-    assigned = [node for node in config.worker_nodes if node.assignment]
-    if len(assigned) <= config.shape.workers * config.shape.replicas:
+    if not _has_further_workers(config):
         return config
+    assigned = [node for node in config.worker_nodes if node.assignment]
     with_stores = [node.name for node in assigned if config.settings_of(node).has_store]
     start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
     patience = patience.checking(start_log)
@@ -375,6 +376,12 @@ def _withdraw_joining(
         processes.launch(folder, config, with_stores)
         replace_replicas(config.access, Wish(), StartingNodes(folder), patience)
     return load_config(folder.config_file)
+
+
+def _has_further_workers(config: ClusterConfig) -> bool:
+    """Than those that serve."""
+    assigned = sum(bool(node.assignment) for node in config.worker_nodes)
+    return assigned > config.shape.workers * config.shape.replicas
 
 
 def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:
