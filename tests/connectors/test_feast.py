@@ -78,10 +78,11 @@ def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
             served = np.array(rows["embedding"], np.float32)
             assert not expected.oracle.reference(np.array(ids)).wrong(served).any()
             assert set(rows["model"]) == {client.read([0]).model}
+            assert set(rows["source_lag"]) == {0}
             eventually(lambda: feast("read([7])")["stale"] == [False])
 
             row = "{'id': [7], 'embedding': [[1.0]], 'position': 1, 'stale': False, 'model': ''}"
-            frame = f"pandas.DataFrame({row}).assign(time=pandas.Timestamp.now())"
+            frame = f"pandas.DataFrame({row}).assign(source_lag=0.0, time=pandas.Timestamp.now())"
             assert "not stored" in feast(f"store.write_to_online_store('graph', {frame})")
             schema = "[Field(name='id', dtype=Int64), Field(name='age', dtype=Int64)]"
             view = f"name='other', entities=[vertex], schema={schema}, source=graph.batch_source"

@@ -26,7 +26,7 @@ SMALL_S = 2
 
 @pytest.fixture(scope="module")
 def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
-    with open_rig(tmp_path_factory.mktemp("lag"), workers=1) as rig:
+    with open_rig(tmp_path_factory.mktemp("lag"), workers=1, relays=1) as rig:
         yield rig
 
 
@@ -90,6 +90,10 @@ def test_a_slot_counts_from_its_first_copy_until_it_is_forgotten(
         killed_s, source = time.monotonic(), f"postgres/{shop.slot}"
         eventually(lambda: local.status(rig.folder).amiss == f"the source {source}")
         assert f"degraded; waiting for the source {source}" in command(rig, "status")
+        leader = local.status(rig.folder).sequencer.node
+        rig.kill(leader)
+        eventually(lambda: (found := local.status(rig.folder).sequencer) and found.node != leader)
+        assert_counts_from(rig, killed_s)
         local.down(rig.folder)
         time.sleep(SMALL_S)
         restart_cluster(rig)

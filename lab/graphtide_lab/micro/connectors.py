@@ -134,9 +134,8 @@ def change_tables(server: Server, rows_per_transaction: int) -> None:
 
 @contextmanager
 def postgres(
-    rows_per_transaction: int | None, folder: Path, start: Callable[[str], Connector]
+    rows_per_transaction: int, folder: Path, start: Callable[[str], Connector]
 ) -> Iterator[Connector]:
-    """With no transactions, it is the first copy that is timed."""
     with open_server() as server:
         server.run(TABLES)
         text = f"""edges = [{{table = "edges", src = "src", dst = "dst"}}]
@@ -145,19 +144,15 @@ def postgres(
             url = "{server.url}"
             slot = "slot_{folder.name}"
         """
-        if rows_per_transaction:
-            copier = start(text)
-            eventually(lambda: "streaming changes" in copier.output())
-            copier.kill()
-            change_tables(server, rows_per_transaction)
-        else:
-            server.run(f"{INSERT_EDGES} FROM generate_series(1, {2 * EDGES}) n")
+        copier = start(text)
+        eventually(lambda: "streaming changes" in copier.output())
+        copier.kill()
+        change_tables(server, rows_per_transaction)
         yield start(text)
 
 
 CASES = {f"kafka-{form}": partial(kafka, form) for form in ("json", "arrow", "debezium")}
 CASES |= {f"postgres-{rows}-a-commit": partial(postgres, rows) for rows in (100, 1)}
-CASES["postgres-first-copy"] = partial(postgres, None)
 
 
 def measure(connector: Connector) -> dict[str, object]:

@@ -108,6 +108,7 @@ class FirstCopy:
             self._apply(self._index())
             return
         self._admit(self._has_edges)  # for a slot that an earlier release began
+        self._progress.begin([self._stream.writer])
         if self._table.find() and (index := self._index()):
             lsn = index[0][1]
             if self._stream.applied >= (lsn, 0):
@@ -125,7 +126,6 @@ class FirstCopy:
 
     def _admit(self, has_edges: bool) -> None:
         admit(self._destination, {self._stream.writer: has_edges}, self._beside)
-        self._progress.begin([self._stream.writer])
 
     def _claim(self) -> None:
         """Move the bookmark, which stops any process that still holds an earlier copy."""
@@ -143,6 +143,7 @@ class FirstCopy:
             raise SourceError(
                 f"the table {self._table.name} is in the way: drop it, or name another slot"
             )
+        self._progress.begin([self._stream.writer])
         remember(self._stream, copy=claim)
         self._stream.reach((0, self._stream.bookmarked[1] + 1))
         self._stream.flush(even_if_empty=True)
