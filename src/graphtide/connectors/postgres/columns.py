@@ -22,10 +22,9 @@ from psycopg.errors import error_from_result
 from pyarrow import csv
 
 from graphtide.connectors.mapping import EdgeMapping, MappingEntry, VertexMapping
-from graphtide.connectors.postgres import packed_reals
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
-from graphtide.connectors.postgres.tables import MappedTable
+from graphtide.connectors.postgres.tables import MappedTable, select
 from graphtide.connectors.row_filter import ColumnTest
 from graphtide.connectors.rows import Row
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
@@ -127,7 +126,7 @@ class TextColumns:
 
     def _bytes(self, name: str) -> list[bytes | None]:
         cells: list[bytes | None] = np.asarray(self.cells[name].view(pa.binary())).tolist()
-        return list(map(packed_reals.as_text, cells)) if _is_packed(self.table, name) else cells
+        return cells
 
     def _filled(self, name: str) -> pa.Array:
         if (column := self.cells[name]).null_count:
@@ -165,8 +164,6 @@ class TextColumns:
 
     def _parsed(self, name: str) -> Float32s:
         column = self._filled(name)
-        if _is_packed(self.table, name):
-            return packed_reals.unpack(column)
         if self.table.outputs[name] == "boolout" and {*column.unique().tolist()} <= {"t", "f"}:
             return np.asarray(pc.equal(column, "t")).astype(np.float32)[:, np.newaxis]
         if any(not pc.starts_with(column, each).false_count for each in "{["):  # or a pgvector
@@ -193,10 +190,7 @@ def read_columns(
     Use it within `reading`, and close it before the connection is used again.
     """
     names, converting = [*table.mapper.columns, *markers], deque[Future[T]]()
-    listed = sql.SQL(", ").join(
-        packed_reals.select(x) if _is_packed(table, x) else sql.Identifier(x) for x in names
-    )
-    statement = sql.SQL("COPY (SELECT {} FROM {}) TO STDOUT CSV").format(listed, table.rows)
+    statement = sql.SQL("COPY ({}) TO STDOUT CSV").format(select(table, names))
     with database.cursor().copy(statement), ThreadPoolExecutor(1) as pool:
         for text in _receive(database.pgconn, count):
             converting.append(
@@ -205,10 +199,6 @@ def read_columns(
             if len(converting) > 1:
                 yield converting.popleft().result()
     yield from (each.result() for each in converting)
-
-
-def _is_packed(table: MappedTable, name: str) -> bool:
-    return table.outputs[name] == "reals" and name in table.sorted_columns[1]
 
 
 def _receive(connection: pq.abc.PGconn, count: int) -> Iterator[bytearray]:

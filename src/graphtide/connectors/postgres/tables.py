@@ -35,8 +35,7 @@ _TABLE = """
                 AND attnum = ANY(conkey) ORDER BY attnum),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
               AND NOT has_column_privilege(attrelid, attnum, 'SELECT')),
-        (SELECT json_object_agg(attname, CASE typelem WHEN 'real'::regtype THEN 'reals'
-                                         ELSE typoutput::text END)
+        (SELECT json_object_agg(attname, typoutput::text)
          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid)
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
@@ -71,7 +70,7 @@ class MappedTable:
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
     generated: frozenset[str]  # but for these, which only some publications send
-    outputs: dict[str, str]  # by column, the function that gives its values as text, or "reals"
+    outputs: dict[str, str]  # by column, the function that gives its values as text
     lane: int = 0  # of the sums, for its rows
     is_partitioned: bool = False
     primary_key: tuple[str, ...] = ()
@@ -215,7 +214,7 @@ def find_rows(database: Database, table: MappedTable, column: str, ids: list[byt
         return []
     names = table.mapper.columns
     query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
-    parts = _select(table, names), sql.Identifier(column), f"{{{listed}}}"
+    parts = select(table, names), sql.Identifier(column), f"{{{listed}}}"
     cursor = database.execute(query.format(*parts))
     cursor.nextset()
     rows, wanted = _rows(names, cursor.pgresult), set(fitting)
@@ -270,7 +269,7 @@ def _rounded(cell: bytes | None) -> bytes | None:
     return cell and _NUMBER.sub(lambda found: array("f", [float(found[0])]).tobytes(), cell)
 
 
-def _select(table: MappedTable, names: list[str]) -> sql.Composed:
+def select(table: MappedTable, names: list[str]) -> sql.Composed:
     listed = sql.SQL(", ").join(map(sql.Identifier, names))
     return sql.SQL("SELECT {} FROM {}").format(listed, table.rows)
 
