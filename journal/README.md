@@ -200,6 +200,9 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [what-ingest-is-told.md](what-ingest-is-told.md): last lines, `--set` and undirected lists, with nothing undone or sampled
 - [dumping.md](dumping.md): every embedding at one position, in slices between windows
 - [following-a-source.md](following-a-source.md): exactly once from Kafka and PostgreSQL, with no help from either
+- [source-lag.md](source-lag.md): a bound on how far a source is ahead, by stamps that need no common clock
+- [row-filters.md](row-filters.md): soft deletes, with one verdict in the copy and the stream
+- [copying-by-columns.md](copying-by-columns.md): PostgreSQL's first copy through COPY and Arrow
 - [watching-the-tables.md](watching-the-tables.md): following PostgreSQL through migrations
 - [postgres-declared-rules.md](postgres-declared-rules.md): foreign keys for `remove_vertex`, and a publication that blocks no statement
 - [times-far-ahead.md](times-far-ahead.md): a connector's verdict on a time depends on the record alone
