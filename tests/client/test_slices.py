@@ -324,3 +324,36 @@ async def test_an_idle_client_learns_that_a_stale_copy_has_recovered(monkeypatch
         await until(lambda: not link.stale)
         cluster[1, 0].stale = True
         assert not (await cluster.read(IDS, reader=reader)).stale.any()
+
+
+@on_both_routes
+@on_loop
+async def test_a_warming_copy_is_shown_its_slice_but_gives_no_row_while_another_can(
+    relays, no_hedges
+):
+    async with fake_cluster(1, 2, relays=relays) as cluster:
+        cluster[0, 0].server.threads.set_warming(True)
+        await publish(cluster, [9, 8])
+        await until(lambda: cluster.heard_positions(0, 0) == {9})
+        cluster[0, 0].calls.clear()
+        async with asyncio.timeout(20):
+            while not cluster[0, 0].calls:
+                assert set((await cluster.read(IDS)).positions.tolist()) == {8}
+        assert set(homes(cluster, cluster[0, 0].calls[0]).tolist()) == {0}
+        cluster[1, 0].kill()
+        result = await cluster.read(IDS)
+        assert set(result.positions.tolist()) == {9} and not result.stale.any()
+
+
+@on_loop
+async def test_a_copy_gets_its_slice_once_it_is_warm(no_hedges):
+    async with fake_cluster(1, 2) as cluster:
+        cluster[0, 0].server.threads.set_warming(True)
+        await publish(cluster, [9, 8])
+        await until(lambda: cluster.heard_positions(0, 0) == {9})
+        assert 9 not in (await cluster.read(IDS)).positions
+        cluster[0, 0].server.threads.set_warming(False)
+        async with asyncio.timeout(20):
+            while 9 not in (positions := (await cluster.read(IDS)).positions):
+                pass
+        assert (positions == 9 - homes(cluster)).all()

@@ -3,6 +3,8 @@
 The client opens with a greeting, and is sent a status or a refusal. Then it sends requests.
 Every answer carries a *pause*: how long the server asks each client to leave between its reads.
 It is flagged *busy* while reads queue for the server, and clients then refuse what it cannot take.
+A worker that has just returned flags it *warming*. Clients then read from others if they can, and
+send it copies of those reads, from which its caches learn.
 
 Every answer also carries the server's clock, and a read carries its *deadline* by that clock, so no
 clocks need agree. Since an answer takes time to arrive, a deadline errs on the early side. A read
@@ -54,7 +56,7 @@ UNPUBLISHED = -1  # the position of a worker that has nothing to read yet
 ANY_PARTITION = 2**32 - 1  # in a greeting to a relay
 MAX_SILENCE_S = 1.0  # how long a healthy server may leave a request without any answer
 BUSY_AFTER_S = 0.1  # of reads queueing all the time
-STALE, BUSY = 1, 2  # an answer's flags
+STALE, BUSY, WARMING = 1, 2, 8  # an answer's flags
 UNSURE = 2  # beside STALE in a relayed row: the relay cannot reach every replica
 UNPROVEN = 4  # in a relayed row: its worker's clock may have stood still unnoticed
 

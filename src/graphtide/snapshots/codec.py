@@ -15,11 +15,11 @@ _START = struct.Struct("<6sH")  # the magic and the format
 
 
 def decode(
-    content: Content, listed: SplitList, progress: Callable[[float], None] = lambda _: None
+    content: Content, listed: SplitList, progress: Callable[[float], None] | None = lambda _: None
 ) -> Snapshot:
     """To be restored under a split list that was read after the snapshot came to count.
 
-    Raises `UnknownFormat`, or `Outdated` if it has been replaced since.
+    `progress` is as for `Snapshot.open`. Raises `UnknownFormat`, or `Outdated` if it was replaced.
     """
     if content.size_bytes < _START.size:
         raise UnknownFormat("the snapshot is shorter than a header")

@@ -198,12 +198,14 @@ class Snapshots:
         """The newest snapshot, under the split list. Raises what `open` does, or `Outdated`.
 
         It `is_alone` if the caller will have no other open, and so has memory for more of it.
+        A whole graph is then not looked through first, since it is restored in one pass.
         """
         _, content = await self.open(partition)
         if is_alone and isinstance(content, InParts):
             content.keep_between_passes()
         listed = await read_split_list(Registry(self._log))
-        return await run_in_thread(partial(codec.decode, content, listed, progress))
+        looking = None if is_alone and self.layout.workers == 1 else progress
+        return await run_in_thread(partial(codec.decode, content, listed, looking))
 
     async def load(self, partition: int) -> Snapshot:
         """Like `fetch`, but waits, for ever if need be, for a sound copy."""

@@ -12,11 +12,13 @@ from graphtide.graph.checksums import NUMBERS_IN_A_RUN
 from graphtide.graph.idle import idle_vertices, unseen_among
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
+from graphtide.graph.snapshot import restoring, snapshot
 from graphtide.graph.snapshot.contents import contents_of, pieces_of
-from graphtide.graph.snapshot.pieces import PieceKind
-from graphtide.graph.snapshot.snapshot import Snapshot
+from graphtide.graph.snapshot.pieces import PieceKind, kind_of
+from graphtide.graph.snapshot.snapshot import InMemory, Snapshot
 from graphtide.graph.snapshot.writing import Save, snapshot_bytes, take_image
 from graphtide.kernels.threads import Pool
+from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
 from graphtide.protocol.updates import Op, Updates, check
 from tests.graph.images import flat, restored
@@ -155,3 +157,36 @@ def test_a_snapshot_that_0_4_0_wrote_and_could_not_read_opens():
     film, tag = 1 << TYPE_SHIFT, 2 << TYPE_SHIFT
     edges = {(film + src, tag + 30 * (src > 0), 1, ()): 1 for src in range(4)}
     assert contents([flat(graph)], TYPED) == ({}, edges, edges)
+
+
+class Counted(InMemory):
+    read_bytes = 0
+
+    def read(self, offset, count):
+        self.read_bytes += len(found := super().read(offset, count))
+        return found
+
+
+def test_a_whole_graph_is_restored_in_one_pass(monkeypatch):
+    monkeypatch.setattr(restoring, "_BYTES_AT_ONCE", 5000)
+    monkeypatch.setattr(snapshot, "_MOST_SUMMARY_BYTES", 200)
+    graph = random_graph(3 * NUMBERS_IN_A_RUN, 40_000, cores=2)
+    content = Counted(memoryview(bytearray().join(take_image(graph, 0).pieces())))
+    assert held(restored(Snapshot.open(content, None), graph)) == held(graph)
+    assert content.read_bytes < 1.05 * content.size_bytes
+
+
+@pytest.mark.parametrize("late", ["all", "every other"])
+def test_names_may_come_after_the_pieces_that_use_them(late, monkeypatch):
+    """The order of features and their changes must outlast the wait."""
+    monkeypatch.setattr(restoring, "_BYTES_AT_ONCE", 1)
+    graph, random, pieces = random_graph(3 * NUMBERS_IN_A_RUN, 40_000), np.random.default_rng(1), []
+    save = Save(graph, pieces.append, 20_000)
+    while not save.advance(0):
+        graph.apply(*changes(graph, random, 3 * NUMBERS_IN_A_RUN, 2000))
+    names = [at for at, each in enumerate(pieces) if kind_of(each) is PieceKind.NAMES]
+    moved = {*names[:: 1 if late == "all" else 2], len(pieces) - 1}
+    order = sorted(range(len(pieces)), key=moved.__contains__)
+    assert held(restored(Snapshot.of(pieces[at] for at in order), graph)) == held(graph)
+    with pytest.raises(UnknownFormat):
+        restored(Snapshot.of(each for at, each in enumerate(pieces) if at != names[0]), graph)

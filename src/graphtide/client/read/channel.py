@@ -25,6 +25,7 @@ from graphtide.protocol.reads import (
     MAX_SILENCE_S,
     REFUSAL,
     STALE,
+    WARMING,
     Answer,
     encode_greeting,
     read_checksum,
@@ -106,6 +107,7 @@ class ServerChannel(ABC):
         self.trouble: str | None = CONNECTING  # why there is no working connection
         self.tried = asyncio.Event()  # the first attempt to connect has ended, either way
         self.backlog = ConnectionBacklog()
+        self.is_warming = False  # by its last answer
         self.log_clock = NO_TIME  # at the position of its last answer
         self._clock_s = -math.inf  # the server's, in its last answer
         self.heard_s = -math.inf  # when anything last came
@@ -179,7 +181,7 @@ class ServerChannel(ABC):
                 return
             self._pacer.hear(pause_ms)
             self.log_clock = log_clock
-            stale = bool(flags & STALE)
+            stale, self.is_warming = bool(flags & STALE), bool(flags & WARMING)
             self._clock_s, self._clock_offset_s = clock_s, clock_s - now_s
             self.backlog.busy_until_s = now_s + BUSY_FOR_S if flags & BUSY else 0.0
             if flags & BUSY:

@@ -94,6 +94,10 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         """A link that is cut may seem to be up for long, since silence is counted during reads."""
         return self.trouble is None and self.stale and now_s - self.heard_s < 2 * MAX_SILENCE_S
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._unanswered
+
     def unanswered(self) -> list[Tag]:
         """The tags of the reads in flight."""
         return [tag for *_, tag in self._unanswered]

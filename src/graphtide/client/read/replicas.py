@@ -1,13 +1,14 @@
 """Which replica of a partition answers a read: choosing, waiting, hedging and failing over.
 
 An answer is accepted only at or above the part's minimum position. Among the workers that have
-reached it, fresh comes before stale, prompt before slow, and any other before one on probation.
-After that the order is the range's own, which begins with the home of its slice. So while all are
-well, each is asked only for its own slice, and is never held to a position that another has shown.
+reached it, fresh comes before stale, prompt before slow, and any other before one on probation, or
+worse, one that is warming. After that the order is the range's own, which begins with the home of
+its slice. So while all are well, each is asked only for its own slice, and is never held to a
+position that another has shown.
 """
 
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from statistics import median_low
 from typing import Protocol
 
@@ -29,6 +30,8 @@ STRAINED_FOR_S = 1.0  # after a worker was stale or busy. Meanwhile repeats to i
 # News has all parts that wait looked at again. Where they are many, that is followed by a rest of
 # ten times as long, or a client with a backlog would do nothing else.
 MANY_PARTS, REST_FOR_A_PART_S = 64, 1e-4
+
+_ON_PROBATION, _WARMING = 1, 2  # degrees of doubt
 
 Link = WorkerLink["PartitionRead"]
 
@@ -147,10 +150,14 @@ class Replicas:
             return
         last = part.first_range + len(part.min_positions) - 1  # the last to be given back
         link = self._best(last, part.min_position)
-        if last == part.first_range or (link and link is self.links.get(self._orders[last][0])):
+        home, is_new = self.links.get(self._orders[last][0]), not part.asked
+        if last == part.first_range or (link and link is home):
             self._ask(link, part)
         else:
             self._spread(part)
+        if home and home.is_warming and is_new and home.is_idle and not home.stale:
+            unwanted = replace(part, done=True, asked=[home], pieces=())  # for its caches' sake
+            home.read(part.ids, part.deadline, unwanted)
 
     def abandon(self, part: PartitionRead) -> None:
         """Stop trying."""
@@ -295,21 +302,23 @@ class Replicas:
     def _best(self, range_: int, min_position: int) -> Link | None:
         now_s = time.monotonic()
         share_needed = (range_ % self._ranges_in_slice + 1) / self._ranges_in_slice
-        best, best_rank = None, (True, True, True, float("inf"), True)
+        best, best_rank = None, (True, True, True, float("inf"), _WARMING)
         for replica in self._orders[range_]:
             link = self.links.get(replica)
             if link is None or link.position < min_position:
                 continue
             if best is not None and best.stale and self._would_be_swamped(link, now_s):
                 continue
-            on_probation = self._probations[replica].share(now_s) < share_needed
+            doubt = _ON_PROBATION * (self._probations[replica].share(now_s) < share_needed)
             if best is not None:  # a stand-in with no time to spare is no better than that
-                on_probation |= link.late or now_s < link.backlog.busy_until_s
-            if not (on_probation or link.stale or link.slow or link.full):
+                is_busy = now_s < link.backlog.busy_until_s
+                doubt = _WARMING if is_busy else _ON_PROBATION if link.late else doubt
+            doubt = _WARMING if link.is_warming else doubt
+            if not (doubt or link.stale or link.slow or link.full):
                 return link
             is_left_behind = link.stale and link.position < self._former_lead(now_s)
             delay_s = link.delay_s(now_s) if link.slow else 0.0
-            rank = link.stale, link.slow or link.full, is_left_behind, delay_s, on_probation
+            rank = link.stale, link.slow or link.full, is_left_behind, delay_s, doubt
             if rank < best_rank:
                 best, best_rank = link, rank
         if best is not None and best.stale and self._is_connecting():

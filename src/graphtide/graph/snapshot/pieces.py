@@ -122,6 +122,16 @@ def is_sealed(piece: memoryview) -> bool:
     return bool(is_known and (magic, checksum) == (MAGIC, _checksum(piece)))
 
 
+def last_summary(tail: memoryview) -> memoryview:
+    """The piece with which these words end, if it is a summary."""
+    words = np.frombuffer(tail, np.int64)
+    ends = words[HEADER_WORDS - 1 :]  # of headers
+    is_due = ends == PieceKind.SUMMARY | np.arange(len(ends))[::-1] << 32
+    starts = [8 * at for at in np.flatnonzero(is_due) if tail[8 * at :][: len(MAGIC)] == MAGIC]
+    require_sound(bool(starts))
+    return tail[starts[-1] :]
+
+
 def kind_of(piece: memoryview) -> PieceKind:
     return PieceKind(HEADER.unpack_from(piece)[3])
 

@@ -1,6 +1,7 @@
 """A partition of the graph at one position, as a snapshot that can be read a piece at a time."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, Protocol, Self, TypeVar
 
@@ -10,12 +11,15 @@ from graphtide.graph.snapshot.pieces import (
     PieceKind,
     Summary,
     is_sealed,
+    last_summary,
     require_sound,
     words_of,
 )
-from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
+from graphtide.graph.vertex_cut import LONGEST_LIST, Outdated, SplitList, are_among
 from graphtide.kernels.threads import Pool
 from graphtide.protocol.arrays import Int64s
+
+_MOST_SUMMARY_BYTES = 16 * LONGEST_LIST
 
 T = TypeVar("T")
 
@@ -62,24 +66,24 @@ class Snapshot(NamedTuple):
     """Only what cannot be derived. Its bytes lack the split list, which `under` adds."""
 
     content: Content
-    places: list[PiecePlace]
+    found: list[PiecePlace]  # the first of its pieces, or all
     summary: Summary
     listed: SplitList = SplitList()  # under which it is to be restored
 
     @classmethod
-    def open(cls, content: Content, progress: Callable[[float], None] = lambda _: None) -> Self:
-        """Find its pieces. Raises `UnknownFormat`."""
-        places, offset = [], 0
-        while offset + HEADER.size <= content.size_bytes:
-            *_, kind, words = HEADER.unpack(content.read(offset, HEADER.size))
-            require_sound(kind < len(PieceKind))
-            places.append(PiecePlace(PieceKind(kind), offset, HEADER.size + 8 * words))
-            offset += places[-1].size_bytes
-            progress(min(1, offset / content.size_bytes))
-        require_sound(0 < offset == content.size_bytes and places[-1].kind is PieceKind.SUMMARY)
-        summary = Summary.of(_words_at(content, places[-1]))
-        content.drop_cache()
-        return cls(content, places, summary)
+    def open(
+        cls, content: Content, progress: Callable[[float], None] | None = lambda _: None
+    ) -> Self:
+        """Raises `UnknownFormat`. With no `progress` it reads only its end, and may raise later."""
+        size_bytes = content.size_bytes
+        require_sound(size_bytes % 8 == 0)
+        tail = content.read(max(0, size_bytes - _MOST_SUMMARY_BYTES), _MOST_SUMMARY_BYTES)
+        image = cls(content, [], Summary.of(checked_words(last_summary(tail))))
+        if progress:
+            for place in image._find_places():
+                progress(min(1, (place.offset + place.size_bytes) / size_bytes))
+            content.drop_cache()
+        return image
 
     @classmethod
     def of(cls, pieces: Iterable[memoryview]) -> Self:
@@ -89,6 +93,37 @@ class Snapshot(NamedTuple):
     @property
     def position(self) -> int:
         return self.summary.position
+
+    @property
+    def places(self) -> list[PiecePlace]:
+        return list(self._find_places())
+
+    def _find_places(self) -> Iterator[PiecePlace]:
+        """One thread at a time, until all have been found."""
+        yield from self.found[:]
+        size_bytes, offset = self.content.size_bytes, sum(self.found[-1][1:]) if self.found else 0
+        while offset < size_bytes:
+            require_sound(offset + HEADER.size <= size_bytes)
+            *_, kind, words = HEADER.unpack(self.content.read(offset, HEADER.size))
+            place, offset = (offset, HEADER.size + 8 * words), offset + HEADER.size + 8 * words
+            require_sound(kind < len(PieceKind) and offset <= size_bytes)
+            require_sound(offset < size_bytes or kind == PieceKind.SUMMARY)
+            self.found.append(PiecePlace(PieceKind(kind), *place))
+            yield self.found[-1]
+
+    def groups(
+        self, size_bytes: int, places: Iterable[PiecePlace] | None = None
+    ) -> Iterator[list[tuple[PiecePlace, memoryview]]]:
+        """These pieces or all, unchecked, in one pass. A group is read while the last is used."""
+        every = self._find_places() if places is None else places
+        pieces = ((each, self.content.read(each.offset, each.size_bytes)) for each in every)
+        groups = in_groups(pieces, lambda piece: piece[0].size_bytes, size_bytes)
+        with ThreadPoolExecutor(1, "snapshot") as reading:
+            coming = reading.submit(next, groups, None)
+            while group := coming.result():
+                coming = reading.submit(next, groups, None)
+                yield group
+        self.content.drop_cache()
 
     def pieces(self) -> Iterator[memoryview]:
         return (self.content.read(each.offset, each.size_bytes) for each in self.places)
@@ -109,7 +144,9 @@ class Snapshot(NamedTuple):
         """
 
         def read(place: PiecePlace, _: int) -> T:
-            return readers[place.kind](_words_at(self.content, place))
+            return readers[place.kind](
+                checked_words(self.content.read(place.offset, place.size_bytes))
+            )
 
         size_bytes = bytes_for_a_core * pool.cores
         for some in in_groups(self.find(*readers), lambda place: place.size_bytes, size_bytes):
@@ -148,8 +185,8 @@ def in_groups(items: Iterable[T], size_of: Callable[[T], int], size: int) -> Ite
         yield group
 
 
-def _words_at(content: Content, place: PiecePlace) -> Int64s:
-    piece = content.read(place.offset, place.size_bytes)
+def checked_words(piece: memoryview) -> Int64s:
+    """Raises `Spoiled`."""
     if not is_sealed(piece):
         raise Spoiled("a snapshot has changed since it was fetched: a disk or memory has failed")
     return words_of(piece)

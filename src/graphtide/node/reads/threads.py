@@ -47,6 +47,7 @@ from graphtide.protocol.reads import (
     REQUEST,
     STALE,
     UNPUBLISHED,
+    WARMING,
     Answer,
     read_checksum,
 )
@@ -98,6 +99,7 @@ _CONTROL = np.dtype(
         ("source", np.int64),  # the address of a function, or 0
         ("source_argument", np.int64),
         ("pause_ms", np.int64),
+        ("flags", np.int64),  # that every answer has
         ("turn_interval_s", np.float64),
         ("core_share", np.float64),
         ("idle_s", np.float64),  # when a thread last had nothing to do
@@ -219,6 +221,9 @@ class ReadThreads:
         """A lone thread shares its core with the dataflow, so it takes turns in batches."""
         self._control["pause_ms"] = pause_ms
         self._control["turn_interval_s"] = turn_interval_s * (len(self._threads) == 1)
+
+    def set_warming(self, is_warming: bool) -> None:
+        self._control["flags"] = WARMING * is_warming
 
     def set_core_share(self, share: float) -> None:
         """How much of its core each thread may take."""
@@ -430,7 +435,9 @@ def _frame(
     for read in range(-1 if has_status else 0, reads):
         count = 0 if read < 0 else space.counts[read]
         kind = _STATUS if read < 0 else _ROWS if count else _EXPIRED
-        headers[at] = kind | flags << 8 | shared.control[0].pause_ms << 16
+        headers[at] = (
+            kind | (flags | shared.control[0].flags) << 8 | shared.control[0].pause_ms << 16
+        )
         headers[at + 1] = 4 * width * count
         headers[at + 2], headers[at + 3] = position, position >> 32
         headers[at + 4], headers[at + 5] = space.call.log_clock[0], space.call.log_clock[0] >> 32

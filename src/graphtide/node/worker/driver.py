@@ -69,6 +69,7 @@ class Driver:
         self.outline: PartitionOutline | None = None
         self.edge_ends = 0
         self.has_mesh = False
+        self.rebuild_s = math.inf  # what it last took to compute everything
         self.is_hurried: Callable[[], bool] = lambda: False
         self.allowance = budget.Allowance()  # any thread may set it
         self.fullness: dict[str, float] = {}
@@ -174,6 +175,7 @@ class Driver:
             self.timer.begin(REST)
             if not self.worker.is_cut_short:
                 time.sleep(budget.LEAST_REST_S)  # the feed fills meanwhile, so this loses nothing
+        self.rebuild_s = cost_s
         logger.info(
             "published position %d after %.2f s of replay and %.2f s of rebuilding",
             self.worker.position,

@@ -50,6 +50,7 @@ from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.view import ServedView
+from graphtide.node.worker.warming import warm_up
 from graphtide.snapshots.own_disk import OwnDisk
 from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Storage
@@ -120,6 +121,8 @@ class RunningWorker:
             tasks.create_task(driver.feed.run())
             if held.replica.workers == 1:
                 tasks.create_task(self._hand_over_when_stopped(driver.feed))
+                say = held.server.threads.set_warming
+                tasks.create_task(warm_up(say, view.lag_s, lambda: driver.rebuild_s))
         gauge, cuts = MemoryGauge(held.config.memory_limit_bytes), driver.worker.vertex_cuts
         for duty in (
             view.keep_sampling_lag(),
