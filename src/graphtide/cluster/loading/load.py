@@ -36,7 +36,8 @@ from graphtide.system.cores import allowed_cores
 from graphtide.tables.graph_files import find_pieces
 from graphtide.tables.inventory import find_list
 
-_MOST_LOCAL_LOADERS = 8  # each costs a second to start, and may take the memory of a partition
+_USUAL_LOCAL_LOADERS = 8  # each costs a second to start, and may take the memory of a partition
+_ROWS_FOR_A_LOADER = 200_000_000  # beyond those. They take 14 s to check, and over 2 GB to hold
 
 Save = Callable[[Registry, Layout, Description], Awaitable[None]]
 
@@ -64,7 +65,8 @@ class Load(NamedTuple):
         if not pieces and not find_list(folder) and any(folder.glob("*/**/*.parquet")):
             return self.from_nothing()  # any other folder without rows is for a loader to judge
         cores = allowed_cores()
-        loaders = min(_MOST_LOCAL_LOADERS, cores, len(pieces) or 1)
+        wanted = max(_USUAL_LOCAL_LOADERS, sum(each.rows for each in pieces) // _ROWS_FOR_A_LOADER)
+        loaders = min(wanted, cores, len(pieces) or 1)
         threads = math.ceil(cores / min(loaders, self.design.workers))
         with processes(loaders) as pool:
             parts = (

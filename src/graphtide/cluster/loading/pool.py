@@ -9,7 +9,7 @@ from concurrent.futures import Executor, ProcessPoolExecutor
 from contextlib import contextmanager
 from multiprocessing.connection import Connection
 
-from graphtide.node.tuning import keep_freed_memory
+from graphtide.node.tuning import do_without_scipy, keep_freed_memory
 
 
 @contextmanager
@@ -28,4 +28,5 @@ def _prepare(lifeline: Connection) -> None:
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to report
     keep_freed_memory()
+    do_without_scipy()
     threading.Thread(target=exit_when_cut, daemon=True).start()
