@@ -2,12 +2,15 @@
 
 from pathlib import Path
 
+import pytest
+
 from graphtide.cluster.local import commands as local
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import open_rig
 from tests.e2e.test_going_first import reading
 
 
+@pytest.mark.alone  # on crowded cores the log has outages, which rightly mark rows
 def test_no_read_is_marked_or_fails_while_copies_return_by_turns(tmp_path: Path) -> None:
     with open_rig(tmp_path, workers=1, replicas=2, snapshot_interval_s=1.0) as rig:
         client = rig.client._client
