@@ -41,7 +41,8 @@ _ARCS_AT_ONCE = 1 << 18  # without attributes. With fewer, threads wait for the 
 _VERTEX_BYTES_AT_ONCE = 8 << 20  # for each core
 _MOST_WAITING = 1 << 21  # edges, for their ends to be numbered
 _SAMPLED = 64  # one chunk of edges in so many is searched for hubs
-_TIERS = (64, 16, 4, 2)  # how often a vertex is seen there. Each tier is numbered before the next
+_TIERS = (63, 16, 4, 2)  # how often a vertex is seen there. Each tier is numbered before the next
+_SIDE_BITS = 2
 _ANY_KEY = Partitioner.seeded(0)  # by which the ids of one partition are spread evenly too
 _FINISHING = 0.15  # of the work
 
@@ -116,24 +117,32 @@ class _Loading:
 
     def _number_hubs(self) -> None:
         """A third of all arcs may lead to a hundredth of the vertices. If those have the lowest
-        numbers, what is kept by number stays in the cache for them."""
+        numbers, what is kept by number stays in the cache for them.
+
+        A sample cannot tell short lists apart. But where the edges have few vertices at one side,
+        as with buyers and listings, those have the longer lists.
+        """
 
         def ends_of(chunk: Chunk) -> list[Int64s]:
-            return [ids for batch in chunk() for ids in (batch.src, batch.dst)]
+            return [ids for batch in chunk() for ids in (batch.src << 1, batch.dst << 1 | 1)]
 
         seen = Column(np.int64)
         for ids in (ids for ends in self._each(ends_of, self._sample) for ids in ends):
             seen.extend_to((first := len(seen.array)) + len(ids))
             seen.array[first:] = ids
         seen.array.sort()
-        counts = np.empty(len(seen.array) // _TIERS[-1] + 1, np.uint8)
-        frequent = seen.array[: _keep_frequent(seen.array, counts)]
-        counts = counts[: len(frequent)]
-        for beyond, least in pairwise((_TIERS[0] + 1, *_TIERS)):
-            tier = frequent[(least <= counts) & (counts < beyond)]
+        marks = np.empty(len(seen.array), np.uint8)
+        marks = marks[: _count_ends(seen.array, marks)]
+        ids, counts = seen.array[: len(marks)], marks >> _SIDE_BITS
+        for beyond, least in pairwise((_TIERS[0] + 1, *_TIERS[:-1])):
+            tier = ids[(least <= counts) & (counts < beyond)]
             # Threads own runs of numbers, so the largest must not be adjacent, as their ids may be.
             order = np.argsort(self._graph.partitioner.scramble(tier))
             self._graph.add_vertices(tier[order], are_distinct=True)
+        fewer, more = sorted((marks & 1 != 0, marks & 2 != 0), key=np.count_nonzero)
+        is_lopsided = 2 * np.count_nonzero(fewer) < np.count_nonzero(more)
+        are_next = fewer if is_lopsided else counts >= _TIERS[-1]
+        self._graph.add_vertices(ids.compress(are_next & (counts < _TIERS[-2])), are_distinct=True)
 
     def _set_features(self, batches: list[_Vertices]) -> None:
         """Of many batches at once, so that all threads have a part in each step."""
@@ -228,17 +237,18 @@ def _find_arcs(table: IdTable, src: Int64s, dst: Int64s, kinds: Bytes, arcs: Arc
 
 
 @kernel
-def _keep_frequent(ordered: Int64s, counts: Bytes) -> int:
-    """Move to the front the values that are in any tier, and return how many they are.
+def _count_ends(ordered: Int64s, marks: Bytes) -> int:
+    """Given ids with a bit for their side: move the distinct ids to the front, and count them.
 
-    `counts` gets how often each occurs, up to the first tier's number.
+    `marks` gets how often each occurs, up to the first tier's number, and a bit for each side.
     """
-    kept, seen, last = 0, 0, -1
+    kept, seen, sides, last = 0, 0, 0, -1
     for value in ordered:
-        seen, last = seen * (value == last) + 1, value
-        ordered[kept] = value
-        kept += seen == _TIERS[-1]
-        counts[kept - (seen >= _TIERS[-1])] = min(seen, _TIERS[0])
+        vertex_id = value >> 1 & 2**63 - 1
+        is_same, last = vertex_id == last, vertex_id
+        kept += not is_same
+        seen, sides = seen * is_same + 1, sides * is_same | 1 << (value & 1)
+        ordered[kept - 1], marks[kept - 1] = vertex_id, min(seen, _TIERS[0]) << _SIDE_BITS | sides
     return kept
 
 

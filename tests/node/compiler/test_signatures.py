@@ -32,7 +32,7 @@ def test_a_model_is_given_only_the_kernels_that_it_needs():
     for prefix, expected in {
         "node.": [False, True, False],
         "graph.loading:_find_arcs": [False, True, False],
-        "graph.loading:_keep_frequent": [False, True, False],
+        "graph.loading:_count_ends": [False, True, False],
         "graph.retention.recency": [False, False, True],
     }.items():
         assert [
