@@ -13,16 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators.cache_candidates import nominate
-from graphtide.dataflow.operators.scan import (
-    Folding,
-    LayerInputs,
-    Scratch,
-    choose_group,
-    compute_group,
-    copy_narrow_cells,
-    write_rows,
-)
+from graphtide.dataflow.operators.scan import copy_narrow_cells
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.cells import Adjacency, attributes_at, entry_at, length_of, stride_of
 from graphtide.graph.adjacency.entries import COPY_BITS, NUMBER_SHIFT
@@ -75,16 +66,6 @@ class Outbox(NamedTuple):
     sent: Int64s  # counters: see `RUN_SHIFT` and `PAIRS_TAKEN`
     limit: int  # of items, beyond which no thread claims more work
     most_pairs: int  # likewise
-
-
-class Pushing(NamedTuple):
-    """What one pass of pushes needs, besides the outbox."""
-
-    walk: Walk
-    sources: Members
-    versions: Versions
-    pairs: Floats  # which it fills, if there are any
-    named: Int64s  # or else this, with each pair's sender, or 0 if it is unused
 
 
 @inline
@@ -218,101 +199,51 @@ def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int, are_used
 
 
 @kernel
-def _queue_steps(
-    outbox: Outbox,
-    thread: int,
-    pushing: Pushing,
-    walk: Walk,
-    steps: tuple[int, int],
-    senders: Int64s,
-    count: int,
-) -> int:
-    """Add their deltas to so many in the box. Returns the new count."""
-    (_, sources, versions, pairs, named), arcs, listed = pushing, outbox.arcs[thread], 0
-    blocks, places = find_blocks(walk, thread, range(steps[0], steps[1]), sources)
-    pair = fetch_add(outbox.sent, PAIRS_TAKEN, len(blocks)) if len(blocks) else 0
-    are_used = arcs[4, :LISTS_AT_ONCE]
-    are_used[:] = False
-    for place in places[: len(pairs)]:
-        prefetch_row(versions.rows, senders[place])
-    for i, place in enumerate(places):
-        if len(pairs):
-            prefetch_row(*_old_row(versions, senders[place], place))
-        sender = pair + i << UNDO_SHIFT | senders[place]
-        listed = list_arcs(walk.lists, blocks[i], sender, arcs, listed)
-        if listed >= ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
-            count, listed = _queue_listed(outbox, thread, listed, count, are_used), 0
-    for i, place in enumerate(places, pair):
-        is_used = are_used[i & LISTS_AT_ONCE - 1]
-        if len(pairs) == 0:
-            named[i] = senders[place] * is_used
-        elif is_used:
-            old_rows, old = _old_row(versions, senders[place], place)
-            copy_row(old_rows, old, pairs, 2 * i)
-            copy_row(versions.rows, senders[place], pairs, 2 * i + 1)
-        if not is_used and len(walk.also.bits):
-            exclude(walk.also, senders[place])
-    return count
-
-
-@inline
-def _must_stop(outbox: Outbox, count: int) -> bool:
-    """Given what the thread has in its box."""
-    return _is_full(outbox) or count * len(outbox.arcs) >= outbox.limit  # each has its part
-
-
-@kernel
-def queue_pushes(work: Work, first: int, outbox: Outbox, pushing: Pushing, senders: Int64s) -> int:
-    """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
-    count = reached = 0
-    if _is_full(outbox):
-        return 0
-    for some in claims(work):
-        steps, reached = (first + some.start, first + some.stop), some.stop
-        count = _queue_steps(outbox, work.thread, pushing, pushing.walk, steps, senders, count)
-        if _must_stop(outbox, count):
-            break
-    _send_pushes(outbox, work.thread, count)
-    return reached
-
-
-@kernel
-def recompute_and_push(
+def queue_pushes(
     work: Work,
+    walk: Walk,
     first: int,
+    senders: Int64s,
+    sources: Members,
+    versions: Versions,
+    pairs: Floats,
+    named: Int64s,
     outbox: Outbox,
-    pushing: Pushing,
-    inputs: LayerInputs,
-    folding: Folding,
-    scratch: Scratch,
-    counts: Int64s,
 ) -> int:
-    """The same, but it first does `scan.recompute` for the layer before, a group at a time.
+    """Take steps from the `first` on, until the queues are full. Returns how far it has got.
 
-    So a sender's list and rows are still in the cache. It adds that one's results to `counts`.
+    It fills `pairs` if there are any, or else `named` with each one's sender, or 0 if it is unused.
     """
-    (lists, vertices), outputs = pushing.walk[:2], pushing.versions
-    count = reached = computed = scanned = 0
+    arcs, count, reached = outbox.arcs[work.thread], 0, 0
+    are_used = arcs[4, :LISTS_AT_ONCE]
     if _is_full(outbox):
         return 0
     for some in claims(work):
-        i, stop, reached = first + some.start, first + some.stop, some.stop
-        while i < stop:
-            members, i = choose_group(inputs.weights, folding, vertices, range(i, stop), scratch)
-            compute_group(inputs, members, scratch, False)
-            write_rows(outputs, work.thread, scratch.vertices[:members], scratch.outputs)
-            scanned += scratch.ends[members * inputs.weights.aggregation.relations]
-            senders, changed = scratch.inbox.rows, 0
-            for vertex in scratch.vertices[:members]:
-                senders[np.uint64(changed)] = vertex
-                changed += outputs.slots[np.uint64(vertex)] != 0
-            walk = Walk(lists, senders, *pushing.walk[2:])
-            count = _queue_steps(outbox, work.thread, pushing, walk, (0, changed), senders, count)
-            nominate(folding.nominees, inputs.lists, scratch.vertices[:members], folding.edition)
-            computed += members
-        if _must_stop(outbox, count):
+        steps, listed = range(first + some.start, first + some.stop), 0
+        blocks, places = find_blocks(walk, work.thread, steps, sources)
+        pair = fetch_add(outbox.sent, PAIRS_TAKEN, len(blocks)) if len(blocks) else 0
+        are_used[:] = False
+        for place in places[: len(pairs)]:
+            prefetch_row(versions.rows, senders[place])
+        for i, place in enumerate(places):
+            if len(pairs):
+                prefetch_row(*_old_row(versions, senders[place], place))
+            sender = pair + i << UNDO_SHIFT | senders[place]
+            listed = list_arcs(walk.lists, blocks[i], sender, arcs, listed)
+            if listed >= ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
+                count, listed = _queue_listed(outbox, work.thread, listed, count, are_used), 0
+        for i, place in enumerate(places, pair):
+            is_used = are_used[i & LISTS_AT_ONCE - 1]
+            if len(pairs) == 0:
+                named[i] = senders[place] * is_used
+            elif is_used:
+                old_rows, old = _old_row(versions, senders[place], place)
+                copy_row(old_rows, old, pairs, 2 * i)
+                copy_row(versions.rows, senders[place], pairs, 2 * i + 1)
+            if not is_used and len(walk.also.bits):
+                exclude(walk.also, senders[place])
+        reached = some.stop
+        if _is_full(outbox) or count * len(outbox.arcs) >= outbox.limit:  # each has its part
             break
     _send_pushes(outbox, work.thread, count)
-    fetch_add(counts, 0, computed)
-    fetch_add(counts, 1, scanned)
     return reached

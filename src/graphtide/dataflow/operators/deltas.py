@@ -22,10 +22,8 @@ from graphtide.dataflow.operators.delta_queues import (
     PAIRS_TAKEN,
     RUN_SHIFT,
     Outbox,
-    Pushing,
     queue_arcs,
     queue_pushes,
-    recompute_and_push,
 )
 from graphtide.dataflow.operators.differences import (
     DifferenceRows,
@@ -125,18 +123,10 @@ class Deltas:
             walk = walk_short_lists(pool, view.links, changed, len(changed))
         else:
             walk = walk_short_lists(pool, view.lists, changed, len(targets.hubs.hubs.vertices))
-        self._push_along(targets, walk._replace(also=targets.sources), queue_pushes, changed)
+        self._push_along(targets, walk._replace(also=targets.sources), changed, view.sources)
         for links in targets.links if len(hubs := walk.hashed) else ():
             places = hubs if view.counted else view.slots[hubs].astype(np.int64)
-            self._push_along(targets, walk_blocks(pool, links, places), queue_pushes, hubs)
-
-    def compute_and_push(self, targets: Targets, vertices: Int64s, *computing: object) -> Int64s:
-        """Their rows, as `recompute_and_push` does with those arguments. Returns its counts."""
-        walk = walk_short_lists(self._graph.pool, self._graph.neighbours.lists, vertices, 0)
-        counts = np.zeros(2, np.int64)
-        given = recompute_and_push, *computing, counts
-        self._push_along(targets, walk._replace(also=targets.sources), *given)
-        return counts
+            self._push_along(targets, walk_blocks(pool, links, places), hubs, view.sources)
 
     @cached_property
     def _queues(self) -> Queues:
@@ -193,15 +183,12 @@ class Deltas:
         pairs = self._pairs.with_room(2 * count * rows.strides[0]).view(rows.dtype)
         return pairs.reshape(2 * count, -1), self._named.array
 
-    def _push_along(
-        self, targets: Targets, walk: Walk, kernel: Callable[..., int], *given: object
-    ) -> None:
+    def _push_along(self, targets: Targets, walk: Walk, senders: Int64s, sources: Members) -> None:
         first, hubs, share = 0, targets.hubs, self._graph.pool.share
         while first < walk.steps:
             outbox, (pairs, named) = self._outbox(targets, walk.steps), self._room_for_pairs(hubs)
-            pushing = Pushing(walk, self._graph.neighbours.sources, hubs.versions, pairs, named)
-            arguments = first, outbox, pushing, *given
-            first += max(share(walk.steps - first, walk.grain, kernel, *arguments))
+            arguments = walk, first, senders, sources, hubs.versions, pairs, named, outbox
+            first += max(share(walk.steps - first, walk.grain, queue_pushes, *arguments))
             rows = None
             if only_sums(hubs.aggregation):
                 rows = self._differences.of(hubs, named[: outbox.sent[PAIRS_TAKEN]])

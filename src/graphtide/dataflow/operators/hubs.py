@@ -135,20 +135,6 @@ class HubUpdate:
             return None
         return lambda _: self._push(self._take(_EARLY_PASSES_AT_ONCE * self._early_rows))
 
-    def compute_and_push(
-        self, changed: Int64s, vertices: Int64s, *computing: object
-    ) -> Int64s | None:
-        """As `Deltas.compute_and_push`, given the rows that have changed already.
-
-        It does nothing, and returns None, if the window may be dense.
-        """
-        cost = self._foretell_cost(vertices)
-        if self._arcs is None or cost + self._foretell_cost(changed) > 1:
-            return None
-        self._cost, self._has_pushed, self.backlog = cost, True, deque([changed.copy()])
-        self._apply_arcs()
-        return self._group.deltas.compute_and_push(self._targets, vertices, *computing)
-
     def finish(self, changed: Int64s) -> Int64s:
         """Given all rows that the window has changed.
 

@@ -47,7 +47,6 @@ from graphtide.model.splitting import Patching
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Floats, Int64s
 
-FUSE = True
 FLOODED_LENGTH = 1 << 12  # a hub with more arcs is scanned once it has changed all its neighbours
 
 _VERTICES_AT_ONCE = 256
@@ -165,14 +164,12 @@ class Layer:
     def run(self, trust: RecoveryLevel, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
         is_incremental = trust is RecoveryLevel.EVERYTHING
-        streamed = self._rows_to_stream(may_stream=is_incremental and self._may_stream)
+        streamed = self._rows_to_stream(may_stream=is_incremental and self.sends_rows)
         self.cache.forget_window()
         self.cache.members.follow(changes)
         update = self._begin_update(self.owned_hubs, changes)
         if self.sends_rows or self._graph.split_ranks:
             yield from self._exchange(trust, changes, streamed, update)
-        elif self._upstream and len(streamed):
-            self._upstream._compute_for(update, streamed)
         if not self._knows_what_changed(changes):
             update, is_incremental = self._begin_update(self.owned_hubs, changes), False
         self.compute_hubs(slots := update.finish(self.rows.changed))
@@ -230,29 +227,6 @@ class Layer:
         """As `compute`, from inside a task of the pool."""
         work = Work(np.zeros(1, np.int64), len(vertices), len(vertices), thread)
         self._count(scan.recompute(work, *self._recomputing(vertices, self._scratch[thread])))
-
-    @property
-    def _may_stream(self) -> bool:
-        """A lone worker pushes rows as it computes them, if they are narrow and plain."""
-        graph, upstream = self._graph, self._upstream
-        if graph.workers > 1 or upstream is None:
-            return self.sends_rows
-        is_plain = not (graph.latest or graph.split_ranks or upstream.patches)
-        both = self._weights.aggregation, upstream._weights.aggregation
-        return (
-            FUSE
-            and is_plain
-            and all(it.has_least_shape and it.row_type == np.float32 for it in both)
-        )
-
-    def _compute_for(self, update: HubUpdate, vertices: Int64s) -> None:
-        """As `compute`, for that of the next layer."""
-        assert self.outputs is not None
-        computing = self.inputs, self._folding, self._scratch
-        if (counts := update.compute_and_push(self.outputs.changed, vertices, *computing)) is None:
-            self.compute(vertices)
-        else:
-            self._count(tuple(counts.tolist()))
 
     def _empty_cache(self, tuning: CacheTuning) -> Cache:
         graph, weights, cached = self._graph, self._weights, CachedVertices(self._graph)
