@@ -78,8 +78,8 @@ def test_shrinking_gives_the_memory_back_in_steps_while_reads_stay_right(monkeyp
     before, shrink, sizes = lone.worker.read(ids)[1], Cache.shrink, [len(ids)]
     is_over, are_right = threading.Event(), []
 
-    def noting_shrink(cache, inputs):
-        moved = shrink(cache, inputs)
+    def noting_shrink(cache):
+        moved = shrink(cache)
         sizes.extend([len(cache.members)] * bool(cache.outputs))
         return moved
 

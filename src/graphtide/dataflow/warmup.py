@@ -17,6 +17,7 @@ from graphtide.dataflow.serving.inspection import stored_edges
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
+from graphtide.graph.columns import copy_rows
 from graphtide.graph.loading import GraphSource, load
 from graphtide.graph.names import NameTable
 from graphtide.graph.partition import Partition
@@ -84,6 +85,7 @@ def compile_kernels(model: Model | None = None) -> None:
         if transposed := layer.owned_hubs.transposed:
             transposed.run(layer.inputs, layer.hubs.totals, ids[:0], is_forced=True)
     workers[0].graph.release(ids[:0])
+    copy_rows(_EagerPool(), row := np.zeros((1, 1)), ids[:0], row, ids[:0])
     workers[0].graph.features.changed_among(ids[:0])
     restore(
         Partition(model.schema, 2, pool=_EagerPool(), encoder=model.encoder), workers[0].image()

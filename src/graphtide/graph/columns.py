@@ -17,14 +17,17 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from graphtide.kernels.lanes import aligned_zeros
-from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import aligned_zeros, prefetch_row
+from graphtide.kernels.threads import Pool, Work, claims
+from graphtide.protocol.arrays import Bools, Int32s, Int64s
 
 MACHINE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 _SMALL_BYTES = 1 << 21
 _HUGE_PAGE_BYTES = 1 << 21
 _MAP_NORESERVE = 0x4000
+_ROWS_AT_ONCE, _AHEAD = 1 << 12, 16
 
 
 class Reservation(NamedTuple):
@@ -81,6 +84,28 @@ def give_back(part: NDArray[Any]) -> None:
     size = (part.ctypes.data + part.nbytes - first) // _HUGE_PAGE_BYTES * _HUGE_PAGE_BYTES
     if isinstance(space, mmap.mmap) and size > 0:
         space.madvise(mmap.MADV_DONTNEED, first - np.frombuffer(space, np.uint8).ctypes.data, size)
+
+
+def copy_rows(
+    pool: Pool, source: NDArray[Any], old: Int64s, target: NDArray[Any], new: Int64s
+) -> None:
+    """`target[new] = source[old]`. It skips equal rows, so pages of zeros still take no memory."""
+    if source.size:
+        words = source.view(np.int32), old, target.view(np.int32), new
+        pool.share(len(old), _ROWS_AT_ONCE, _copy_words, *words)
+
+
+@kernel
+def _copy_words(work: Work, source: Int32s, old: Int64s, target: Int32s, new: Int64s) -> None:
+    for some in claims(work):
+        for i in some:
+            prefetch_row(source, old[min(i + _AHEAD, some.stop - 1)])
+            prefetch_row(target, new[min(i + _AHEAD, some.stop - 1)])
+            row, into, differences = source[np.uint64(old[i])], target[np.uint64(new[i])], 0
+            for column in range(len(row)):
+                differences |= row[column] ^ into[column]
+            for column in range(len(row) if differences else 0):
+                into[column] = row[column]
 
 
 def unreserved_bytes() -> int:

@@ -64,7 +64,7 @@ _WIDE_LINES, _WIDE_PRICE = 4, 32
 _NEIGHBOURS_SAMPLED, _NEIGHBOURS_AT_ONCE = 32, 8
 _LISTS_SAMPLED = 1 << 16
 _NOMINEES_AT_ONCE = 64
-_SLOTS_AT_ONCE = 1 << 13
+_SLOTS_AT_ONCE, _SLOTS_FOR_NUMPY = 1 << 13, 1 << 18
 _AHEAD = 32
 _NONE = np.zeros(0, np.int64)
 
@@ -171,16 +171,16 @@ class Cache:
         if has_fallen or self.is_too_large:
             self.is_too_large = self.held_size > self.allowed_size
 
-    def shrink(self, inputs: LayerInputs) -> Int64s:
+    def shrink(self) -> Int64s:
         """Between windows, by one step. Returns the slots to which vertices have moved."""
         members = self.members
         most = max(int(_SHED_SHARE * len(members)), _SHED_ANYWAY * self._graph.pool.cores)
         if (count := min(len(members) - self.allowed_size, most)) > 0:
-            slots = members.slots()
-            members.remove(slots[np.argpartition(self._credits(slots), count - 1)[:count]])
+            members.remove(self._poorest(count))
         old, new = members.compact()
         self.debts[new] = self.debts[old]
-        return self.aggregates.rescan(inputs, new)
+        self.aggregates.move(old, new)
+        return new
 
     def give_back(self) -> None:
         """After `shrink`, once readers have been shown the result."""
@@ -292,6 +292,20 @@ class Cache:
         degrees = np.minimum(self.aggregates.totals.counts[slots, DEGREE], self._longest)
         credits: Int64s = _PATIENCE * degrees - self.debts[slots]
         return credits
+
+    def _poorest(self, count: int) -> Int64s:
+        """At most so many slots, with the least credit. A sample says how little that is."""
+        vertices, step = self.members.vertices, 1 + self.held_size // _LISTS_SAMPLED
+        credits = np.sort(self._credits(step * np.flatnonzero(vertices[::step] != FREE)))
+        most = credits[(count + count // 8) // step :][:1]
+
+        def among(some: slice) -> Int64s:
+            slots = some.start + np.flatnonzero(vertices[some] != FREE)
+            return slots.compress(self._credits(slots) <= most) if len(most) else slots
+
+        slots = np.concatenate(self._graph.pool.map(len(vertices), _SLOTS_FOR_NUMPY, among))
+        count = min(count, len(slots))
+        return np.sort(slots[np.argpartition(self._credits(slots), count - 1)[:count]])
 
     def _displace(self, savings: Int64s) -> int:
         """Given those of some nominees, the highest first. Returns how many get a place."""

@@ -29,7 +29,7 @@ from graphtide.dataflow.operators.scan import LayerInputs
 from graphtide.graph.adjacency.cells import Adjacency, count_segments, segment_of
 from graphtide.graph.adjacency.entries import Arc
 from graphtide.graph.cached import CachedVertices
-from graphtide.graph.columns import Column
+from graphtide.graph.columns import Column, copy_rows
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline, uncompiled
@@ -121,6 +121,11 @@ class HubAggregates:
         """Give back the memory of all further ones."""
         for by_slot in self._by_slot:
             by_slot.shorten_to(slots)
+
+    def move(self, old: Int64s, new: Int64s) -> None:
+        """The state of cached vertices, to other slots."""
+        for column in (*self.totals, self._others.array, self._floors.array):
+            copy_rows(self._graph.pool, column, old, column, new)
 
     def rescan(self, inputs: LayerInputs, slots: Int64s) -> Int64s:
         """Set these hubs' state from their lists, whatever it was. Returns the slots."""

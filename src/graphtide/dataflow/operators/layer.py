@@ -141,7 +141,7 @@ class Layer:
     def shrink_cache(self) -> None:
         """Between windows. It is to be published, and can then give its memory back."""
         if self.cache.allowed_size:
-            moved = self.cache.shrink(self.inputs)
+            moved = self.cache.shrink()
             if self.cache.outputs:
                 self.compute_cached(moved)
             return

@@ -21,20 +21,16 @@ from graphtide.dataflow.operators.aggregators.runners_up import Rankings
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.buckets import IdTable
-from graphtide.graph.columns import Column
+from graphtide.graph.columns import Column, copy_rows
 from graphtide.graph.names import NO_COLLISIONS
 from graphtide.graph.number_sets import Members
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions
 from graphtide.graph.views import PublishedGraph
-from graphtide.kernels.compiling import kernel
-from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Int32s, Int64s
 
 MOST_COPIED_BYTES = 256 << 20  # of totals. Hubs beyond that are read only while the worker is quiet
 UNUSED_WINDOWS = 4096  # after which the copies are dropped
-
-_SLOTS_AT_ONCE = 1 << 13
 
 
 class BaseGraph(NamedTuple):
@@ -228,19 +224,4 @@ class _Copies:
                 slots = changed[changed < len(vertices)]
                 self._hubs.array[slots] = vertices[slots]
                 for source, column in zip(_state_of(layer), columns, strict=True):
-                    _copy_rows(self._graph.pool, source, column.array, slots)
-
-
-def _copy_rows(pool: Pool, source: NDArray[Any], target: NDArray[Any], rows: Int64s) -> None:
-    if source.size:
-        words = source.view(np.int32), target.view(np.int32)
-        pool.share(len(rows), _SLOTS_AT_ONCE, _copy_words, *words, rows)
-
-
-@kernel
-def _copy_words(work: Work, source: Int32s, target: Int32s, rows: Int64s) -> None:
-    for some in claims(work):
-        for i in some:
-            row = np.uint64(rows[i])
-            for column in range(source.shape[1]):
-                target[row, np.uint64(column)] = source[row, np.uint64(column)]
+                    copy_rows(self._graph.pool, source, slots, column.array, slots)
