@@ -32,6 +32,7 @@ from graphtide.kernels.lanes import (
     address_of,
     prefetch,
     prefetch_at,
+    prefetch_row,
 )
 from graphtide.kernels.queues import Queues, receive
 from graphtide.kernels.threads import Work, claims
@@ -85,6 +86,8 @@ def _prefetch_delta(
         prefetch_at(new + line)
     slot = _slot_at(deltas, at)
     prefetch_state(aggregation, receivers.state, slot)
+    if word & PUSHED != PUSHED:
+        prefetch_row(receivers.state.totals.counts, slot)
     if len(receivers.debts):
         prefetch(receivers.debts, slot)
         prefetch_member(receivers.marks.due, slot)
