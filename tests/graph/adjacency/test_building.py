@@ -139,3 +139,17 @@ def test_a_loaded_graph_is_the_one_that_the_same_updates_make(schema, monkeypatc
     assert contents(loaded) == contents(updated)
     take_image(loaded, 0)  # which compares the graph with its checksums
     assert fractions == sorted(fractions) and fractions[-1] == 1
+
+
+@pytest.mark.parametrize("side", [0, 1])
+def test_the_vertices_of_the_smaller_side_are_numbered_first(side):
+    """Most of them are seen at most once in the sample, as the others are."""
+    random, schema = np.random.default_rng(0), Schema(2)
+    listings = 2**63 - 1 - random.integers(1000, size=128_000)
+    ends = [listings, random.integers(1 << 20, size=len(listings))][:: 1 - 2 * side]
+    everyone = random.permutation(np.unique(ends))
+    features = Updates(Op.SET_FEATURES, everyone, features=np.ones((len(everyone), 2)))
+    batches = check(features, schema), check(Updates(Op.ADD_EDGE, *ends), schema)
+    chunks = ([[some].copy for some in slices_of(each, schema, 2000)] for each in batches)
+    load(graph := Partition(schema), GraphSource(*chunks))
+    assert np.mean(graph.numbers_of(listings) <= 1000) > 0.8
