@@ -300,7 +300,7 @@ class Cache:
         most = credits[(count + count // 8) // step :][:1]
 
         def among(some: slice) -> Int64s:
-            slots = some.start + np.flatnonzero(vertices[some] != FREE)
+            slots: Int64s = some.start + np.flatnonzero(vertices[some] != FREE)
             return slots.compress(self._credits(slots) <= most) if len(most) else slots
 
         slots = np.concatenate(self._graph.pool.map(len(vertices), _SLOTS_FOR_NUMPY, among))
