@@ -22,6 +22,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.ray.placement import WorkerPool
 from graphtide.connectors import ingest
 from graphtide.connectors.postgres.memo import SlotMemo
+from graphtide.connectors.publish.sinks import SinkMarker
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.graph.adjacency import entries
 from graphtide.graph.snapshot.pieces import Summary
@@ -174,6 +175,7 @@ def _log() -> Format:
         "bookmark": ingest.Bookmark,
         "offset bookmark": OffsetBookmark,
         "slot memo": SlotMemo,
+        "sink marker": SinkMarker,
         "stream": [stream.name for stream in streams.STREAMS],
         "key": _registry_keys(),
         "sample": _stored_samples(),
