@@ -216,7 +216,7 @@ def _interpret(instructions: Int64s, parameters: Float64s, rows: Float64s, membe
                 _normalize(does, parameters[does.at, 0], rows, row)
 
 
-@kernel
+@inline
 def _dense(does: Instruction, parameters: Float64s, rows: Float64s, members: Int64s) -> None:
     columns, weights = (does.target, does.source, does.width), address_of(parameters, does.at)
     for first in range(0, len(members), 6):
