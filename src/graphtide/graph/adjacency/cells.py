@@ -34,7 +34,7 @@ from numpy.typing import NDArray
 
 from graphtide.graph.adjacency.entries import COPY_BITS, NUMBER_SHIFT, Arc
 from graphtide.kernels.compiling import inline
-from graphtide.kernels.lanes import address_of, number_at, prefetch, prefetch_near
+from graphtide.kernels.lanes import address_of, number_at, prefetch
 from graphtide.protocol.arrays import Int64s
 
 GRAIN = 4  # words. A block begins at a multiple of this, and is a multiple long
@@ -142,14 +142,6 @@ def prefetch_block(lists: Adjacency, block: int, cells: int) -> None:
     start, words = start_of(block), min(length_of(block), cells) * stride_of(lists, block)
     for word in range(start & -_WORDS_IN_A_LINE, start + words, _WORDS_IN_A_LINE):
         prefetch(lists.words, word)
-
-
-@inline
-def touch_block(lists: Adjacency, block: int) -> None:
-    """Start finding its pages, in a tight loop over many: see journal/finding-pages-together.md."""
-    end = start_of(block) + length_of(block) * stride_of(lists, block)
-    prefetch_near(address_of(lists.words, start_of(block)))
-    prefetch_near(address_of(lists.words, end))
 
 
 @inline

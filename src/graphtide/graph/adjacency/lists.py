@@ -55,7 +55,6 @@ from graphtide.graph.adjacency.cells import (
     prefetch_list,
     start_of,
     stride_of,
-    touch_block,
 )
 from graphtide.graph.adjacency.directories import (
     FIRST_LEVEL,
@@ -86,7 +85,7 @@ from graphtide.graph.number_sets import (
     prefetch_member,
 )
 from graphtide.kernels.compiling import inline, kernel, uncompiled
-from graphtide.kernels.lanes import address_of, prefetch, prefetch_near
+from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.queues import Queues, receive, scatter
 from graphtide.kernels.threads import Pool, Work, claims, shard_of
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
@@ -94,7 +93,6 @@ from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 ARCS_IN_A_SLICE = 1 << 17  # for each core
 
 _AHEAD = 12
-_BLOCKS_AHEAD, _TOUCHED_AT_ONCE = 4, 128
 _HEADS_AT_ONCE = 1 << 20
 _LISTS_AT_ONCE = 256
 _MOST_LEAF_ORDER = 6
@@ -461,20 +459,23 @@ def _set_head(lists: Adjacency, books: Bookkeeping, number: int, head: int) -> N
 
 
 @inline
-def _touch_lists(heap: Heap, books: Bookkeeping, arcs: Arcs, some: Int64s) -> None:
-    """Each of four fetches needs what the one before it brought, so each has a pass over all."""
-    lists = heap.lists
-    for i in some:
-        prefetch_near(address_of(arcs.keys, i))
-        prefetch_near(address_of(arcs.copies, i))
-        prefetch_near(address_of(arcs.attributes, i))
-        prefetch_near(address_of(lists.heads, arcs.vertices[i]))
-        prefetch_near(address_of(books.published, arcs.vertices[i]))
-        prefetch_member(books.touched, arcs.vertices[i])
-    for i in some:
-        prefetch_directory(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
-    for i in some:
-        touch_block(lists, block_for(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i)))
+def _prefetch_ahead(heap: Heap, books: Bookkeeping, arcs: Arcs, own: Int64s, at: int) -> None:
+    """Each of four fetches needs what the one before it brought.
+
+    A list's two heads are fetched apart. Together, the second was measured not to arrive.
+    """
+    lists, last = heap.lists, len(own) - 1
+    i = own[np.uint64(min(at + 4 * _AHEAD, last))]
+    prefetch(arcs.vertices, i)
+    prefetch(arcs.keys, i)
+    prefetch(arcs.copies, i)
+    number = arcs.vertices[own[np.uint64(min(at + 3 * _AHEAD, last))]]
+    prefetch(lists.heads, number)
+    prefetch_member(books.touched, number)
+    i = own[np.uint64(min(at + 2 * _AHEAD, last))]
+    prefetch(books.published, arcs.vertices[i])
+    prefetch_directory(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
+    _prefetch_for(heap, arcs, own[np.uint64(min(at + _AHEAD, last))])
 
 
 @inline
@@ -487,9 +488,7 @@ def _change_own(
         i, number = own[at], arcs.vertices[own[at]]
         owner = shard if len(task.done) > 1 else shard_of(number, len(books.allocators))
         heap, head = _heap_of(lists, books, owner), lists.heads[number]
-        if at % _TOUCHED_AT_ONCE == 0:
-            _touch_lists(heap, books, arcs, own[at : at + _TOUCHED_AT_ONCE])
-        _prefetch_for(heap, arcs, own[np.uint64(min(at + _BLOCKS_AHEAD, len(own) - 1))])
+        _prefetch_ahead(heap, books, arcs, own, at)
         if arcs.copies[i] == 0:
             continue
         spread = place_if_spread(task.busy, number)

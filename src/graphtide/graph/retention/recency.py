@@ -30,7 +30,6 @@ from graphtide.graph.adjacency.cells import (
     start_of,
     stride_of,
     tail_of,
-    touch_block,
 )
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, TAG_BITS, Arc, copy_attributes
 from graphtide.graph.adjacency.lists import Bookkeeping, Lists, borrow, lasting_head, may_borrow
@@ -42,7 +41,7 @@ from graphtide.graph.retention.bars import END_OF_TIME, NO_BAR, bar_of
 from graphtide.graph.retention.times import time_at
 from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import address_of, load_word, prefetch_near
+from graphtide.kernels.lanes import load_word, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.model.latest import UNUSED
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -53,7 +52,7 @@ _LISTS_AT_ONCE = 256
 _MEASURED_AT_ONCE = 1 << 12
 _CELLS_FOR_A_THREAD = 1 << 14
 _WRITTEN_AT_ONCE = 256  # changes, so that threads seldom meet at the counter
-_AHEAD, _TOUCHED_AT_ONCE = 4, 64
+_AHEAD = 6
 _CELLS_PREFETCHED = 24
 _SPARE = 16  # rows, so that no two threads write to one cache line
 _EARLIEST = -(1 << 63)
@@ -462,21 +461,14 @@ def _choose(task: _Task, i: int, source: _Side, target: _Side, pending: Int64s, 
 
 
 @inline
-def _last_cells(lists: Adjacency, number: int) -> int:
-    return tail_of(lists, max(0, lists.heads[np.uint64(number)]), _CELLS_PREFETCHED)
-
-
-@inline
-def _touch_lists(task: _Task, places: range) -> None:
-    """Each fetch needs the one before, so each has a pass over all."""
-    for i in places:
-        for lists, numbers in (task.sources, task.targets):
-            prefetch_near(address_of(lists.heads, numbers[i]))
-        prefetch_near(address_of(task.books.published, task.targets.numbers[i]))
-        prefetch_near(address_of(task.bars, task.targets.numbers[i]))
-    for i in places:
-        for lists, numbers in (task.sources, task.targets):
-            touch_block(lists, _last_cells(lists, numbers[i]))
+def _prefetch_for(task: _Task, i: int, last: int) -> None:
+    far, near = np.uint64(min(i + 3 * _AHEAD, last)), np.uint64(min(i + _AHEAD, last))
+    for lists, numbers in (task.sources, task.targets):
+        prefetch(lists.heads, numbers[far])
+        head = max(0, lists.heads[np.uint64(numbers[near])])
+        prefetch_block(lists, tail_of(lists, head, _CELLS_PREFETCHED), _CELLS_PREFETCHED)
+    prefetch(task.books.published, task.targets.numbers[np.uint64(min(i + 2 * _AHEAD, last))])
+    prefetch(task.bars, task.targets.numbers[near])
 
 
 @inline
@@ -491,11 +483,7 @@ def _find_changes(work: Work, first: int, task: _Task, space: _Space) -> None:
     pending, count = space.pending[work.thread], 0
     for some in claims(work):
         for i in range(first + some.start, first + some.stop):
-            if (i - first - some.start) % _TOUCHED_AT_ONCE == 0:
-                _touch_lists(task, range(i, min(i + _TOUCHED_AT_ONCE, first + some.stop)))
-            later = min(i + _AHEAD, first + some.stop - 1)
-            for lists, numbers in (task.sources, task.targets):
-                prefetch_block(lists, _last_cells(lists, numbers[later]), _CELLS_PREFETCHED)
+            _prefetch_for(task, i, first + work.count - 1)
             count = _choose(task, i, source, target, pending, count)
             if count >= _WRITTEN_AT_ONCE or i + 1 == first + some.stop:
                 at = fetch_add(task.filled, 0, count)
