@@ -20,23 +20,26 @@ from graphtide.graph.columns import give_back, room_for
 from graphtide.kernels.atomics import fence, fetch_add
 from graphtide.kernels.compiling import brief_kernel, inline, kernel
 from graphtide.kernels.lanes import (
-    CACHE_LINE_BYTES,
     LANES,
     address_of,
     any_lane,
     bits_of,
     copy_row,
+    finish_streaming,
     load,
+    number_at,
     prefetch,
-    prefetch_near,
     prefetch_row,
+    put_at,
+    stack_space,
+    stream_at,
 )
 from graphtide.kernels.queues import Queues, receive, scatter
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 _AHEAD = 24
-_SLOTS_AHEAD = 3  # of wide rows, whose stores would otherwise wait for the memory
+_CACHED_UNDO_BYTES = 8 << 20  # a longer log goes straight to memory, if rows are wide
 SLOTS_AT_ONCE = 64  # that a thread takes, so that threads seldom meet at the counter
 _ROWS_AT_ONCE = 1 << 14
 _WRITES_FOR_THREADS = 1 << 11
@@ -102,16 +105,41 @@ def write_row(versions: Versions, thread: int, vertex: int, source: Floats, row:
         return
     if versions.is_published and versions.slots[vertex] == 0:
         slot = take_slot(versions, thread)
-        for line in range(
-            0, versions.undo.strides[0] * (source.shape[1] > LANES), CACHE_LINE_BYTES
-        ):
-            prefetch_near(address_of(versions.undo, slot + _SLOTS_AHEAD) + line)
         copy_row(versions.rows, vertex, versions.undo, slot)
         versions.changed[slot] = vertex
         fence()
         versions.slots[vertex] = slot + 1
         fence()
     copy_row(source, row, versions.rows, vertex)
+
+
+@inline
+def write_wide_rows(versions: Versions, thread: int, vertices: Int64s, source: Floats) -> None:
+    """`write_row` for up to `STACK_NUMBERS` distinct vertices, from the first of the rows.
+
+    All old rows are logged first, so that one wait does for those that are streamed.
+    """
+    slots, size = stack_space(), source.strides[0]
+    for i, vertex in enumerate(vertices):
+        slot = 0 if differs(versions, vertex, source, i) else -1
+        if slot == 0 and versions.is_published and versions.slots[vertex] == 0:
+            slot = take_slot(versions, thread) + 1
+            versions.changed[slot - 1], old = vertex, address_of(versions.undo, slot - 1)
+            if slot * size < _CACHED_UNDO_BYTES:
+                copy_row(versions.rows, vertex, versions.undo, slot - 1)
+            else:
+                for column in range(0, source.shape[1], LANES):
+                    stream_at(old, column, load(versions.rows, vertex, column))
+        put_at(slots, i, slot)
+    finish_streaming()
+    fence()
+    for i, vertex in enumerate(vertices):
+        slot = number_at(slots, i, np.int64(0))
+        if slot > 0:
+            versions.slots[vertex] = slot
+            fence()
+        if slot >= 0:
+            copy_row(source, i, versions.rows, vertex)
 
 
 class VertexRows:

@@ -42,7 +42,7 @@ from graphtide.graph.adjacency.cells import (
 )
 from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.number_sets import Members, is_member, prefetch_member
-from graphtide.graph.rows import Versions, has_undo, published_address, write_row
+from graphtide.graph.rows import Versions, has_undo, published_address, write_row, write_wide_rows
 from graphtide.graph.views import OWNED
 from graphtide.kernels.atomics import fence
 from graphtide.kernels.compiling import inline, kernel
@@ -69,7 +69,7 @@ from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Float64s, Floats, Int64s
 
 _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
-_WRITTEN_AHEAD = 3
+WRITTEN_AT_ONCE = 12
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
@@ -396,11 +396,13 @@ def write_rows(outputs: Versions, thread: int, vertices: Int64s, rows: Floats) -
             touch_row(outputs.rows, vertex)
         else:
             prefetch_row(outputs.rows, vertex)
-    for i in range(-_WRITTEN_AHEAD * is_wide, len(vertices)):
-        if is_wide and i + _WRITTEN_AHEAD < len(vertices):
-            prefetch_wide(outputs.rows, vertices[i + _WRITTEN_AHEAD])
-        if i >= 0:
-            write_row(outputs, thread, vertices[i], rows, i)
+    for i in range(len(vertices) * (not is_wide)):
+        write_row(outputs, thread, vertices[i], rows, i)
+    for first in range(0, len(vertices) * is_wide, WRITTEN_AT_ONCE):
+        some = vertices[first : first + WRITTEN_AT_ONCE]
+        for vertex in some:
+            prefetch_wide(outputs.rows, vertex)
+        write_wide_rows(outputs, thread, some, rows[first:])
 
 
 @kernel

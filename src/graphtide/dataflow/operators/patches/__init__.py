@@ -34,7 +34,7 @@ from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import NumberSet, include
 from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Versions, published_address, write_row
+from graphtide.graph.rows import Versions, published_address, write_wide_rows
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, aligned_zeros
 from graphtide.kernels.threads import PerThread, Work, claims
@@ -216,8 +216,7 @@ def _finish(
         own = address_of(inputs.versions.rows, space.finished[i])
         scan.stage_own(inputs.weights.aggregation, kept.rest, own, space.rest.staged, i)
     run_update(kept.rest, space.rest, count, space.outputs)
-    for i in range(count):
-        write_row(outputs, thread, space.finished[i], space.outputs, i)
+    write_wide_rows(outputs, thread, space.finished[:count], space.outputs)
 
 
 @inline
