@@ -262,6 +262,13 @@ def test_a_map_stays_before_what_does_not_commute_with_it(use):
     assert_exact(program, *random_graph(program, s.random, 1))
 
 
+def test_the_keys_and_queries_of_a_gat_share_one_product():
+    update = load_model(save_program(FAMILIES["packed gat"]())).layers[0].update
+    products = [width for code, _, _, width, *_ in update.instructions if code == Code.DENSE]
+    values = -(-update.instructions[-1][3] // LANES)  # which the last instruction packs
+    assert np.count_nonzero(products) == values + 1
+
+
 def test_an_update_stages_only_what_it_reads_of_its_own_row():
     for family, reads_it in (("sage", True), ("packed gat", False)):
         update = load_model(save_program(FAMILIES[family]())).layers[0].update

@@ -10,6 +10,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from graphtide.kernels.lanes import LANES, aligned_zeros, padded
 from graphtide.model.packing import UNPACKED, Packing
@@ -95,20 +96,30 @@ class _Assembler:
         for value in filter(self._given.__contains__, needed):
             self.given_end = max(self.given_end, self._given[value] + graph.shapes[value].width)
         last_reader = {each: value for value in due for each in inputs_of(graph.nodes[value])}
-        for value in due:
+        # Narrow products, such as GAT's keys and queries, can share lanes in the row itself.
+        direct = {
+            value: node
+            for value in results
+            if value in due and value not in last_reader and len(results) > 1
+            if isinstance(node := graph.nodes[value], Affine) and not node.step
+            if 2 * len(node.bias) <= LANES
+        }
+        last_reader |= {each: -1 for node in direct.values() for each in inputs_of(node)}
+        for value in (each for each in due if each not in direct):
             self._columns[value] = self._compute(graph.nodes[value], graph.shapes[value].width)
             for each in inputs_of(graph.nodes[value]):
                 if last_reader[each] == value and each not in self._given and each not in results:
                     self._freed[padded(graph.shapes[each].width)].append(self._columns[each])
         packed = [value for value in results if value in output.packing.tails]
-        blocks = tuple(
-            Block(value, 0, output.columns[value], np.ones(graph.shapes[value].width))
-            for value in results
-            if value not in packed
-        )
-        width = max((block.writes.stop for block in blocks), default=0)
-        is_alone = len(results) == len(blocks) == 1
-        row = Affine(np.zeros(width), blocks)
+        plain = [value for value in results if value not in packed]
+        width = max((output.columns[it] + graph.shapes[it].width for it in plain), default=0)
+        bias, blocks = np.zeros(width), list[Block]()
+        for value in plain:
+            ones, at = np.ones(graph.shapes[value].width), output.columns[value]
+            node = direct.get(value) or Affine(0 * ones, (Block(value, 0, 0, ones),))
+            bias[at : at + len(ones)] = node.bias
+            blocks += (structs.replace(block, at=block.at + at) for block in node.blocks)
+        row, is_alone = Affine(bias, tuple(blocks)), len(results) == len(plain) == 1
         column = self._columns[results[0]] if is_alone else self._compute(row, width)
         routine = Routine(first, len(self.instructions), column if width else 0, width, len(packed))
         for value in packed:
@@ -180,11 +191,14 @@ class _Assembler:
 
 
 def _joined(products: list[tuple[Code, int, Float64s]]) -> list[tuple[Code, int, Float64s]]:
-    """Matrices that read consecutive columns become one."""
+    """Matrices become one if they read consecutive columns, or the same ones for other lanes."""
     joined: list[tuple[Code, int, Float64s]] = []
     for code, source, weights in products:
-        if joined and code == Code.DENSE and joined[-1][1] + len(joined[-1][2]) == source:
-            joined[-1] = code, joined[-1][1], np.vstack([joined[-1][2], weights])
+        _, start, last = joined[-1] if joined and code == Code.DENSE else (code, -1, weights[:0])
+        if start + len(last) == source and code == Code.DENSE:
+            joined[-1] = code, start, np.vstack([last, weights])
+        elif (start, len(last)) == (source, len(weights)) and not any(last.any(0) & weights.any(0)):
+            joined[-1] = code, start, last + weights
         else:
             joined.append((code, source, weights))
     return joined

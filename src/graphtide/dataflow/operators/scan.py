@@ -147,6 +147,7 @@ def collect(
         if lists.payload == 0:
             copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
         for cell in range(cells.start, cells.stop if lists.payload else 0):
+            fence()  # or LLVM would use gathers, which are slower
             at = np.uint64(filled + cell - cells.start)
             inbox.entries[at] = entry_at(lists, block & ~WIDE, cell)
             if aggregation.functions is not None:
