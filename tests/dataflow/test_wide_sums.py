@@ -3,18 +3,22 @@
 from collections import Counter
 from dataclasses import replace
 
+import numba
 import numpy as np
 import pytest
 
 from graphtide import Op, Updates
-from graphtide.dataflow.operators import differences, transposed_scan
+from graphtide.dataflow.operators import differences, scan, transposed_scan
 from graphtide.dataflow.operators.aggregators import sums
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.operators.differences import Differences
 from graphtide.dataflow.operators.transposed_scan import TransposedScan
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.worker import Tuning
+from graphtide.graph import rows as graph_rows
+from graphtide.graph.rows import VertexRows
 from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.threads import Pool
 from graphtide.model.cost import updates_on_reading
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.protocol.updates import check
@@ -78,7 +82,7 @@ class Shop:
 @pytest.fixture
 def paths(monkeypatch):
     """Counts the rare ones."""
-    taken, subtract, scan = Counter(), Differences.of, TransposedScan.run
+    taken, subtract, run = Counter(), Differences.of, TransposedScan.run
 
     def subtracting(own, receivers, senders):
         rows = subtract(own, receivers, senders)
@@ -87,7 +91,7 @@ def paths(monkeypatch):
         return rows
 
     def scanning(own, *given):
-        arcs = scan(own, *given)
+        arcs = run(own, *given)
         taken["transposed"] += arcs
         taken["high halves"] += bool(arcs and own._high.with_room(16 * len(LISTINGS)).any())
         return arcs
@@ -197,3 +201,19 @@ def test_one_read_seldom_gets_a_short_list_cached_but_many_do():
 def test_readers_between_kernels_see_only_published_aggregates(seed, workers):
     setup = replace(setup_for_readers(seed, PROGRAMS["mean"], workers), batches=10)
     assert run_with_readers(seed, setup)["reads between kernels"] > 0
+
+
+def test_old_rows_that_went_straight_to_memory_are_still_the_published_ones():
+    rows, vertices = VertexRows(np.zeros(512), Pool()), np.arange(1, 4000)
+    rows.extend_to(len(vertices) + 1)
+    rows.array[1:] = old = np.random.default_rng(0).random((len(vertices), 512))
+    versions, new = rows.publish(), old + (vertices % 7 > 0)[:, np.newaxis]
+    rows.settle()
+    write = numba.njit(_nrt=False)(lambda a, b, c, d: scan.write_rows(a, b, c, d))
+    for _ in range(2):  # which logs nothing more
+        write(versions, 0, vertices, new := new * (1 + (vertices % 7 > 0))[:, np.newaxis])
+    changed = vertices[vertices % 7 > 0]
+    assert rows.changed[rows.changed > 0].tolist() == changed.tolist()
+    assert len(changed) * 8 * 512 > graph_rows._CACHED_UNDO_BYTES
+    assert np.array_equal(versions.undo[versions.slots[changed] - 1], old[changed - 1])
+    assert np.array_equal(rows.array[1:], new)

@@ -197,8 +197,12 @@ def _joined(products: list[tuple[Code, int, Float64s]]) -> list[tuple[Code, int,
         _, start, last = joined[-1] if joined and code == Code.DENSE else (code, -1, weights[:0])
         if start + len(last) == source and code == Code.DENSE:
             joined[-1] = code, start, np.vstack([last, weights])
-        elif (start, len(last)) == (source, len(weights)) and not any(last.any(0) & weights.any(0)):
+        elif (start, len(last)) == (source, len(weights)) and _are_apart(last, weights):
             joined[-1] = code, start, last + weights
         else:
             joined.append((code, source, weights))
     return joined
+
+
+def _are_apart(weights: Float64s, others: Float64s) -> bool:
+    return not np.any(weights.any(axis=0) & others.any(axis=0))
