@@ -71,7 +71,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A replica has a worker that is missing or stale."}
       - alert: GraphtideCandidateNotFresh
-        expr: graphtide_model_fresh{default="0"} == 0
+        expr: graphtide_model_fresh == 0 unless graphtide_model_fresh{default="1"}
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A candidate's readers get stale rows, or none."}

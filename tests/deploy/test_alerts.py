@@ -120,6 +120,7 @@ def troubled() -> Sample:
     sequencer = change(sequencer, source_lags={"postgres/shop": SourceLag(31.0, True)})
     return replace(
         sample,
+        topology=change(sample.topology, lapsed=("candidate",)),
         sequencer=change(sequencer, clock_errors_ms={"log-0": 5000}),
         streams={name: change(each, current_copies=2) for name, each in sample.streams.items()},
         relays=[change(sample.relays[0], pause_ms=50), RelayStatus(name="lost", host="lost")],
