@@ -68,7 +68,7 @@ class _Sender:
         made, market = list(map(self._stream.batch, ticks)), self._scenario.market
         sizes, numbers = [len(each.op) for each in made], count(len(self._ticks))
         self._ticks += ticks
-        times_ms = np.repeat(ticks, sizes) * TICK_MS if market.has_times else 0
+        times_ms = np.array(ticks, int).repeat(sizes) * TICK_MS if market.has_times else 0
         whole = vars(concatenate(made).as_updates(market, times_ms))
         if market.has_text_ids:
             whole |= {name: as_uuids(whole[name]) for name in ("src", "dst")}
