@@ -16,12 +16,12 @@ Each column is one run with TLS, on the same virtual EPYCs, the new code first. 
 |---|---|---|
 | 960 assignments are taken | not within 42 s | in 12 s |
 | log nodes that were called unfit, for a "lossy network" or a "cut link" | each, every few seconds | none |
-| terms of sequencers | 9 | 1 |
+| terms of sequencers | 8 | 1 |
 | 4,000 batches a second, from 30 clients | refused | acknowledged in 71 ms at the median, 145 at p99, and 387 at most |
 | cores of each log node's parent, with its forwarders | 0.86 to 0.93, which is all that Python can use | 0.38 to 0.70, on three threads |
 | cores of each server | 2.1 to 2.3 | 1.3 to 1.5 |
 
-The 1,938 processes took 35 s to log in, in both runs, while the three proxies were full with handshakes. An admin shakes hands with the proxy first, to learn the server's port. We left that.
+The 1,938 clients took about 35 s to log in, with the new code too, while the three proxies were full with handshakes. An admin shakes hands with the proxy first, to learn the server's port. We left that.
 
 ## What changed
 
