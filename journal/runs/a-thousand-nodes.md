@@ -17,3 +17,6 @@ Only so many real machines can say. A window waits for the slowest of 240 hosts,
 | a celebrity of 6M arcs | The replicas that go first are stale for 2 s, and the others hide that. |
 | 360,000 updates and 9.6M ids | All are saved, and over 99% of reads are fresh, but the reads' p99 is missed. |
 | answers | Every checked row is right. |
+
+**Only 500 machines could be had,** so before the workers were started the run became two replicas of 240, each with twice the reads. The two faults must then come one after the other.
+We now give one chance in five that no read is marked in ten minutes, and one in ten that all limits are met. During a fault the other replica is alone, so we expect a few marked reads then.
