@@ -321,3 +321,11 @@ def test_behind_a_large_batch_the_next_may_wait_and_others_are_soon_refused():
     sizes = 1000, 100_000, 8_000_000, 7_000_000
     pauses_s = [pacer.pause_s(claim, Location(0, size, 0, size), writers=3) for size in sizes]
     assert pauses_s == [0, np.inf, pytest.approx(0.02), np.inf]
+
+
+@pytest.mark.parametrize(("cut_s", "least_s", "most_s"), [(0.02, 0.4, 0.6), (0.4, 1, 1.5)])
+def test_writers_may_have_enough_on_its_way_to_keep_up_the_pace(cut_s, least_s, most_s):
+    pacer = WritePacer()
+    for now_s in (0.0, cut_s):
+        pacer.note_workers({0: Applied(0)}, 0, now_s, has_giant=False)
+    assert least_s < pacer.stored_bytes / pacer.bytes_per_s < most_s

@@ -36,7 +36,7 @@ OUTAGE_S = 10.0  # for which an overload's pace is kept while no replica is whol
 _CALM_S = 2.0  # without a wait, after which an overload is over
 _REPORTS_APART_S = 0.1  # so no shorter window can be timed
 _PLACE_LIFE_S = 1.0  # of silence from its writer
-_CUTS_FOR_A_WRITE = 5  # that pass while a write is stored, is told to wait, and is committed
+_CUTS_FOR_A_WRITE = 3  # about so many pass while a write is stored and committed
 _PAUSES_S = 0.02, 0.25  # the least and the most, before a writer asks again
 
 
