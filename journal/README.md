@@ -37,6 +37,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [the-log-at-full-rate.md](the-log-at-full-rate.md): what 1.5M updates a second cost the writers, the log and the feed
 - [pacing-writes.md](pacing-writes.md): accepting writes at the workers' rate, and the log's room
 - [measuring-overload.md](measuring-overload.md): the benchmark of goodput, its figures, and what `status` says is short
+- [giants-in-an-overload.md](giants-in-an-overload.md): why admission swung on the large rig, a GCN's refused reads, slow disks, and late reports
 - [pacing-giants.md](pacing-giants.md): batches that reach over a million arcs take turns
 - [giants-go-first.md](giants-go-first.md): half of the replicas apply such a batch before it has a position
 - [an-init-job-that-outlives-upgrades.md](an-init-job-that-outlives-upgrades.md): why the chart asks `status` before it runs `init`

@@ -14,6 +14,8 @@ Every 0.1 s the worker reads its threads' CPU clocks and its lag (`node/worker/b
 - **Past a lag of 1.7 s,** reads that have had over a quarter of the cores in the last 3 s are held to a tenth. So they keep a quarter on average, and reads below that are never held back.
 - **Chores** get the time by which a window is shorter than 0.7 s, up to 0.2 s, and at least a tenth of its time. They claim nothing from reads.
 
+[Since then](giants-in-an-overload.md#reads-that-fit-were-held-back), reads keep a third, and the goal is later by a window's cost.
+
 Under a flood of reads the period settles where the integral of cost / (goal - lag) over a window is its cost. That is 0.39 of the goal, whatever the cost.
 It has to be well below the 0.8 s at which [the sequencer](pacing-writes.md) aims, or each would make the other give up more.
 

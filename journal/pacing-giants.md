@@ -41,6 +41,6 @@ Five giants were sent at once, by five writers, beside ten writers of 50 batches
 | 63% | 0, 4.0, 8.3, 12.5, 16.8 | 3.04 | 193, 261 ms | 0 |
 
 No window had two. The lag is about that of a single giant, its window and the next, which no pacing can shorten: at 63% that is 2.9 s by arithmetic.
-That passes the 2.5 s at which all writes stop, so the limit is 6 s until the workers have caught up after a giant.
+That passes the 2.5 s at which all writes stop, so the limit was 6 s until the workers had caught up after a giant. [A later rule](giants-in-an-overload.md) replaced that.
 
 Not tried: working out the followers' rows before the acknowledgement.

@@ -13,6 +13,9 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
+- [In an overload, one dear update marks reads (open)](dear_update_in_an_overload_marks_reads.md).
+- [A dump on a nearly full worker marks reads and gets writes refused (open)](dump_short_of_memory_marks_reads.md).
+- [A nearly full worker with peers refuses most of a stream that takes no memory (open)](nearly_full_shard_refuses_a_cheap_stream.md).
 - [Debezium's edges stopped though nothing was lost (a limit remains)](debezium_stops_though_nothing_is_lost.md).
 - [The connector's publication made the application's UPDATEs fail (fixed, but for later migrations without the event trigger)](postgres_publication_blocks_the_applications_updates.md).
 - [A harmless update without its old row stops the connector (open)](postgres_stops_at_a_harmless_update_without_its_old_row.md).

@@ -2,7 +2,7 @@
 
 **How it shows.** At 92% of its memory and 70% of its capacity, a worker's `dump` left 83% of reads fresh, at widths 16 and 128. Single windows took 3.6 and 4.0 s. The answers were right.
 
-**Found by.** `graphtide-lab overload 16-dump-full 128-dump-full`: see [the run](../runs/overload-by-the-issues-limits.md).
+**Found by.** `graphtide-lab overload 16-dump-full 128-dump-full`: see [the run](../runs/overload.md).
 
 **Cause.** A dump is of one position, so it keeps the old value of each row that changes meanwhile. It may take four fifths of the spare memory, which here is 2% of the limit.
 Once the old rows use that up faster than the dump gets on, it folds without a deadline. Otherwise it would have to be given up, and such a worker could never be dumped.

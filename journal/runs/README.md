@@ -15,6 +15,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [Whole copies](whole-copies.md) | Six copies of 1.2B edges on real machines: the rate that held, lost machines, and the times to load, save and restart. |
 | [Families of model](model-families.md) | GCN, attention, types and wide layers on the standard rig. |
 | [0.10.0 by turns with 0.9.0](wide-models-by-turns.md) | Short runs of the stand-in, text ids and the five wide models, without AVX-512. |
+| [Overload](overload.md) | Floods, chores and crowds on small workers, and which limits are met. |
 | [Soaks](soaks.md) | Eight hours with a fault every minute. |
 | [One bad log node](one-bad-log-node.md) | How long writes waited for each kind of fault, by what the node led. |
 | [The checks of 0.1.0's promises](promise-checks.md) | Eight checks, promise by promise, with all their runs. |

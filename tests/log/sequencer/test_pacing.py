@@ -179,6 +179,24 @@ def test_an_overload_is_applied_at_nearly_the_best_rate_and_rows_stay_fresh(name
     assert np.median(found.refusals_s) < 0.3
 
 
+IN_AN_OVERLOAD = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/dear_update_in_an_overload_marks_reads.md",
+)
+
+
+@pytest.mark.parametrize("times", [0.2, pytest.param(2, marks=IN_AN_OVERLOAD)])
+def test_nor_does_a_dear_update_make_rows_stale(times):
+    hubs_s = [20, 30, 40, 50]
+
+    def cost(size_bytes: float, at_s: float) -> float:
+        has_hub = bool(hubs_s and at_s > hubs_s[0] and hubs_s.pop(0))
+        return 0.05 + size_bytes / 5e5 + has_hub
+
+    assert run(lambda _: times * 5e5, Replica(cost)).fresh(5.5) > 0.99
+
+
 @pytest.mark.parametrize("times", [1.3, 2, 5])
 @pytest.mark.parametrize("fixed_s", [0, 0.3])
 def test_an_overload_is_accepted_evenly_at_the_workers_rate(times, fixed_s):
@@ -225,6 +243,11 @@ def test_giants_do_not_let_an_overload_in(giants, least_fresh):
 def test_nor_do_they_hold_back_a_load_that_fits(rate, giants):
     found = run(lambda _: rate, Replica(large_rig), cores=21, giants=giants)
     assert found.longest_wait_s(10) == 0 and found.fresh(50) == 1
+
+
+def test_a_giant_that_has_been_worked_off_lets_no_later_flood_in():
+    found = run(lambda t: 5e6 if t < 28 else 38e6, Replica(large_rig), cores=21, giants={20: 4})
+    assert max(found.lags_s[int(28 / TICK_S) :]) < 4
 
 
 def test_even_windows_with_a_high_fixed_cost_soon_get_as_long_as_a_load_needs():

@@ -72,10 +72,13 @@ class _Replica:
             self._began_bytes = size_bytes
         return window
 
-    def excuse(self, window: Window) -> None:
-        """It had a giant batch, whose cost is not in its bytes."""
-        unexplained_s = window.took_s - window.size_bytes / self.cost.bytes_per_s(SLACK_S)
-        self.excused_s = min(self.excused_s + max(0.0, unexplained_s), GIANT_S)
+    def excuse(self, window: Window, had_giant: bool) -> None:
+        """A giant batch's cost is not in its bytes. What has been worked off needs no excuse."""
+        assert self.applied is not None
+        rate = self.cost.bytes_per_s(SLACK_S)
+        giant_s = had_giant * max(0.0, window.took_s - window.size_bytes / rate)
+        backlog_s = (self._began_bytes - self.applied.size_bytes) / rate
+        self.excused_s = min(self.excused_s + giant_s, backlog_s, GIANT_S)
 
     def most_bytes(self, now_s: float, has_giant: bool, has_slack: bool) -> float:
         """That the log may have now. If a window is far overdue, no work can be priced."""
@@ -264,9 +267,9 @@ class WritePacer:
             replica = self._replicas[number]
             if window := replica.note(so_far, self._size_bytes, now_s):
                 ended[number] = window
-                if self._had_giant and window.took_s > replica.cost.window_s:
-                    replica.excuse(window)
-                else:
+                had_giant = self._had_giant and window.took_s > replica.cost.window_s
+                replica.excuse(window, had_giant)
+                if not had_giant:
                     replica.cost.note_window(window, is_full, self._has_queue)
         number = max(applied, key=lambda at: self._replicas[at].most_bytes(now_s, has_giant, True))
         best, self._had_giant, self._reported_s = self._replicas[number], has_giant, now_s
