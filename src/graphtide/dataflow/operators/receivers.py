@@ -29,6 +29,7 @@ from graphtide.graph.views import HubSet
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
+    LANES,
     address_of,
     prefetch,
     prefetch_at,
@@ -75,7 +76,9 @@ def _rows_of(versions: Versions, pairs: Floats, word: int, entry: int) -> tuple[
 def _prefetch_delta(
     aggregation: Aggregation, receivers: Receivers, pairs: Floats, deltas: Int64s, at: int
 ) -> None:
-    word, entry = deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
+    word, entry, slot = deltas[np.uint64(at)], deltas[np.uint64(at + 1)], _slot_at(deltas, at)
+    if aggregation.row_width > LANES and is_member(receivers.marks.scanned, slot):
+        return  # as most of attention's are
     offset = aggregation.offset_of[tag_of(entry)] if aggregation.has_offsets else 0
     old, new = _rows_of(receivers.versions, pairs, word, entry)
     old, new = old + offset, new + offset
@@ -84,7 +87,6 @@ def _prefetch_delta(
     for line in range(CACHE_LINE_BYTES, bytes_read(aggregation), CACHE_LINE_BYTES):
         prefetch_at(old + line)
         prefetch_at(new + line)
-    slot = _slot_at(deltas, at)
     prefetch_state(aggregation, receivers.state, slot)
     if word & PUSHED != PUSHED:
         prefetch_row(receivers.state.totals.counts, slot)
@@ -128,11 +130,11 @@ def _apply_some(
             later = min(i + _AHEAD, count - 1)
             _prefetch_delta(aggregation, receivers, pairs, deltas, later * width)
             delta = _unpack(receivers, pairs, deltas, i * width, width)
+            if len(receivers.debts):
+                receivers.debts[np.uint64(delta[0])] += receivers.delta_cost
             if is_member(marks.scanned, delta[0]):
                 skipped += 1
                 continue
-            if len(receivers.debts):
-                receivers.debts[np.uint64(delta[0])] += receivers.delta_cost
             space[np.uint64(unfinished)] = i * width
             unfinished += apply_delta(aggregation, lists, state, *delta)
         for at in space[:unfinished]:
