@@ -82,7 +82,7 @@ All sampled rows were right. Two runs each show the first two rows, and not the 
 
 | | |
 |---|---|
-| Less slack behind a long window (the commit "Give less slack behind a long window") | It took a fifth to a half off the stale second with which a mild overload begins. But loads at 85 to 90% of the capacity waited a third more. |
+| Less slack behind a long window (`24c2efbc`) | It took a fifth to a half off the stale second with which a mild overload begins. But loads at 85 to 90% of the capacity waited a third more. |
 | A queue is no overload if the estimate has just doubled | One lag of 2.02 s began the pacing anyway. |
 | An overload lasts only while the queue never empties | No change. |
 | A work time that grows smoothly with the fixed cost | Windows of 1.6 s got under 95% of a light load. |
