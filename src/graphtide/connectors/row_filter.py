@@ -34,7 +34,7 @@ _TEST = re.compile(
     re.IGNORECASE,
 )
 _A_TIME = re.compile(r"\d{4}-\d\d-\d\d([ T].*)?|-?infinity")
-_ENDS_OF_TIME = {"infinity": datetime.max, "-infinity": datetime.min}
+_FAR_TIME = re.compile(r"(?P<early>\d{4}-\d\d-\d\d.* BC)|\d{5,}-\d\d-\d\d( .*)?")
 _BOOLEANS = {"t": True, "f": False, 1: True, 0: False}  # MySQL's are numbers
 _ORDERS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 _OPERATORS: dict[str, Callable[[Any, tuple[Any, ...]], bool]] = {
@@ -44,12 +44,26 @@ _OPERATORS: dict[str, Callable[[Any, tuple[Any, ...]], bool]] = {
 }
 
 
+class _Moment(NamedTuple):
+    """PostgreSQL has times that Python lacks. No literal is among them, so one stands for all."""
+
+    beyond: int  # 1 after the year 9999, and 2 at infinity. Negative at the other end.
+    time: datetime  # in UTC
+
+    def __str__(self) -> str:
+        return str(self.time)
+
+
+_ENDS_OF_TIME = {"infinity": _Moment(2, datetime.max), "-infinity": _Moment(-2, datetime.min)}
+
+
 class ColumnTest(NamedTuple):
     column: str
     kind: CellKind
     sign: str  # one of `_OPERATORS`
     literals: tuple[Any, ...]
     passes_null: bool = False
+    texts: tuple[str, ...] = ()  # the literals that have quotes, as they were written
 
     def passes(self, cell: Any) -> bool:
         """Raises `InvalidInput`."""
@@ -103,14 +117,20 @@ def _test(found: re.Match[str]) -> ColumnTest:
         return ColumnTest(column, "a boolean", "in", ((what == "true") != is_not,), is_not)
     if not (written := found["literal"] or found["listed"]):
         return ColumnTest(column, "a boolean", "in", (not found["negated"],))
-    kinds, literals = zip(*map(_literal, re.findall(_LITERAL, written, re.IGNORECASE)), strict=True)
+    words = re.findall(_LITERAL, written, re.IGNORECASE)
+    kinds, literals = zip(*map(_literal, words), strict=True)
     if len(set(kinds)) > 1:
         raise InvalidInput(f"`where` compares {column} with values of several types")
     if sign in _ORDERS and kinds[0] in ("text", "a boolean"):
         raise InvalidInput(f"`where` has {sign} only for numbers and times. {_FORMS}")
     if sign not in _ORDERS:
         sign = "not in" if found["not_in"] or sign in ("<>", "!=") else "in"
-    return ColumnTest(column, kinds[0], sign, literals)
+    texts = tuple(_unquoted(each) for each in words if each.startswith("'"))
+    return ColumnTest(column, kinds[0], sign, literals, texts=texts)
+
+
+def _unquoted(written: str) -> str:
+    return written[1:-1].replace("''", "'")
 
 
 def _literal(written: str) -> tuple[CellKind, Any]:
@@ -121,7 +141,7 @@ def _literal(written: str) -> tuple[CellKind, Any]:
             if is_boolean
             else ("a number", Decimal(written))
         )
-    if not _A_TIME.fullmatch(text := written[1:-1].replace("''", "'")):
+    if not _A_TIME.fullmatch(text := _unquoted(written)):
         return "text", text
     if (moment := _read("a time", text)) is None:
         raise InvalidInput(f"`where` has {written}, which is no time in ISO 8601")
@@ -138,8 +158,11 @@ def _read(kind: CellKind, cell: Any) -> Any:
             number = Decimal(str(cell))
             return Decimal("Infinity") if number.is_nan() else number  # as PostgreSQL orders it
         if kind == "a time" and isinstance(cell, str):
-            cell = _ENDS_OF_TIME.get(cell) or datetime.fromisoformat(cell)
+            if far := _FAR_TIME.fullmatch(cell):
+                return _Moment(-1, datetime.min) if far["early"] else _Moment(1, datetime.max)
+            return _ENDS_OF_TIME.get(cell) or _read(kind, datetime.fromisoformat(cell))
         if kind == "a time" and isinstance(cell, date):
             moment = cell if isinstance(cell, datetime) else datetime.combine(cell, time())
-            return moment.astimezone(UTC).replace(tzinfo=None) if moment.tzinfo else moment
+            moment = moment.astimezone(UTC) if moment.tzinfo else moment
+            return _Moment(0, moment.replace(tzinfo=None))
     return cell if kind == "text" and isinstance(cell, str) else None

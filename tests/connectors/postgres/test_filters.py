@@ -2,10 +2,16 @@
 
 import random
 from collections import Counter
+from contextlib import closing
 
 import pytest
 
+from graphtide.connectors.mapping import EdgeMapping
+from graphtide.connectors.postgres.connection import connect, read_url
+from graphtide.connectors.postgres.filters import require_testable_columns
+from graphtide.connectors.postgres.tables import find_tables
 from graphtide.connectors.row_filter import parse_filter
+from graphtide.connectors.streams import SourceError
 from tests.connectors.following import Connector, Graph
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, views
 
@@ -35,11 +41,13 @@ def test_each_form_means_what_it_does_in_sql(shop: Shop) -> None:
     shop.run("""CREATE TABLE cells AS SELECT * FROM
         unnest('{t,f,null}'::bool[]) b, unnest('{-1,2.50,3,NaN,null}'::numeric[]) n,
         unnest(ARRAY['', 'it''s', 'a and b', null]) s, unnest(
-            '{2026-01-31 00:00Z,2026-01-31 00:00:00.000001Z,infinity,null}'::timestamptz[]) t""")
+            '{2026-01-31 00:00Z,2026-01-31 00:00:00.000001Z,infinity,null,0044-03-15 BC,
+            9999-12-31 23:59:59.999999Z,9999-12-31 23:59-05,-infinity}'::timestamptz[]) t""")
     forms = ["b", "not b", "b is not true", "b is not false", "b is false", "b <> true"]
     forms += [f"n {sign} 2.5" for sign in ("=", "<>", "<", "<=", ">", ">=")]
     forms += ["n not in (3, -1e0)", "s = ''", "s != 'it''s'", "s in ('a and b', '') and b"]
     forms += ["t > '2026-01-31'", "t <= '2026-01-31 01:00+01'", "t = 'infinity'", "s is not null"]
+    forms += ["t > '-infinity'", "t < '0001-01-01'", "t > '9999-12-31 23:59:59.999999'"]
     with shop.server.connect() as database:
         database.execute("SET TimeZone = UTC")
         for form in forms:
@@ -48,6 +56,41 @@ def test_each_form_means_what_it_does_in_sql(shop: Shop) -> None:
                 texts = [None if each is None else each.encode() for each in cells]
                 row = dict(zip("bnst", texts, strict=True))
                 assert parse_filter(form).passes(row) == verdict, (form, row)
+
+
+def test_what_would_mean_something_else_in_sql_is_refused(shop: Shop) -> None:
+    shop.run("""CREATE TYPE mood AS ENUM ('ok', 'sad'); CREATE DOMAIN feeling AS mood;
+        CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE cells (a int, e feeling, s text COLLATE blind, v varchar(2), r views, d date,
+            t timestamp(0), z timestamptz, u uuid)""")
+    uuid = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+    with closing(connect(read_url(shop.server.url))) as database:
+
+        def check(where: str) -> None:
+            tables = find_tables(database, {"cells": [EdgeMapping(src="a", dst="a", where=where)]})
+            require_testable_columns(database, tables)
+
+        check(f"e in ('ok', 'sad') and s is null and v <> 'it''s 100%' and u = '{uuid}'")
+        check("d < 'infinity' and d > '2026-01-31 00:00' and t > '2026-01-31 00:00:00.5Z'")
+        check("z >= '2026-01-31T12:00+05:30' and z > '2026-01-31'")
+        for where, complaint in [
+            ("e in ('ok', 'sda')", "'sda', which is no value of its type mood"),
+            ("s = 'paid'", "its collation is not deterministic"),
+            ("r is null", "its type has fields"),
+            ("d >= '2026-01-31 12:00'", "its type date reads as '2026-01-31'"),
+            ("t >= '2026-01-31 12:00+05'", "reads as '2026-01-31 12:00:00'"),
+            (f"u = '{uuid.upper()}'", f"reads as '{uuid}'"),
+            ("u = 'x'", "no value of its type uuid"),
+        ]:
+            with pytest.raises(SourceError, match=complaint):
+                check(where)
+
+
+def test_a_table_may_have_an_entry_for_each_of_many_values(shop: Shop) -> None:
+    shop.run(views(1, 40))
+    entry = '[[edges]]\ntable = "views"\nsrc = "a"\ndst = "b"\nwhere = "n = {}"\n'
+    entries = VERTICES + "".join(map(entry.format, range(1, 51)))
+    shop.assert_in_step(shop.follow(entries=entries))
 
 
 @pytest.mark.parametrize("has_key", [False, True])

@@ -83,10 +83,11 @@ class TextColumns:
                 groups.append((entries, rows._only(passes)))
                 if others := [entry for entry in entries if entry.row_filter != each]:
                     groups.append((others, rows._only(~passes)))
+            groups = [(entries, rows) for entries, rows in groups if len(rows)]
         for name in self.cells.column_names[len(self.table.mapper.columns) :]:
             for cell in {cell for _, rows in groups for cell in rows.cells[name].unique().tolist()}:
                 refuse_soft_delete({name: cell}, self.table)
-        return [(entries, rows) for entries, rows in groups if len(rows)]
+        return groups
 
     def checksums(self, entries: list[MappingEntry]) -> list[int]:
         """As `MappedTable.checksum`, for rows that just these entries admit."""

@@ -22,6 +22,7 @@ from graphtide.connectors.postgres.comparison import (
     require_same_rows,
 )
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
+from graphtide.connectors.postgres.filters import require_testable_columns
 from graphtide.connectors.postgres.first_copy import FirstCopy
 from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollower
 from graphtide.connectors.postgres.held_rows import may_hold_rows
@@ -36,7 +37,6 @@ from graphtide.connectors.postgres.tables import (
     MappedTable,
     find_tables,
     require_ids_of_their_types,
-    require_testable_columns,
 )
 from graphtide.connectors.progress import ProgressReporter, SourceEnds
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
@@ -123,7 +123,7 @@ class PostgresSource:
             publication.protect()
         tables = find_tables(database, self._sources)
         require_ids_of_their_types(tables, self._destination.schema)
-        require_testable_columns(tables)
+        require_testable_columns(database, tables)
         for table in tables:
             require_sent_markers(table)
         catalogue = TableCatalogue(database, self._slot, tables, self._destination.schema)

@@ -51,12 +51,6 @@ YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock e
 _ONLY = re.compile(r"\A\s*only\s+", re.IGNORECASE)
 _BITS = {"int2out": 15, "int4out": 31}
 _TEXT_OUTPUTS = ("uuid_out", "textout", "varcharout", "bpcharout", "citextout")
-_OUTPUTS_OF = {  # `char` and `citext` have an equality of their own
-    "a boolean": ("boolout",),
-    "a number": ("int2out", "int4out", "int8out", "numeric_out", "float4out", "float8out"),
-    "a time": ("date_out", "timestamp_out", "timestamptz_out"),
-    "text": ("textout", "varcharout", "enum_out"),
-}
 _UUID = re.compile(rb"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _SPECIAL = re.compile(rb'["\\]')  # within an array's element
 _NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
@@ -242,19 +236,6 @@ def require_ids_of_their_types(tables: list[MappedTable], schema: Schema) -> Non
                 )
             if {*numbers}.isdisjoint(schema.text_types) and table.outputs[column] == "uuid_out":
                 raise SourceError(f"the column {column} of {table.name} has UUIDs{TEXT_ADVICE}")
-
-
-def require_testable_columns(tables: list[MappedTable]) -> None:
-    """Raises `SourceError` unless each filter means by its columns' text what it would in SQL."""
-    for table, test in ((x, test) for x in tables for each in x.filters for test in each.tests):
-        output = table.outputs[test.column]
-        if output == "uuid_out" and all(_UUID.fullmatch(str(x).encode()) for x in test.literals):
-            continue
-        if output not in _OUTPUTS_OF.get(test.kind, [output]):
-            raise SourceError(
-                f"`where` takes {test.column} of {table.name} for {test.kind}, but its type is "
-                f"{output.removesuffix('out').rstrip('_')}"
-            )
 
 
 def _fits(id: bytes, output: str) -> bool:
