@@ -31,6 +31,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [from-batches-to-lists.md](from-batches-to-lists.md): kernels in place of serial steps, and busy vertices
 - [a-bounded-reserve.md](a-bounded-reserve.md): giving up the readers' view, and the memory of dumps and audits
 - [building-in-bulk.md](building-in-bulk.md): loading straight into the final lists
+- [coming-back-in-one-pass.md](coming-back-in-one-pass.md): sorting arcs in waves, reading a snapshot once, and warming a copy
 - [snapshots-that-stream.md](snapshots-that-stream.md): ranges of vertices with their later changes, and each edge once
 - [snapshots-in-checked-parts.md](snapshots-in-checked-parts.md): transfers that resume
 - [restarting-from-the-own-disk.md](restarting-from-the-own-disk.md): a cache of the one snapshot
@@ -132,6 +133,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [one-cpu-budget.md](one-cpu-budget.md): sharing a worker's cores between windows, reads and chores, and why cold starts were slow
 - [read-path.md](read-path.md): fewer messages for each read
 - [cheaper-clients.md](cheaper-clients.md): relays on the client's own machine, and code that is always cold
+- [a-load-that-fits.md](a-load-that-fits.md): what a request costs the client and the large rig's load
 - [scattered-reads.md](scattered-reads.md): pauses and relays, and why there is no cache
 - [choosing-a-replica.md](choosing-a-replica.md): failing over without going backwards
 - [forking-a-client.md](forking-a-client.md): working in a forked child, and copying a caller's arrays in time

@@ -1,5 +1,7 @@
 # Building a partition in bulk
 
+The two readings below have since been [replaced by one](coming-back-in-one-pass.md).
+
 ## The problem
 
 Kestrelmart is to be served 10 minutes after its first edge is read, by a worker that fills the machine. Three things stood in the way.

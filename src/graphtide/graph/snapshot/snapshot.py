@@ -99,17 +99,19 @@ class Snapshot(NamedTuple):
         return list(self._find_places())
 
     def _find_places(self) -> Iterator[PiecePlace]:
-        """One thread at a time, until all have been found."""
-        yield from self.found[:]
-        size_bytes, offset = self.content.size_bytes, sum(self.found[-1][1:]) if self.found else 0
+        """Threads that do so at once note the same places."""
+        yield from (known := self.found[:])
+        size_bytes, count = self.content.size_bytes, len(known)
+        offset = known[-1].offset + known[-1].size_bytes if known else 0
         while offset < size_bytes:
             require_sound(offset + HEADER.size <= size_bytes)
             *_, kind, words = HEADER.unpack(self.content.read(offset, HEADER.size))
-            place, offset = (offset, HEADER.size + 8 * words), offset + HEADER.size + 8 * words
-            require_sound(kind < len(PieceKind) and offset <= size_bytes)
-            require_sound(offset < size_bytes or kind == PieceKind.SUMMARY)
-            self.found.append(PiecePlace(PieceKind(kind), *place))
-            yield self.found[-1]
+            end = offset + HEADER.size + 8 * words
+            require_sound(kind < len(PieceKind) and end <= size_bytes)
+            require_sound(end < size_bytes or kind == PieceKind.SUMMARY)
+            place = PiecePlace(PieceKind(kind), offset, end - offset)
+            self.found[count : count + 1], offset, count = [place], end, count + 1
+            yield place
 
     def groups(
         self, size_bytes: int, places: Iterable[PiecePlace] | None = None
