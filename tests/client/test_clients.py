@@ -231,6 +231,19 @@ async def test_bad_input_fails_only_its_own_call_when_it_is_awaited(cluster):
 
 
 @on_loop
+async def test_a_plain_array_is_refused_for_all_that_a_list_is(cluster):
+    ids = np.array([5, 7])
+    async with graphtide.connect_async(cluster.folder) as client:
+        for bad, timeout in (ids - 6, 1), (ids[None], 1), (ids / 2, 1), (ids, -1), (ids, np.nan):
+            with pytest.raises(InvalidInput):
+                await client.read(bad, timeout=timeout)
+        with pytest.raises(InvalidInput, match="another event loop"):
+            await asyncio.to_thread(lambda: asyncio.run(client.read(ids)))
+    with pytest.raises(Unavailable, match="closed"):
+        await client.read(ids)
+
+
+@on_loop
 async def test_writes_in_flight_are_bounded_and_the_backlog_is_counted(cluster, monkeypatch):
     monkeypatch.setattr("graphtide.log.writer.MAX_PENDING_BYTES", 100)
     async with graphtide.connect_async(cluster.folder) as client:
