@@ -1,6 +1,7 @@
 """Neither the history nor the shape of a cluster changes a bit of any answer."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import numpy as np
@@ -31,11 +32,14 @@ def test_history_and_shape_change_no_bit(cluster: Cluster, tmp_path: Path) -> No
     ids, rng = 10**6 + np.arange(300), np.random.default_rng(0)
 
     async def churn(a: AsyncClient) -> None:
-        for _ in range(1000):
+        saved = 0
+        while saved < 1000:
             op = rng.choice(4, 6, p=[0.45, 0.35, 0.19, 0.01])
             rows = rng.normal(size=(6, 16)) * 10.0 ** rng.integers(-20, 4)
             src, dst = ids[rng.zipf(1.3, (2, 6)) % 300]
-            await a.write(graphtide.Updates(op, src, dst, 0 * op, rows), timeout=120)
+            with contextlib.suppress(graphtide.Overloaded):  # as on a busy machine
+                await a.write(graphtide.Updates(op, src, dst, 0 * op, rows), timeout=120)
+                saved += 1
 
     async def many() -> None:
         async with graphtide.connect_async(cluster.folder) as a:

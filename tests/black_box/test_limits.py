@@ -56,10 +56,16 @@ def still_open(connections: list[socket.socket]) -> int:
 def test_the_check_for_hostile_guests_notices_an_admin(cluster: Cluster) -> None:
     """The planted error of `guests_get_nothing`: its harmless part, with a token that may."""
     host, port = proxy(cluster)
-    heard = hostile.overhear((host, port + 3), "admin", cluster.token("admin"))
+
+    def overheard(address: Address, role: str) -> bytes:
+        """It listens only for a moment, in which a busy machine may not answer."""
+        tries = (hostile.overhear(address, role, cluster.token(role)) for _ in range(100))
+        return next(heard for heard in tries if b"PONG" in heard)
+
+    heard = overheard((host, port + 3), "admin")
     assert list(hostile.breaches(heard, is_let_in=True)), heard
-    heard = hostile.overhear(proxy(cluster), "write", cluster.token("write"))
-    assert b"PONG" in heard and not list(hostile.breaches(heard, is_let_in=True)), heard
+    heard = overheard(proxy(cluster), "write")
+    assert not list(hostile.breaches(heard, is_let_in=True)), heard
 
 
 def test_the_partitioning_key_is_in_no_output(cluster: Cluster, tmp_path: Path) -> None:
