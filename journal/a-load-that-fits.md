@@ -24,6 +24,8 @@ The steps are cumulative, and were not all timed in the same minute.
 
 In a loop of 50 concurrent reads of 61 ids, the client alone went from 23.5 to 17.6 µs for each.
 
+The rig now has five readers and not six. Busier processes are warmer: 45 and 47 µs at 13,600 requests a second, and 34 to 39 at 16,300.
+
 ## Writes
 
 A write went from 580 to 440 µs, in one pair of runs. One loop sends for all of a process's writers, and naps for 5 ms. Ten batches become `Updates` at once.
