@@ -88,3 +88,15 @@ def test_a_plain_topics_rows_are_left_out_or_named(make: Make) -> None:
         ("offset 4", "`where` takes stars for a number, not 'many'"),
         ("offset 5", "there is no column 'stars'"),
     ]
+
+
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_a_vertex_has_the_features_of_whichever_entry_admits_it(make: Make, is_plain: bool) -> None:
+    users = VertexMapping(id="pk", features=["x"]) if is_plain else USERS
+    scene = make(replace(users, where="sells"), replace(users, features=["y"], where="not sells"))
+    scene.keep_dead_letters()
+    for sells, y, features in (True, 7, [5]), (False, 7, [7]), (False, None, [7]), (None, 7, None):
+        row = {"pk": 1, "x": 5, "y": y, "sells": sells}
+        scene.topic.publish({"pk": 1}, row if is_plain else {"op": "c", "after": row})
+        scene.follow()
+        assert scene.cluster.features.get(1) == features

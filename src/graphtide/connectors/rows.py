@@ -278,6 +278,12 @@ class RowMapper:
         self.columns = list(dict.fromkeys(name for entry in entries for name in entry.columns))
         self.entries = entries
         self.has_edges = any(isinstance(entry, EdgeMapping) for entry in entries)
+        vertices = [entry for entry in entries if isinstance(entry, VertexMapping)]
+        self._filtered_vertices = [  # each with all the entries that could give it features
+            (entry, [each for each in vertices if (each.type, each.id) == (entry.type, entry.id)])
+            for entry in vertices
+            if entry.where
+        ]
 
     def change(self, old: Row | None, new: Row | None, out: BatchBuilder) -> None:
         """Add all that is valid in an insert, update or delete. Then raise for what is not."""
@@ -301,8 +307,8 @@ class RowMapper:
 
     def put(self, row: Row, out: BatchBuilder) -> None:
         """As `change`, where a vertex's old row is not known, and may have passed its filter."""
-        for entry in self.entries:
-            if isinstance(entry, VertexMapping) and entry.id in row and not entry.admitted(row):
+        for entry, rivals in self._filtered_vertices:
+            if entry.id in row and not any(each.admitted(row) for each in rivals):
                 _map_vertex(entry, row, False, out)
         self.change(None, row, out)
 

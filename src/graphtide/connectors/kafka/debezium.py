@@ -4,6 +4,7 @@ No update is made from a record's `before`. A vertex is named by the key, so set
 changes nothing. A row's edges are compared with those its key last had, which the caller keeps.
 """
 
+from collections import defaultdict
 from typing import Any, NamedTuple
 
 import msgspec
@@ -89,7 +90,11 @@ class DebeziumDecoder:
         self._key_may_have_units = not ids.issuperset(self._key_columns)
         self._is_partitioned = partitions > 1
         self._edges = [RowMapper([each]) for each in entries if isinstance(each, EdgeMapping)]
-        self._vertices = [RowMapper([each]) for each in entries if isinstance(each, VertexMapping)]
+        by_type = defaultdict[str | None, list[MappingEntry]](list)
+        for each in entries:
+            if isinstance(each, VertexMapping):
+                by_type[each.type].append(each)
+        self._vertices = list(map(RowMapper, by_type.values()))
 
     def read(self, key: bytes | None, value: bytes | None) -> DebeziumChange:
         """Raises `InvalidInput`."""
