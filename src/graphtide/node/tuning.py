@@ -95,6 +95,19 @@ def wake_promptly() -> None:
             logger.info("short time slices were refused: %s", os.strerror(ctypes.get_errno()))
 
 
+def keep_apart(number: int, threads: int) -> None:
+    """Give the calling thread, which is one of so many, CPUs that none of the others has.
+
+    Linux wakes a thread where it last ran unless a CPU is idle, and one with a niced thread is not.
+    So threads that often sleep would queue for one CPU: see journal/reads-of-wide-models.md.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    try:
+        os.sched_setaffinity(0, cpus[number % len(cpus) :: threads])
+    except OSError as error:
+        logger.info("a thread could not choose its CPUs: %s", error)
+
+
 def do_without_scipy() -> None:
     """Where SciPy is installed Numba imports it, for no kernel of ours: 0.2 s of a start."""
     sys.modules["scipy"] = None  # type: ignore[assignment]

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import os
 import socket
 import struct
 import subprocess
@@ -146,6 +147,19 @@ async def test_other_threads_help_with_a_dear_read():
     finally:
         server.close()
         client.writer.transport.abort()
+
+
+@on_loop
+async def test_no_two_threads_share_a_cpu_and_none_is_left_out():
+    def owned():
+        return sorted(
+            cpu for it in rig.server.threads.native_ids for cpu in os.sched_getaffinity(it)
+        )
+
+    cpus = sorted(os.sched_getaffinity(0))
+    async with serving(min(3, len(cpus))) as rig:
+        await until(lambda: owned() == cpus)
+        assert sorted(os.sched_getaffinity(0)) == cpus
 
 
 @on_loop

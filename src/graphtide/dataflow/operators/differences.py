@@ -47,7 +47,6 @@ SORTED_AT_ONCE = 8 * RUN  # deltas of one owner
 
 _SENDERS_AT_ONCE = 128
 _SENDERS_AHEAD, _RECEIVERS_AHEAD, _DELTAS_AHEAD = 6, 4, 16
-_TOUCHED_AT_ONCE = 64
 _ADDED_AT_ONCE = 256  # differences, which then cannot overflow a word
 _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 _HALF_BITS = 32
@@ -279,11 +278,6 @@ def _add_up(receivers: Receivers, rows: DifferenceRows, space: _Space) -> int:
         while first < ends[i] and not is_member(marks.scanned, slot):
             stop = min(first + _ADDED_AT_ONCE, ends[i])
             for at in range(first, stop):
-                if at % _TOUCHED_AT_ONCE == 0:
-                    for later in deltas[
-                        at + _TOUCHED_AT_ONCE : min(at + 2 * _TOUCHED_AT_ONCE, ends[len(slots) - 1])
-                    ]:
-                        prefetch_near(address_of(rows.low, later >> NUMBER_SHIFT))
                 _prefetch_difference(aggregation, rows, deltas[np.uint64(at + _DELTAS_AHEAD)])
                 _add_difference(aggregation, rows, deltas[np.uint64(at)], total, state, slot)
             for cell in range(0, total.shape[1], LANES):

@@ -193,8 +193,8 @@ class ReadThreads:
         self.calls = [space.call for space in self._spaces]
         self._on_end, self._on_failure = on_end, on_failure
         self._threads = [
-            threading.Thread(target=self._run, args=[space], name="reads", daemon=True)
-            for space in self._spaces
+            threading.Thread(target=self._run, args=[number], name="reads", daemon=True)
+            for number in range(cores)
         ]
         for thread in self._threads:
             thread.start()
@@ -273,8 +273,10 @@ class ReadThreads:
         for descriptor in (self._stop, *(call.bell for call in self.calls)):
             os.close(descriptor)
 
-    def _run(self, space: _Space) -> None:
+    def _run(self, number: int) -> None:
         tuning.wake_promptly()
+        tuning.keep_apart(number, len(self._spaces))
+        space = self._spaces[number]
         try:
             while (ended := _serve(self._shared, space))[0] != self._stop:
                 self._on_end(ended[0], Ending(ended[1]))
