@@ -129,8 +129,9 @@ class PageFetcher:
         self._ask_all(reader)
         awaited = [each for each in self._partitions if not each.pause_s] or self._partitions
         await asyncio.wait([each.asking[0] for each in awaited], timeout=HEARTBEAT_S)
-        source, waited_s = self._source(reader), time.monotonic() - began_s
-        if self._connection()[1] is not reader:  # so no page follows a later model's read
+        serving, waited_s = self._connection()[1], time.monotonic() - began_s
+        source = self._source(serving)
+        if serving is not reader:  # so no page follows a later model's read
             return source, {}
         for each in self._partitions:
             each.note_wait(waited_s, self._query.timeout_s)

@@ -35,7 +35,7 @@ class FeedChange(NamedTuple):
     positions    int64 [n], which never fall for any vertex
     model        the name of the model that computed them
     removed      ids that were sent before, and are no longer live
-    through      a position at which, or later, every vertex has been looked at; -1 at first
+    through      a position at which, or later, that model has looked at every vertex; or -1
     age_s        how long ago that position was the newest, at most
     """
 
@@ -96,10 +96,12 @@ class SentRows:
 
     def take(self, source: FeedSource, pages: dict[int, FeedPage]) -> FeedChange | None:
         """Given the next page of some partitions. None if there is nothing to say yet."""
-        if not pages:
-            return self._heartbeat() if self._source.model else None
+        if not (pages or self._source.model):
+            return None
         if source != self._source:
-            self._follow(source, min(page.position for page in pages.values()))
+            self._follow(source)
+        if not pages:
+            return self._heartbeat()
         through = self._through
         parts = [self._take_page(partition, page) for partition, page in pages.items()]
         ids, rows, positions, removed = map(_joined, zip(*parts, strict=True))
@@ -122,12 +124,13 @@ class SentRows:
             ids, rows, positions, self._source.model, removed, self._through, self.age_s
         )
 
-    def _follow(self, source: FeedSource, position: int) -> None:
-        """After a resize or a rollout. Until a new model has been swept, `through` stays behind."""
+    def _follow(self, source: FeedSource) -> None:
+        """After a resize or a rollout. Under a new model, no vertex has been looked at yet."""
         if source[:3] != self._source[:3]:
             self._rows = np.zeros((0, 0), np.float32)  # first, so that both are never held
             self._rows = np.full((len(self._ids), source.width), np.nan, np.float32)
-            self._through = min(self._through, position - 1)
+            self._looked_at[self._looked_at != _FREE] = self._through = NEVER
+            self._swept_from = self._swept_from[:0]
         self._source, self._pages = source, {}
 
     def _take_page(
