@@ -92,7 +92,7 @@ def test_a_later_publisher_takes_over_and_has_metrics(rig, store):
 def test_what_is_the_users_is_left_alone(rig, store):
     store.occupy("taken", next(iter(dumped(rig.folder))))
     with Publishing(rig.folder, store.url("taken")) as publishing:
-        assert re.search("something else|not made by|did not write", publishing.last_words())
+        assert re.search("something else|did not write", publishing.last_words())
 
 
 def test_a_wrong_password_ends_it_and_is_not_shown(rig, store):

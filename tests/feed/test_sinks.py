@@ -108,6 +108,7 @@ def test_a_new_width_keeps_what_the_user_has_added(store):
         "redis://:se?secret@127.0.0.1",
         "redis://:secret#x@127.0.0.1",
         "redis://127.0.0.1?passwort=secret",
+        "redis://:secret@127.0.0.1/items",
         "postgresql://u:se/secret@127.0.0.1/db",
         "postgresql://u:se@secret@127.0.0.1/db",
         "postgresql://127.0.0.1/db?passwort=secret",

@@ -1,7 +1,8 @@
-"""A sink in PostgreSQL: a table with a column of pgvector's, which this module makes.
+"""A sink in PostgreSQL: a table with a column of pgvector's.
 
-The marker is a row of `graphtide_feeds`, in the same schema. A table that has no such row is never
-touched. Each write is one transaction: a binary COPY to a temporary table, and a merge from there.
+The marker is a row of `graphtide_feeds`, in the same schema. A table that has no such row is taken
+only if it is empty. Each write is one transaction: a binary COPY to a temporary table, and a merge
+from there.
 """
 
 import logging
@@ -44,10 +45,16 @@ _SCHEMA = """
     SELECT coalesce((SELECT nspname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
         WHERE pg_class.oid = to_regclass(quote_ident(%s))), current_schema(), 'public')
 """
-_WIDTH = "SELECT atttypmod FROM pg_attribute WHERE attrelid = {own} AND attname = 'embedding'"
+_COLUMNS = """
+    SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+    WHERE attrelid = {own} AND attnum > 0 AND NOT attisdropped
+"""
+_OTHER_COLUMNS = {"position": "bigint", "model": "text"}
+# Such an id could share a row with another, and would not be found again after a restart.
+_ALTERED_ID = "SELECT id FROM pg_temp.graphtide_incoming WHERE id::{key}::{id} <> id LIMIT 1"
 _MERGE = """
-    INSERT INTO {table} AS held (id, embedding, position, model)
-    SELECT id, embedding, position, {model} FROM pg_temp.graphtide_incoming
+    INSERT INTO {table} AS held (id, embedding, position, model) OVERRIDING SYSTEM VALUE
+    SELECT id::{key}, embedding, position, {model} FROM pg_temp.graphtide_incoming
     ON CONFLICT (id) DO UPDATE
     SET embedding = excluded.embedding, position = excluded.position, model = excluded.model
     WHERE (held.embedding, held.model) IS DISTINCT FROM (excluded.embedding, excluded.model)
@@ -72,7 +79,7 @@ class PgvectorSink:
         if not 0 < len(self._table.encode()) <= _LONGEST_NAME or self._table == MARKERS:
             raise InvalidInput(f"a table of embeddings cannot be called {self._table!r}")
         self.name = f"the table {table or self._table}"
-        self._id_type = "text" if rows.has_text_ids else "bigint"
+        self._id_type = self._key_type = "text" if rows.has_text_ids else "bigint"
 
     @contextmanager
     def connected(self) -> Iterator[None]:
@@ -91,20 +98,21 @@ class PgvectorSink:
         query = "SELECT marker::text FROM {markers} WHERE embeddings = {own}"
         if found := self._run(query) if has_table and has_markers else []:
             return SinkMarker.decode(found[0][0], MARKERS)
-        if has_table:
+        if has_table and self._run("SELECT FROM {table} LIMIT 1"):
             raise SinkError(
-                f"{self.name} was not made by `publish`, so it is left alone: name one that does "
-                "not exist yet, by ending the URL with ?table=NAME"
+                f"{self.name} has rows that `publish` did not write, so it is left alone: empty "
+                "it, or name another by ending the URL with ?table=NAME"
             )
         return None
 
     def claim(self, old: SinkMarker | None, new: SinkMarker) -> Sequence[int | str] | None:
         if not (self._swap(old, new) if old else self._create(new)):
             return None
-        ids = [each for (each,) in self._run("SELECT id FROM {table}")]
-        if ids and isinstance(ids[0], str) != self._rows.has_text_ids:
-            raise SinkError(f"{self.name} has another kind of ids: choose another")
-        return ids
+        self._width = 0
+        try:
+            return [each for (each,) in self._run("SELECT id::{id} FROM {table}")]
+        except (psycopg.DataError, psycopg.errors.CannotCoerce):
+            raise SinkError(f"{self.name} has ids that are text: choose another") from None
 
     def write(self, old: SinkMarker, new: SinkMarker, change: FeedChange) -> bool:
         if old == new:
@@ -112,14 +120,19 @@ class PgvectorSink:
         with self._database.transaction():
             if not self._swap(old, new):
                 return False
-            self._fit_width(change.embeddings.shape[1])
+            self._fit_columns(change.embeddings.shape[1])
             if len(change.ids):
                 copying = "COPY pg_temp.graphtide_incoming FROM STDIN (FORMAT binary)"
                 with self._database.cursor().copy(copying) as copy:
                     copy.write(copied_rows(change))
+                if altered := self._key_type != self._id_type and self._run(_ALTERED_ID):
+                    raise SinkError(
+                        f"the ids of {self.name} are of the type {self._key_type}, which would "
+                        f"alter {altered[0][0]!r}: make them {self._id_type}"
+                    )
                 self._run(_MERGE, model=change.model)
             if removed := [each for each in change.removed.tolist() if _is_storable(each)]:
-                self._run("DELETE FROM {table} WHERE id = ANY({ids}::{id}[])", ids=removed)
+                self._run("DELETE FROM {table} WHERE id = ANY({ids}::{id}[]::{key}[])", ids=removed)
         return True
 
     def _prepare(self) -> None:
@@ -152,31 +165,57 @@ class PgvectorSink:
                 "CREATE TABLE IF NOT EXISTS {markers} "
                 "(embeddings regclass PRIMARY KEY, marker jsonb NOT NULL);"
                 "DELETE FROM {markers} WHERE embeddings::oid NOT IN (SELECT oid FROM pg_class);"
-                "CREATE TABLE {table} (id {id} PRIMARY KEY, embedding vector({width}), "
-                "position bigint NOT NULL, model text NOT NULL);"
+                "CREATE TABLE IF NOT EXISTS {table} (id {id} PRIMARY KEY, "
+                "embedding vector({width}), position bigint NOT NULL, model text NOT NULL);"
                 "INSERT INTO {markers} VALUES ({own}, {marker})",
                 width=self._rows.width,
                 marker=marker.encode(),
             )
-        self._width = 0
+            self._complete_table()
         return True
+
+    def _complete_table(self) -> None:
+        """The user may have made it."""
+        columns, vector = dict(self._run(_COLUMNS)), f"vector({self._rows.width})"
+        if "id" not in columns or columns.get("embedding") not in (vector, "vector"):
+            found = ", ".join(map(" ".join, columns.items()))
+            raise SinkError(
+                f"{self.name} needs the columns id {self._id_type} PRIMARY KEY and "
+                f"embedding {vector}, but has {found}"
+            )
+        for name, kind in _OTHER_COLUMNS.items():
+            if name not in columns:
+                self._run(f"ALTER TABLE {{table}} ADD {name} {kind}")
+        self._key_type = columns["id"]
+        try:
+            self._run(_MERGE, model="")  # of no rows
+        except psycopg.errors.InvalidColumnReference:
+            raise SinkError(f"the column id of {self.name} must be its primary key") from None
 
     def _swap(self, old: SinkMarker, new: SinkMarker) -> bool:
         query = "UPDATE {markers} SET marker = {new} WHERE embeddings = {own} AND marker = {old}"
         return bool(self._run(query + " RETURNING 1", old=old.encode(), new=new.encode()))
 
-    def _fit_width(self, width: int) -> None:
+    def _fit_columns(self, width: int) -> None:
         """The old model's rows keep their other columns, and the table its indexes."""
-        if width != self._width and self._run(_WIDTH) != [(width,)]:
+        if width == self._width:
+            return
+        columns = dict(self._run(_COLUMNS))
+        if columns.get("embedding") not in (f"vector({width})", "vector"):
             logger.warning("the embeddings of %s are null until they are %d wide", self.name, width)
-            self._run("ALTER TABLE {table} ALTER embedding TYPE vector({n}) USING NULL", n=width)
-        self._width = width
+            self._run(
+                "ALTER TABLE {table} ALTER embedding DROP NOT NULL, "
+                "ALTER embedding TYPE vector({width}) USING NULL",
+                width=width,
+            )
+        self._width, self._key_type = width, columns.get("id", self._id_type)
 
     def _run(self, template: str, **values: object) -> list[tuple[Any, ...]]:
         table, markers = (sql.Identifier(self._schema, each) for each in (self._table, MARKERS))
         own, found = (sql.SQL("to_regclass({})").format(x.as_string()) for x in (table, markers))
         names = {"table": table, "markers": markers, "own": own, "found": found}
-        query = sql.SQL(template).format(id=sql.SQL(self._id_type), **names, **values)
+        types = {"id": sql.SQL(self._id_type), "key": sql.SQL(self._key_type)}
+        query = sql.SQL(template).format(**types, **names, **values)
         cursor = self._database.execute(query)
         return cursor.fetchall() if cursor.description else []
 

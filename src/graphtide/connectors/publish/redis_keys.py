@@ -8,6 +8,7 @@ ours. Each write is one script, which the server runs as a whole.
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 import redis
 from redis.backoff import NoBackoff
@@ -81,6 +82,11 @@ class RedisSink:
             self._server.connection_pool.make_connection()  # which checks the settings' names
         except (ValueError, TypeError, redis.RedisError):
             raise InvalidInput(UNREADABLE) from None
+        if not re.fullmatch(r"/?\d*/?", urlsplit(url).path):  # which redis-py would ignore
+            raise InvalidInput(
+                "the path of a Redis URL is a database's number. To name the keys, end the URL "
+                "with ?prefix=NAME:"
+            )
         self._script = self._server.register_script(_WRITE)
         self.name = f"the prefix {self._prefix!r}"
 
