@@ -107,3 +107,13 @@ def test_columns_and_rows_agree(database: Database, case: str, monkeypatch) -> N
     assert outcome(singles, by_columns, sum(total for _, total in wholes)) == expected
     assert expected[0] and expected[1], expected[1][:1]
     assert not any(isinstance(part, dict) for part in parts[:5]), "usual rows go by columns"
+
+
+def test_large_values_end_a_block_before_its_count_does(database: Database) -> None:
+    database.execute("""CREATE TABLE photos AS
+        SELECT a, repeat('x', 1000000) photo FROM generate_series(1, 100) a""")
+    entry = EdgeMapping(src="a", dst="a", where="photo is not null")
+    [table] = find_tables(database, {"photos": [entry]})
+    with reading(database, [table]):
+        counts = list(read_columns(database, table, 10_000, [], len))
+    assert sum(counts) == 100 and max(counts) < 50

@@ -39,6 +39,7 @@ T = TypeVar("T")
 
 FEW_ROWS = 64  # are judged one by one sooner than divided again
 _PARTS = 16
+_BLOCK_BYTES = 32_000_000  # a filter may test large values, and Arrow parses at most 2 GB at once
 _UNUSUAL = "a cell has an unusual form"
 _TIME_ZONES = {"timestamptz_out": "UTC", "timestamp_out": None, "date_out": None}
 
@@ -211,7 +212,7 @@ def _receive(connection: pq.abc.PGconn, count: int) -> Iterator[bytearray]:
     for size, line in map(connection.get_copy_data, repeat(1)):
         if size > 0:
             text += line
-            if (lines := lines + 1) == count:
+            if (lines := lines + 1) == count or len(text) > _BLOCK_BYTES:
                 yield text
                 text, lines = bytearray(b"\n"), 0
         elif size == 0:
