@@ -33,7 +33,8 @@ At 64 shares, the calling thread worked alone for 0.9 s of a load and 0.4 s of a
 A lone worker finds the summary from the end of the file, and numbers vertices as their names come. A save always names a vertex before it uses it. A snapshot that a rollout has rewritten does not,
 which we first overlooked. So a piece that lacks a name is read again at the end, with all changes that follow it.
 
-The price: a large snapshot that is damaged in all its copies, beyond its first 96 MB, is now found while restoring. The worker then starts over, where it used to wait and report that it cannot load.
+Damage beyond the first 96 MB is then found only while restoring, and the worker starts over. At first it would have done so for ever, where it used to wait and report that it cannot load.
+So it leaves an empty file in its cache folder until its first window. If that file is there already, or cannot be made, it looks through the snapshot first, as before.
 
 ## The real paths
 

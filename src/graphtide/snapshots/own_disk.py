@@ -20,6 +20,7 @@ from graphtide.snapshots.stores.folder import open_copy
 from graphtide.snapshots.stores.intake import drop_from_cache, read_sound_part, write_at
 from graphtide.snapshots.stores.parts import PART_BYTES, span_of
 
+_RESTORING = "restoring"  # an empty file
 _LEFT_FREE_BYTES = 1 << 30  # besides the room for a copy that counts
 
 logger = logging.getLogger(__name__)
@@ -108,6 +109,22 @@ class OwnDisk(NamedTuple):
         with suppress(OSError):
             return self.cache is not None and (self.cache / blob.begun.name).exists()
         return False
+
+    def begin_restoring(self) -> bool:
+        """Whether this could be noted, and the last restore that was noted has ended."""
+        if self.cache is None:
+            return False
+        try:
+            self.cache.mkdir(mode=0o700, parents=True, exist_ok=True)
+            (self.cache / _RESTORING).touch(0o600, exist_ok=False)
+        except OSError:
+            return False
+        return True
+
+    def end_restoring(self) -> None:
+        if self.cache:
+            with suppress(OSError):  # the next restore then only takes longer
+                (self.cache / _RESTORING).unlink()
 
     def keep_only(self, is_wanted: Callable[[Blob], bool]) -> None:
         """Delete the rest of the cache. It may hold what has since been removed from the graph."""

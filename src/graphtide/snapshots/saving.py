@@ -30,7 +30,7 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.content import InParts, SnapshotSource
+from graphtide.snapshots.content import FETCHED_AT_ONCE_BYTES, InParts, SnapshotSource
 from graphtide.snapshots.holds import held_blob_names, holding_blob, holding_turn, is_turn_held
 from graphtide.snapshots.manifest import Manifest, SavedSnapshot
 from graphtide.snapshots.own_disk import NO_DISK, LocalCopy, OwnDisk
@@ -198,13 +198,16 @@ class Snapshots:
         """The newest snapshot, under the split list. Raises what `open` does, or `Outdated`.
 
         It `is_alone` if the caller will have no other open, and so has memory for more of it.
-        A whole graph is then not looked through first, since it is restored in one pass.
+        A large whole graph is then not looked through first, since it is restored in one pass.
+        After a restore that did not end it is, so that damage raises here, where a worker can wait.
         """
         _, content = await self.open(partition)
         if is_alone and isinstance(content, InParts):
             content.keep_between_passes()
         listed = await read_split_list(Registry(self._log))
-        looking = None if is_alone and self.layout.workers == 1 else progress
+        is_large = self.layout.workers == 1 and content.size_bytes > FETCHED_AT_ONCE_BYTES
+        is_trusted = is_alone and is_large and await run_in_thread(self._own.begin_restoring)
+        looking = None if is_trusted else progress
         return await run_in_thread(partial(codec.decode, content, listed, looking))
 
     async def load(self, partition: int) -> Snapshot:

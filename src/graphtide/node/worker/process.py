@@ -118,7 +118,13 @@ class WorkerProcess:
         held = await self._hold(assignment, seen, tasks)
         model, worker = await self._load_under_watch(held, tasks)
         self._running = RunningWorker(held, model, worker, self._thread, self._view)
+        tasks.create_task(self._note_when_restored(worker))
         await self._running.run(tasks)
+
+    async def _note_when_restored(self, worker: Worker) -> None:
+        while worker.computed is None:  # noqa: ASYNC110 - nothing announces it
+            await asyncio.sleep(0.5)
+        await asyncio.to_thread(self._disk.end_restoring)
 
     async def _hold(
         self, assignment: Assignment, seen: Membership, tasks: asyncio.TaskGroup
