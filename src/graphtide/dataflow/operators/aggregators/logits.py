@@ -152,10 +152,14 @@ def write_logits(
         for i in arcs:
             put_at(target, i - arcs.start, number_at(inbox.rows[np.uint64(i)], key, 0.0) + query)
         return
+    # A head's loads take whole lanes, so the one before has fetched this one's first.
+    size = 8 * (functions.key_width + LANES - 1 & -LANES)
+    first = 8 * (head.keys + head.first_key)
+    start = first + size - 8 * functions.key_width if head.number else first
     for i in arcs:
-        keys = inbox.rows[np.uint64(i + ahead)] + 8 * (head.keys + head.first_key)
-        for line in range(0, 8 * functions.key_width, CACHE_LINE_BYTES):
-            prefetch_near(keys + line)
+        later = inbox.rows[np.uint64(i + ahead)]
+        for line in range(start & -CACHE_LINE_BYTES, first + size, CACHE_LINE_BYTES):
+            prefetch_near(later + line)
         put_at(target, i - arcs.start, logit_of(functions, head, message_at(inbox, i), ATTRIBUTE))
 
 
