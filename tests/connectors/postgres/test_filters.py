@@ -151,3 +151,14 @@ def test_a_filter_may_change_only_if_no_applied_row_changes_its_verdict(shop: Sh
         assert complaint in shop.refusal(shop.connectors.start(shop.mapping(entries)))
     connector = shop.follow(entries=filtered("deleted_at IS NULL"))
     assert "comparing" not in connector.output()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/runs/trying-sources.md, under Open")
+def test_a_filter_may_be_added_after_a_soft_delete_late_in_a_large_transaction(shop: Shop) -> None:
+    entries = '[[edges]]\ntable = "views"\nsrc = "a"\ndst = "b"\n'
+    shop.run(COLUMNS)
+    connector = shop.follow(entries=entries * 20)
+    shop.run("""INSERT INTO views (month, a, b) SELECT 1, v(1), v(2) FROM generate_series(1, 25000);
+        UPDATE views SET deleted_at = now() WHERE n = 1""")
+    assert LIVE in shop.refusal(connector)
+    shop.follow(entries=f'{entries}where = "{LIVE}"\n' * 20)
