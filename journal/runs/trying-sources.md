@@ -23,7 +23,7 @@ The manual's story ran with UUIDs, types, and a role that owns nothing. The firs
 ## The first copy
 
 - 331 cells went through both the copy and the stream: 168 with text ids and 163 with integers, among ids, kinds, times, attributes and features. The graphs were equal, and deleting the rows left nothing. A row that is bad for two entries may have two dead letters in the stream, and has one in the copy.
-- Six copies of 300,000 to 600,000 rows met 22 kills of the connector while the tables changed, four of them after a crash of the database or the cluster. Five more were begun by 0.9.0, killed, and finished by this release. Every graph equalled its tables, and the dead letters had as many distinct rows as were bad.
+- Six copies of 300,000 to 600,000 rows met 22 kills of the connector while the tables changed, four of them after a crash of the database or the cluster. Some of those kills came after the copy had ended. Five more were begun by 0.9.0, which finished one before its kill, and this release finished the rest. Every graph equalled its tables, and the dead letters had as many distinct rows as were bad.
 
 ## `source_lag`
 
