@@ -49,7 +49,7 @@ def test_a_split_vertex_without_features_gets_its_row_if_it_has_an_edge_anywhere
             await before.save_first(index, partial(Streamed, graphs[index], 0))
         description = Description(schema=schema, storage=stores.storage, partitioner=PARTITIONER)
         tables = NewTables(log, cluster.token, description, ())
-        await tables.read(rows)
+        await tables.read(rows, schema)
         await tables.save(Layout(0, 2), Layout(1, 2), lambda *_: None)
         tables.close()
         _, content = await after.open(0)

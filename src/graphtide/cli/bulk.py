@@ -233,9 +233,9 @@ def _ingest_files(
         async with shared.connected(cluster, Role.WRITE) as connection:
             description = await read_description(Registry(connection))
             schema = await with_served_tables(connection, description.schema, tables)
-            named = tables or description.first_tables
+            names = description.first_tables, tables
             ingester = Ingester(
-                connection, schema, batch_rows, rate, sets, accepts_grown_line, named
+                connection, schema, batch_rows, rate, sets, accepts_grown_line, *names
             )
             tally, printer, began_s = ingester.tally, UsePrinter(), time.monotonic()
             await FileIngest(ingester, declared, on_progress).apply(files)

@@ -164,7 +164,7 @@ class AsyncClient(
         self._role = role_claimed(access.token)
         self._session = session
         self._closed = False
-        self._tables = tables or description.first_tables
+        self._first_tables, self._tables = description.first_tables, tables
 
     @property
     def schema(self) -> Schema:  # type: ignore[override]
@@ -292,7 +292,7 @@ class AsyncClient(
         """For gateways: `write` for a caller who began at `began_s`, by the event loop's clock."""
         self._require_writing()
         require_little_padding(batch, self.schema)
-        known = KnownTables(self.schema, tables or self._tables)
+        known = KnownTables(self.schema, self._first_tables, tables or self._tables)
         return self._save(encode(batch), writer, sequence, timeout_s, began_s, known)
 
     def _write(
@@ -374,7 +374,8 @@ class AsyncClient(
     def _width_assuming(self, query: Query, record: bytes, replica_set: ReplicaSet) -> int | None:
         """Assumed rows pass no sequencer, so they are held to the replicas that will be asked."""
         schema = self._described.with_conventions(replica_set.conventions)
-        require_serving(schema, query.tables or self._tables, record)
+        known = KnownTables(schema, self._first_tables, query.tables or self._tables)
+        require_serving(schema, known, record)
         return self._width(query, replica_set) if schema.is_typed else None
 
     def _own_session(self) -> _Session:

@@ -390,11 +390,11 @@ class _Replacement:
         elif self._tables is None and not is_repeat():
             categories = read_program(stored).categories, read_program(wish.model).categories
             given = wish.graph, model.schema, held, categories, model.category_tables
-            await tables.read(
-                partial(
-                    TableRows, *given, is_checked=wish.is_checked, adds_vertices=wish.adds_vertices
-                )
+            rows = partial(
+                TableRows, *given, is_checked=wish.is_checked, adds_vertices=wish.adds_vertices
             )
+            watched = schema.with_conventions(of_tables(needed)) if wish.name else schema
+            await tables.read(rows, watched)
             self._tables, self._source = tables, tables.source
         if is_repeat():
             if self._tables:

@@ -375,14 +375,17 @@ class NewTables:
         self._is_apart = False
         self._following: asyncio.Task[NoReturn] | None = None
 
-    async def read(self, read_rows: Callable[[], TableRows]) -> None:
-        """Check the folder, which can take minutes. The log is followed from before that."""
+    async def read(self, read_rows: Callable[[], TableRows], watched: Schema) -> None:
+        """Check the folder, which can take minutes. The log is followed from before that.
+
+        Only rows that are written for the tables of `watched` are in the way.
+        """
         self._position = await newest_position(self._log)
         hold = Hold(self._position, reader=f"rollout {secrets.token_hex(8)}")
         with holding_log(self._log, lambda: hold):
             self._rows = await asyncio.to_thread(read_rows)
             self.source = await asyncio.to_thread(self._rows.digest)
-        self._following = asyncio.create_task(self._follow(self._rows, hold.reader))
+        self._following = asyncio.create_task(self._follow(self._rows, watched, hold.reader))
 
     def keep_apart(self, new: Layout, others: Iterable[Replica]) -> bool:
         """For a candidate: let others' rows be written, unless any has its tables. Says which."""
@@ -480,8 +483,8 @@ class NewTables:
             if (await snapshots.newest_position(partition) or position) < position:
                 raise ClusterError("another operator is rolling out the same model")
 
-    async def _follow(self, rows: TableRows, reader: str) -> NoReturn:
-        feed = LogFeed(self._log, self._description.schema, index=0, log_readers=1)
+    async def _follow(self, rows: TableRows, watched: Schema, reader: str) -> NoReturn:
+        feed = LogFeed(self._log, watched, index=0, log_readers=1)
         feed.seek(self._position)
         with holding_log(self._log, lambda: Hold(self._position, reader=reader)):
             async with asyncio.TaskGroup() as tasks:

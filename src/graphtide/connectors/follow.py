@@ -98,8 +98,8 @@ def open_destination(
         log = await connected.enter_async_context(connection)
         description = await read_description(Registry(log))
         # Not those that serve: a connector is restarted unattended, and its source keeps old rows.
-        name = options.tables or description.first_tables
-        tables = KnownTables(await with_served_tables(log, description.schema), name)
+        schema = await with_served_tables(log, description.schema)
+        tables = KnownTables(schema, description.first_tables, options.tables)
         sender = Sender(log, tables, options.batch_rows, options.rows_per_s)
         return Destination(
             loop,

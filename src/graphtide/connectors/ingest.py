@@ -158,9 +158,10 @@ class Ingester:
         rows_per_s: float | None,
         sets: bool = False,
         accepts_grown_line: bool = False,
-        tables: str = NO_TABLES,
+        first_tables: str = NO_TABLES,
+        tables: str | None = None,
     ) -> None:
-        self._tables = tables
+        self._first_tables, self._tables = first_tables, tables
         self.log = log
         self.sets = sets
         self._accepts_grown_line = accepts_grown_line
@@ -168,7 +169,7 @@ class Ingester:
         self.tally = Tally()
         most_rows = max(1, most_updates(schema) // 2) if sets else most_updates(schema)
         self._sender = Sender(
-            log, KnownTables(schema, tables), min(batch_rows, most_rows), rows_per_s
+            log, KnownTables(schema, first_tables, tables), min(batch_rows, most_rows), rows_per_s
         )
         self._batch_rows = self._sender.batch_rows
         self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
@@ -185,7 +186,8 @@ class Ingester:
         An input with no name cannot be resumed, so it takes no writer's name and no bookmark.
         It stops before a batch to which there is an objection.
         """
-        self._sender.tables = KnownTables(self.schema, source.tables(self.schema) or self._tables)
+        given = source.tables(self.schema) or self._tables
+        self._sender.tables = KnownTables(self.schema, self._first_tables, given)
         reading = _Reading(source, self.schema)
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT

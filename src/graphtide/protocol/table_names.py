@@ -15,7 +15,7 @@ from graphtide.protocol.conventions import of_tables, table_widths
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
 from graphtide.protocol.updates import Batch, Op, decode, feature_widths, pack, sets_features
-from graphtide.protocol.x_alone import KEPT, written
+from graphtide.protocol.x_alone import KEPT, are_kept, written
 
 NO_TABLES = "none"
 NAME_LENGTH = 16
@@ -47,13 +47,16 @@ def other_tables(serving: str) -> InvalidInput:
 
 
 class KnownTables:
-    """The name that a writer gives its rows of tables. The schema says which columns those are."""
+    """The name that a writer gives its rows of tables. The schema says which columns those are.
 
-    def __init__(self, schema: Schema, name: str) -> None:
-        self._schema, self._name = schema, name
+    One that is `given` no name knows the `first` tables, and its zeros are right for any training.
+    """
+
+    def __init__(self, schema: Schema, first: str, given: str | None = None) -> None:
+        self._schema, self._name, self._names_zeros = schema, given or first, bool(given)
 
     def named_by(self, record: bytes) -> str:
-        """Empty if the encoded batch is right for any training, as zeros are."""
+        """Empty if the encoded batch is for every model, as `x` alone is."""
         if not sets_features(record):
             return ""
         if not of_tables(self._schema.conventions):  # a rollout may have made any columns a table
@@ -63,8 +66,9 @@ class KnownTables:
     def _has_rows(self, record: bytes) -> bool:
         batch = decode(record, self._schema, has_size_limits=False)
         starts, ends = _places_of_rows(batch, self._schema)
-        nonzero = np.flatnonzero(written(batch.features.ravel()))
-        return bool((nonzero.searchsorted(starts) < nonzero.searchsorted(ends)).any())
+        features = batch.features.ravel()
+        named = np.flatnonzero(~are_kept(features) if self._names_zeros else written(features))
+        return bool((named.searchsorted(starts) < named.searchsorted(ends)).any())
 
 
 def table_columns(schema: Schema) -> list[int]:
@@ -93,7 +97,7 @@ def _places_of_rows(batch: Batch, schema: Schema) -> tuple[Int64s, Int64s]:
     return ends - np.take(table_columns(schema), types), ends
 
 
-def require_serving(schema: Schema, name: str, record: bytes) -> None:
+def require_serving(schema: Schema, known: KnownTables, record: bytes) -> None:
     """For a batch that no sequencer judges. Raises `InvalidInput` if it has other tables' rows."""
-    if KnownTables(schema, name).named_by(record) not in ("", serving := tables_name(schema)):
+    if known.named_by(record) not in ("", serving := tables_name(schema)):
         raise other_tables(serving)

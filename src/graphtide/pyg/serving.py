@@ -54,7 +54,7 @@ from graphtide.protocol.model_names import unknown_model
 from graphtide.protocol.pages import MAX_PAGE_BYTES, NEVER, FeedPage, PageCursor, PageRequest
 from graphtide.protocol.queries import MAX_QUESTION_IDS
 from graphtide.protocol.schema import ClockMode
-from graphtide.protocol.table_names import require_serving, tables_name
+from graphtide.protocol.table_names import KnownTables, require_serving, tables_name
 from graphtide.protocol.text_ids import NO_WORDS
 from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, refuse_far_ahead, time_text
 from graphtide.protocol.updates import Batch, encode, require_little_padding
@@ -189,7 +189,7 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult, Changing
     ) -> int:
         write = _Write(batch, identity_of(writer, sequence), self._now())
         require_little_padding(batch, self.schema)  # these refuse what a cluster's client would
-        require_serving(self.schema, tables or tables_name(self.schema), encode(batch))
+        self._require_own_tables(batch, tables)
         if self._clock_mode == "real":
             refuse_far_ahead(batch.time, write.clock)
         return self._hand_over(write, timeout_s)
@@ -229,9 +229,13 @@ class LocalClient(Methods[int, ReadResult, EdgesResult, FeaturesResult, Changing
         self._handed_over.append(write)
         return shielded(apply, timeout_s, if_late)
 
+    def _require_own_tables(self, batch: Batch, tables: str | None) -> None:
+        known = KnownTables(self.schema, tables_name(self.schema), tables)
+        require_serving(self.schema, known, encode(batch))
+
     def _read(self, query: Query) -> ReadResult:
         if query.assuming and query.tables:
-            require_serving(self.schema, query.tables, encode(query.assuming))
+            self._require_own_tables(query.assuming, query.tables)
         is_typed = self.schema.is_typed
         width = output_width(query, self._type_widths, self.schema) if is_typed else None
         rows, position, clock = self._look(query, partial(self._rows, query), self._read_held)

@@ -53,6 +53,13 @@ def test_each_model_takes_every_edge_and_x_and_only_its_own_rows(trial):
         trial.client.read(IDS, model="c")
 
 
+def test_a_row_of_zeros_that_names_its_tables_leaves_the_other_models_row(trial):
+    old, new, _ = trial.trainings
+    for training in (old, new):
+        trial.write(training, scale=0)
+        assert trial.models_of(None, "b") == [old.name, new.name]
+
+
 def test_assuming_and_features_are_of_the_model_that_is_named(trial):
     edge, client = Updates([0], IDS[:1], IDS[5:6]), trial.client
     [(_, oracle)] = trial.oracles(trial.trainings[1].name, [trial.position])
@@ -132,6 +139,13 @@ def test_a_promotion_fails_no_read_by_either_name(trial):
     with pytest.raises(InvalidInput, match="The names are"):
         trial.client.read(IDS, model=old.name)
     assert "has been promoted" in refusal("retire", "--dir", trial.folder, "b")
+
+
+def test_a_rollout_is_refused_while_rows_of_the_promoted_tables_are_written(trial):
+    _, new, third = trial.trainings
+    with trial.busy(None, rows_of=(new,)):
+        assert "set during the rollout" in refusal("rollout", "--dir", trial.folder, *third.options)
+    assert trial.models_of(None) == [new.name]
 
 
 def test_the_name_can_be_used_again_and_retired(trial):

@@ -43,11 +43,12 @@ class Trial:
         """Other weights for the same tables. The oracle is given `file`."""
         self._models[name] = file, training
 
-    def write(self, training: Training | None = None, edges: int = 3) -> int:
+    def write(self, training: Training | None = None, edges: int = 3, scale: int = 1) -> int:
         """Edges come and go, and a vertex gets a new x, and a row if a training is given."""
         random = self._random
         op = np.append(random.choice([Op.ADD_EDGE, Op.REMOVE_EDGE], edges), Op.SET_FEATURES)
         features = random.standard_normal((len(op), 16 if training else X), np.float32)
+        features[:, X:] *= scale
         ends = np.sort(random.choice(IDS, (2, len(op))), axis=0)  # the graph is undirected
         updates = Updates(op, *ends, features=features)
         tables = training and self.tables[training.name]

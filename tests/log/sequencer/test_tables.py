@@ -106,6 +106,13 @@ def test_a_batch_names_the_tables_only_if_it_has_a_row_of_one(item, named):
     )
 
 
+@pytest.mark.parametrize(("item", "named"), [([0, 0], NEW), ([0, 1], NEW), (KEPT, "")])
+def test_a_writer_that_is_given_a_name_gives_it_to_zeros_too(item, named):
+    updates = Updates([2, 2], [1, 2], features=[[1, 1], [5, 0, 0]], type=["user", "item"])
+    (batch := check(updates, SCHEMA)).features[3:] = item
+    assert KnownTables(SCHEMA, OLD, NEW).named_by(encode(batch)) == named
+
+
 def test_a_model_with_other_tables_takes_all_of_a_batch_but_its_rows():
     def batch(row):
         ops, types = [2, 3, 2, 2], ["user", "item", "item", "user"]
