@@ -232,7 +232,8 @@ class _Replacement:
         def decided(old: Topology) -> Topology:
             if name in old.candidates:
                 return old.promoting(name) if is_promoted else old.retiring(name)
-            if name in ((old.promoted,) if is_promoted else (old.leaving, *old.lapsed)) and name:
+            promoted = () if name == old.newest[0].name else (old.promoted,)  # or taken again
+            if name in (promoted if is_promoted else (old.leaving, *old.lapsed)) and name:
                 return old  # by an earlier run, or by the sequencer
             raise _no_candidate(name, old)
 
@@ -562,10 +563,10 @@ def _no_candidate(name: str, topology: Topology) -> InvalidInput:
     names = ", ".join(map(repr, topology.candidates)) or "none"
     if name in topology.lapsed:
         return InvalidInput(f"{lapse_of(name)}: roll it out again")
-    if name and name == topology.promoted:
-        return InvalidInput(f"{name!r} has been promoted, and is the model that serves")
     if name and name == topology.newest[0].name:
         return InvalidInput(f"{name!r} is still joining: let its `rollout` end, or run that again")
+    if name and name == topology.promoted:
+        return InvalidInput(f"{name!r} has been promoted, and is the model that serves")
     return InvalidInput(f"there is no candidate named {name!r}. The candidates are: {names}")
 
 

@@ -1,5 +1,6 @@
 """A candidate with tables of its own, from its rollout to its promotion, by every way in."""
 
+import asyncio
 import json
 import signal
 from collections.abc import Iterator
@@ -13,6 +14,8 @@ import pytest
 import graphtide
 from graphtide import InvalidInput, Unavailable, Updates
 from graphtide.cluster.local import commands as local
+from graphtide.cluster.replacement import Wish
+from graphtide.cluster.table_rollout import NewTables
 from tests.cluster.candidates.trial import Trial, open_trial
 from tests.cluster.test_commands import IDS, refusal
 from tests.cluster.waiting import eventually
@@ -146,6 +149,17 @@ def test_a_rollout_is_refused_while_rows_of_the_promoted_tables_are_written(tria
     with trial.busy(None, rows_of=(new,)):
         assert "set during the rollout" in refusal("rollout", "--dir", trial.folder, *third.options)
     assert trial.models_of(None) == [new.name]
+
+
+def test_a_promoted_name_is_not_promoted_again_while_another_model_joins_by_it(trial, monkeypatch):
+    async def promote_too_early(*_):
+        assert "still joining" in await asyncio.to_thread(refusal, "promote", "--dir", folder, "b")
+        raise InterruptedError
+
+    folder, third = trial.folder, trial.trainings[2]
+    monkeypatch.setattr(NewTables, "save", promote_too_early)
+    with pytest.raises(InterruptedError):
+        local.replace(folder, Wish(model=third.model.read_bytes(), graph=third.graph, name="b"))
 
 
 def test_the_name_can_be_used_again_and_retired(trial):
