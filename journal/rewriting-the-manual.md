@@ -22,3 +22,16 @@ We kept what a user can act on: what to type, what is refused and why, what a fa
 - The options of the benchmark and the soak, 5,900 words, are beside the lab's own README. That is a move, and not a cut, but `docs/` would be within its cap with them too.
 - Bounds that only the engine meets, such as the number of registry keys, are no longer listed. `docs/operations.md` at `d4c60629` has all of them, and each still has its test.
 - [The list of promises](promises-of-0.9.0.md) treated every sentence of the old manual as a promise. It is now a record. The guarantees' page is what we promise.
+
+## What a fresh reader found
+
+A model that had not seen Graphtide followed the README's first example, the tutorial and `make demo` in a new clone. It then read every page, and compared the manual with that of `d4c60629`. No person has done either.
+
+- **Every step worked as printed.** It did not run `make test` or `make test-all`.
+- **Shortening had dropped the second half of many sentences,** which held the remedy or the exception. Notices of harm had lost what to do about them.
+  The costliest loss was that, after a restore, a writer that starts again from sequence 0 has its batches taken for repeats. Another was that a restored copy which follows a slot stops the original's connector.
+- **It had also made some claims false.** The README said that the tutorial's cluster survives the loss of a machine. The guarantees said that with several replicas no read fails, where the known issues said that one can.
+- **Our own words were the main obstacle** on a page that is reached from a search: *marked*, *table*, *plain topic*, *too far ahead* and *whole copy*. Pages now define them, link the glossary, or use plainer ones.
+- **The product still speaks that way.** In the tutorial, `export` prints "nearly every window scans all the arcs of every hub" to somebody who has met none of those words.
+
+What was put back came from the old manual. About a dozen of those claims were tried on a cluster, and held. The others were not run again.
