@@ -300,4 +300,5 @@ FAMILIES: dict[str, Callable[[], Program]] = {
     "packed gat": partial(attention, "gat", scale=30.0, widths=(40, 18)),
     "packed transformer": partial(attention, "dot", 3, widths=(16, 16)),
     "packed typed attention": partial(typed_attention, 20),
+    "square gcn": partial(gcn, hidden=32, last=32, has_bias=False),
 }
