@@ -180,11 +180,6 @@ class Hubs:
         self.owned_count += sign * len(owned)
 
     def _give_slots(self, vertices: Int64s) -> None:
-        if len(vertices) > 64:  # the longest lists first, in tiers
-            ranks = np.argsort(np.argsort(-self._lists.lengths(vertices)))
-            vertices = vertices[
-                np.argsort(np.searchsorted([1024, 4096, 16384], ranks + 1, "right"), kind="stable")
-            ]
         reused, self._free = self._free[: len(vertices)], self._free[len(vertices) :]
         unused = len(self.vertices.array) + np.arange(len(vertices) - len(reused))
         self._extend_to(len(self.vertices.array) + len(unused))

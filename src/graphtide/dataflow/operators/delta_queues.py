@@ -13,11 +13,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators.hot_hubs import HotHubs, absorbs, prefetch_hot
 from graphtide.dataflow.operators.scan import copy_narrow_cells
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.cells import Adjacency, attributes_at, entry_at, length_of, stride_of
-from graphtide.graph.adjacency.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.adjacency.entries import COPY_BITS, NUMBER_SHIFT
 from graphtide.graph.adjacency.walks import (
     LISTS_AT_ONCE,
     Walk,
@@ -67,7 +66,6 @@ class Outbox(NamedTuple):
     sent: Int64s  # counters: see `RUN_SHIFT` and `PAIRS_TAKEN`
     limit: int  # of items, beyond which no thread claims more work
     most_pairs: int  # likewise
-    hot: HotHubs
 
 
 @inline
@@ -78,25 +76,9 @@ def _give_slot(outbox: Outbox, thread: int, i: int, slot: int, kind: int) -> Non
     queues.addressees[thread][np.uint64(i)] = (kind << 16 | mixed) * outbox.owners >> 16
 
 
-@inline
-def _absorb(outbox: Outbox, thread: int, places: Int64s, slots: Int64s, unfilled: int) -> None:
-    box, hot = outbox.queues.boxes[thread], outbox.hot
-    for i, place in enumerate(places):
-        prefetch_hot(hot, thread, slots[np.uint64(min(i + _AHEAD // 2, len(places) - 1))])
-        pair, entry = box[np.uint64(2 * place)] >> UNDO_SHIFT, box[np.uint64(2 * place + 1)]
-        is_plain = (entry & MAX_COPIES == 1) & (
-            (entry & _BELOW_NUMBER) >> COPY_BITS < hot.plain_tags
-        )
-        if is_plain & (0 <= pair < unfilled) and absorbs(hot, thread, slots[i], pair):
-            outbox.queues.addressees[thread][np.uint64(place)] = outbox.queues.owners
-
-
 @kernel
-def _address(outbox: Outbox, thread: int, count: int, unfilled: int) -> None:
-    """The deltas in the thread's box have their targets' numbers. Give them slots, and owners.
-
-    Those for hot hubs may need none, if their pairs come before the first that is `unfilled`.
-    """
+def _address(outbox: Outbox, thread: int, count: int) -> None:
+    """The deltas in the thread's box have their targets' numbers. Give them slots, and owners."""
     box, width, slots = outbox.queues.boxes[thread], outbox.queues.width, outbox.hubs.slots
     space = outbox.sought[thread]
     places, numbers, found = space[0], space[1], space[2]
@@ -112,13 +94,8 @@ def _address(outbox: Outbox, thread: int, count: int, unfilled: int) -> None:
         for number in numbers[:hubs]:
             prefetch(slots, number)
         look_up_present(outbox.table, numbers[hubs:some], found[hubs:some])
-        hot = 0
         for i in range(hubs):
-            place, slot = places[i], np.int64(slots[np.uint64(numbers[i])])
-            _give_slot(outbox, thread, place, slot, 0)
-            places[np.uint64(hot)], found[np.uint64(hot)] = place, slot
-            hot += slot < outbox.hot.slots
-        _absorb(outbox, thread, places[:hot], found, unfilled)
+            _give_slot(outbox, thread, places[i], slots[np.uint64(numbers[i])], 0)
         for i in range(hubs, some):
             _give_slot(outbox, thread, places[np.uint64(i)], found[np.uint64(i)], 1)
 
@@ -148,7 +125,7 @@ def queue_arcs(
         for i in range(count):
             prefetch(undo_slots, box[min(i + _AHEAD, count - 1) * width + 1] >> NUMBER_SHIFT)
             box[i * width] |= np.int64(undo_slots[box[i * width + 1] >> NUMBER_SHIFT]) << UNDO_SHIFT
-        _address(outbox, work.thread, count, 0)
+        _address(outbox, work.thread, count)
         places = range(some.start, some.start + count)
         send(outbox.queues, work.thread, some.start // work.grain, places)
         queued += count
@@ -156,10 +133,10 @@ def queue_arcs(
 
 
 @kernel
-def _send_pushes(outbox: Outbox, thread: int, count: int, unfilled: int) -> None:
+def _send_pushes(outbox: Outbox, thread: int, count: int) -> None:
     if count:
         run, first = divmod(fetch_add(outbox.sent, 0, 1 << RUN_SHIFT | count), 1 << RUN_SHIFT)
-        _address(outbox, thread, count, unfilled)
+        _address(outbox, thread, count)
         send(outbox.queues, thread, run, range(first, first + count))
 
 
@@ -194,9 +171,7 @@ def list_arcs(lists: Adjacency, block: int, sender: int, arcs: Int64s, filled: i
 
 
 @kernel
-def _queue_listed(
-    outbox: Outbox, thread: int, listed: int, count: int, are_used: Int64s, unfilled: int
-) -> int:
+def _queue_listed(outbox: Outbox, thread: int, listed: int, count: int, are_used: Int64s) -> int:
     """Add to so many in the box the deltas of the listed arcs to targets. Returns the new count.
 
     It sets `are_used` for their pairs, modulo `LISTS_AT_ONCE`.
@@ -210,7 +185,7 @@ def _queue_listed(
         places[np.uint64(kept)] = i
         kept += is_member(targets, entries[i] >> NUMBER_SHIFT)
     if count + kept > RUN:
-        _send_pushes(outbox, thread, count, unfilled)
+        _send_pushes(outbox, thread, count)
         count = 0
     for i in range(kept):
         place, at = np.uint64(places[i]), np.uint64((count + i) * width)
@@ -256,7 +231,7 @@ def queue_pushes(
             sender = pair + i << UNDO_SHIFT | senders[place]
             listed = list_arcs(walk.lists, blocks[i], sender, arcs, listed)
             if listed >= ARCS_SIFTED_AT_ONCE or i == len(places) - 1:
-                count, listed = _queue_listed(outbox, work.thread, listed, count, are_used, pair), 0
+                count, listed = _queue_listed(outbox, work.thread, listed, count, are_used), 0
         for i, place in enumerate(places, pair):
             is_used = are_used[i & LISTS_AT_ONCE - 1]
             if len(pairs) == 0:
@@ -270,5 +245,5 @@ def queue_pushes(
         reached = some.stop
         if _is_full(outbox) or count * len(outbox.arcs) >= outbox.limit:  # each has its part
             break
-    _send_pushes(outbox, work.thread, count, FIELD_MASK)
+    _send_pushes(outbox, work.thread, count)
     return reached

@@ -32,7 +32,6 @@ from graphtide.dataflow.operators.differences import (
     only_sums,
     words_of,
 )
-from graphtide.dataflow.operators.hot_hubs import HotHubs, hand_in
 from graphtide.dataflow.operators.receivers import Receivers, apply_queued
 from graphtide.graph.adjacency.arcs import Arcs
 from graphtide.graph.adjacency.cells import MOST_CELLS_IN_A_BLOCK, Adjacency
@@ -50,7 +49,6 @@ from graphtide.graph.number_sets import Members
 from graphtide.graph.partition import Partition
 from graphtide.kernels.lanes import (
     LANES,
-    aligned_zeros,
 )
 from graphtide.kernels.queues import RUN, Queues, empty_queues
 from graphtide.model.aggregation import Aggregation
@@ -59,8 +57,6 @@ from graphtide.protocol.arrays import Floats, Int64s
 QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
 
 
-HOT = 4096
-_STEPS_FOR_HOT = 1 << 12  # for each core
 _ARCS_AT_ONCE = 1 << 11
 _PAIRS_BYTES = 2 << 20  # for each core
 _MOST_WIDENED = 8
@@ -71,7 +67,6 @@ _OWNERS_FOR_A_CORE = 8  # so that a giant's owner does not hold up the rest
 _LEAST_OWNERS, _MOST_OWNERS = 64, 256  # of a large window: an owner's hubs should fit the cache
 _LEAST_SHIFT = 4  # so that no two threads write to one cache line
 _RUNS_FOR_AN_OWNER = 16  # of slots. More would spread it over more pages, and fewer be less even
-_NO_HOT_HUBS = HotHubs(np.zeros((0, LANES), np.int64), 0, 0, 0, 0.0, 0)
 
 
 class Targets(NamedTuple):
@@ -151,31 +146,6 @@ class Deltas:
         width = min(words_of(aggregation) // LANES, _MOST_WIDENED) if only_sums(aggregation) else 1
         return _PAIRS_BYTES * cores * max(times, width), self._limit * max(times, width // 2)
 
-    @cached_property
-    def _hot_sums(self) -> Int64s:
-        return aligned_zeros((self._graph.pool.cores * 16384, LANES), np.int64)
-
-    def _hot_hubs(self, hubs: Receivers, steps: int) -> HotHubs:
-        aggregation, cores = hubs.aggregation, self._graph.pool.cores
-        is_line = aggregation.has_least_shape and aggregation.row_type == np.float32
-        if not (
-            is_line
-            and aggregation.extremes
-            and self._width == 2
-            and steps > _STEPS_FOR_HOT * cores
-            and HOT
-        ):
-            return _NO_HOT_HUBS
-        slots = min(HOT, len(hubs.hubs.vertices))
-        addresses = (each.ctypes.data for each in (self._room_for_pairs(hubs)[0], hubs.state.gates))
-        return HotHubs(
-            self._hot_sums[: cores * slots],
-            slots,
-            *addresses,
-            aggregation.top_scale,
-            aggregation.plain_tags,
-        )
-
     def _outbox(self, targets: Targets, steps: int) -> Outbox:
         owners = 1 + steps // self._graph.pool.grain(_STEPS_FOR_AN_OWNER)
         owners = min(owners, self._queues.owners // 2)
@@ -196,7 +166,6 @@ class Deltas:
             np.zeros(PAIRS_TAKEN + 1, np.int64),
             self._pass_for(targets.hubs.aggregation)[1],
             self._most_pairs(targets.hubs),
-            _NO_HOT_HUBS,
         )
 
     def _most_pairs(self, receivers: Receivers) -> int:
@@ -216,25 +185,14 @@ class Deltas:
 
     def _push_along(self, targets: Targets, walk: Walk, senders: Int64s, sources: Members) -> None:
         first, hubs, share = 0, targets.hubs, self._graph.pool.share
-        hot = self._hot_hubs(hubs, walk.steps)
         while first < walk.steps:
             outbox, (pairs, named) = self._outbox(targets, walk.steps), self._room_for_pairs(hubs)
-            arguments = (
-                walk,
-                first,
-                senders,
-                sources,
-                hubs.versions,
-                pairs,
-                named,
-                outbox._replace(hot=hot),
-            )
+            arguments = walk, first, senders, sources, hubs.versions, pairs, named, outbox
             first += max(share(walk.steps - first, walk.grain, queue_pushes, *arguments))
             rows = None
             if only_sums(hubs.aggregation):
                 rows = self._differences.of(hubs, named[: outbox.sent[PAIRS_TAKEN]])
             self._deliver(targets, outbox, *divmod(int(outbox.sent[0]), 1 << RUN_SHIFT), rows)
-        share(hot.slots, 128, hand_in, hot, *hubs.state.totals[:2], hubs.marks.due)
 
     def _deliver(
         self, targets: Targets, outbox: Outbox, runs: int, count: int, rows: DifferenceRows | None
