@@ -23,7 +23,7 @@ On the standard rig's graph the two took turns window by window, on four busy co
 
 | | before | after |
 |---|---|---|
-| the stand-in: one update of each writer; 720 updates; 100,000 updates | 14; 35; 616 | 13; 34; 572 |
+| the stand-in: a nearly empty window; 720 updates; 100,000 updates | 14; 35; 616 | 13; 34; 572 |
 | `sage-128`, `gcn-64` and `gat-64` at 2 shares, against the same tree without these changes | 86, 421, 302 | 89, 419, 314 |
 
 The wide models' wall times were 51, 229 and 175 ms before, and 48, 244 and 159 after. We take all that for noise.
@@ -59,7 +59,7 @@ Counts are exact. Times are of the kernel that the change was for, in separate r
 | **Marks are sets of slots,** listed in order, so outputs are computed in the order of their state. | `write_published_rows` at 128: 45 ms of CPU became 37. |
 | **One call applies a pass** to hubs and cached vertices. A bit, and not the array of slots, says which a target is. | At 128, applying took 83 ms of CPU for 89, and queueing 117 for 120. Threads were out of work for 3% of the call, from 11%. |
 | **Passes are up to three times as long** where a core has over 134M arcs. | Four times as long, by turns at 128: 184 ms of CPU for 200. A quarter as long took 238. |
-| **Audits** find their stripe without fresh pages or a shared counter, digest in a kernel, and compare in fewer parts. | An audit of a 4,096th at 400 shares: 42 to 57 ms became 27 to 36. |
+| **Audits** find their stripe without fresh pages or a shared counter, digest in a kernel, and compare in fewer parts. | An audit of a 4,096th at 400 shares: 43 to 57 ms became 29 to 36. |
 | Appraising a nominee stops once it cannot repay. Only those that can are sorted. The tally of writes is a kernel. | Not timed. They took 40 ms and 5 to 8 ms of the full-size `flash-sale`'s windows of 1.3M updates. |
 | A cache that shrinks copies its entries' state, and finds the poorest on all threads. | Not timed. Shrinking took 90 ms of that run's mean window, a third of it in scanning. |
 
@@ -71,7 +71,7 @@ The last layer keeps three places, since its rows change all the time.
 | attempt | without | with |
 |---|---|---|
 | **Pushing inside the kernel that computes a row** (`6a73861d`). CPU of both, by turns at 128, in three runs. Probably the gathers and the sets of targets evict each other | 404, 504, 441 ms | 413, 538, 507 |
-| **Each thread adds up the pushes to the 1,024 or 4,096 largest hubs by itself** (`855d6424`), which took a quarter or a third of the deltas out of the queues. Queueing and applying over `recompute`, at 400 shares, in two sets of windows | 0.87, 0.93 | 0.94, 0.90; 0.83, 0.91 |
+| **Each thread adds up the pushes to the 1,024 or 4,096 largest hubs by itself** (`855d6424`), which took a quarter or a third of the deltas out of the queues. Queueing and applying over `recompute`, at 400 shares, in two sets of windows | 0.87, 0.93 | 0.94, 0.90; 0.91, 0.83 |
 | Non-temporal prefetches, in C on four threads over 16 GB. ns a gather | 36, 35 | 33, 37 |
 | Every prefetch into the first cache. CPU of a window at 128, in three turns | 952, 785, 653 ms | 788, 773, 822 |
 | Time slices of 0.3 ms; a core for each thread; 18 threads for 21. A window at 256 shares beside the bursts, with up to 7% less work | 170 ms | 166; 172; 163 |
