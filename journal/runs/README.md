@@ -25,6 +25,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [Trying the wide models](trying-wide-models.md) | Their errors and bits on every path, and weights that reach 0.9 of the tolerance. |
 | [Trying giant batches](trying-giant-batches.md) | Promises 1 to 6 under faults, while half of the replicas go first. |
 | [Trying text ids and writes of `x` alone](trying-text-ids-and-x-alone.md) | Eight faults in files and frames, and rollouts under writers. |
+| [Trying two models side by side](trying-two-models.md) | Candidates, promotions and upgrades under faults, and three bugs. |
 | [Trying sources](trying-sources.md) | Filters against SQL, the first copy against the stream, and `source_lag` against a record of commits. |
 | [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The large rig beside its limit, with each phase's long tail. |
 | [The figures of 0.1.0 to 0.4.0](figures-of-earlier-releases.md) | What the manual said of performance until 0.10.0. |
