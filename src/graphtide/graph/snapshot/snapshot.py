@@ -75,15 +75,14 @@ class Snapshot(NamedTuple):
         cls, content: Content, progress: Callable[[float], None] | None = lambda _: None
     ) -> Self:
         """Raises `UnknownFormat`. With no `progress` it reads only its end, and may raise later."""
-        size_bytes = content.size_bytes
+        size_bytes, found = content.size_bytes, list[PiecePlace]()
         require_sound(size_bytes % 8 == 0)
-        tail = content.read(max(0, size_bytes - _MOST_SUMMARY_BYTES), _MOST_SUMMARY_BYTES)
-        image = cls(content, [], Summary.of(checked_words(last_summary(tail))))
         if progress:
-            for place in image._find_places():
+            for place in _find_places(content, found):
                 progress(min(1, (place.offset + place.size_bytes) / size_bytes))
             content.drop_cache()
-        return image
+        tail = content.read(max(0, size_bytes - _MOST_SUMMARY_BYTES), _MOST_SUMMARY_BYTES)
+        return cls(content, found, Summary.of(checked_words(last_summary(tail))))
 
     @classmethod
     def of(cls, pieces: Iterable[memoryview]) -> Self:
@@ -96,28 +95,13 @@ class Snapshot(NamedTuple):
 
     @property
     def places(self) -> list[PiecePlace]:
-        return list(self._find_places())
-
-    def _find_places(self) -> Iterator[PiecePlace]:
-        """Threads that do so at once note the same places."""
-        yield from (known := self.found[:])
-        size_bytes, count = self.content.size_bytes, len(known)
-        offset = known[-1].offset + known[-1].size_bytes if known else 0
-        while offset < size_bytes:
-            require_sound(offset + HEADER.size <= size_bytes)
-            *_, kind, words = HEADER.unpack(self.content.read(offset, HEADER.size))
-            end = offset + HEADER.size + 8 * words
-            require_sound(kind < len(PieceKind) and end <= size_bytes)
-            require_sound(end < size_bytes or kind == PieceKind.SUMMARY)
-            place = PiecePlace(PieceKind(kind), offset, end - offset)
-            self.found[count : count + 1], offset, count = [place], end, count + 1
-            yield place
+        return list(_find_places(self.content, self.found))
 
     def groups(
         self, size_bytes: int, places: Iterable[PiecePlace] | None = None
     ) -> Iterator[list[tuple[PiecePlace, memoryview]]]:
         """These pieces or all, unchecked, in one pass. A group is read while the last is used."""
-        every = self._find_places() if places is None else places
+        every = _find_places(self.content, self.found) if places is None else places
         pieces = ((each, self.content.read(each.offset, each.size_bytes)) for each in every)
         groups = in_groups(pieces, lambda piece: piece[0].size_bytes, size_bytes)
         with ThreadPoolExecutor(1, "snapshot") as reading:
@@ -185,6 +169,22 @@ def in_groups(items: Iterable[T], size_of: Callable[[T], int], size: int) -> Ite
             group, total = [], 0
     if group:
         yield group
+
+
+def _find_places(content: Content, found: list[PiecePlace]) -> Iterator[PiecePlace]:
+    """Adds them to `found`. Threads that do so at once note the same places."""
+    yield from (known := found[:])
+    size_bytes, count = content.size_bytes, len(known)
+    offset = known[-1].offset + known[-1].size_bytes if known else 0
+    while offset < size_bytes:
+        require_sound(offset + HEADER.size <= size_bytes)
+        *_, kind, words = HEADER.unpack(content.read(offset, HEADER.size))
+        end = offset + HEADER.size + 8 * words
+        require_sound(kind < len(PieceKind) and end <= size_bytes)
+        require_sound(end < size_bytes or kind == PieceKind.SUMMARY)
+        place = PiecePlace(PieceKind(kind), offset, end - offset)
+        found[count : count + 1], offset, count = [place], end, count + 1
+        yield place
 
 
 def checked_words(piece: memoryview) -> Int64s:
