@@ -61,7 +61,7 @@ Counts are exact. Times are of the kernel that the change was for, in separate r
 | **Passes are up to three times as long** where a core has over 134M arcs. | Four times as long, by turns at 128: 184 ms of CPU for 200. A quarter as long took 238. |
 | **Audits** find their stripe without fresh pages or a shared counter, digest in a kernel, and compare in fewer parts. | An audit of a 4,096th at 400 shares: 43 to 57 ms became 29 to 36. |
 | Appraising a nominee stops once it cannot repay. Only those that can are sorted. The tally of writes is a kernel. | Not timed. They took 40 ms and 5 to 8 ms of the full-size `flash-sale`'s windows of 1.3M updates. |
-| A cache that shrinks copies its entries' state, and finds the poorest on all threads. | Not timed. Shrinking took 90 ms of that run's mean window, a third of it in scanning. |
+| A cache that shrinks copies its entries' state, and finds the poorest on all threads. | A window that sheds a 32nd, by turns at 64 shares: 6.5M gathers for 10.6M, and 187 ms for 230. **Its time in Python hardly fell,** from 34 ms to 32. That was two thirds of the 90 ms that shrinking added to that run's mean window. |
 
 **A lean ranking is lost more often as it ages.** By arithmetic, repairs come to 3.9 gathers for each delta in place of 1.3, after some tens of minutes. That would give back about 3 of the 19 gathers. No run was so long.
 The last layer keeps three places, since its rows change all the time.
