@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -66,6 +67,14 @@ async def test_no_change_is_lost_with_a_wait_that_is_cancelled(rig, small_pages)
     consumer.check(await asyncio.to_thread(dumped, rig.folder), 0.1)
     with pytest.raises(Unavailable, match="closed"):
         await anext(feed)
+
+
+def test_closing_the_client_ends_the_feeds_of_other_threads(rig):
+    with ThreadPoolExecutor(4) as pool, graphtide.connect(rig.folder) as client:
+        consumers = [Consumer(client.changes()) for _ in range(4)]
+        following = [pool.submit(follow_for, each, 10**9) for each in consumers]
+        eventually(lambda: all(each.changes for each in consumers))
+    assert {type(each.exception()) for each in following} == {Unavailable}
 
 
 def test_it_needs_the_admin_token(rig, monkeypatch):

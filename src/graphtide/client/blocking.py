@@ -204,9 +204,14 @@ class _LoopThread:
         return outcome
 
     def _begin(self, call: Call[Result], outcome: ThreadOutcome[Result]) -> None:
+        def result() -> Result:
+            if task.cancelled():  # by the loop's end
+                raise Unavailable(CLOSED)
+            return task.result()
+
         task = self._loop.create_task(call)
         self._calls.add(task)
-        task.add_done_callback(lambda _: outcome.settle(task.result))
+        task.add_done_callback(lambda _: outcome.settle(result))
         task.add_done_callback(self._calls.discard)
 
     def _run_loop(self) -> None:
