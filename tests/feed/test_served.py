@@ -115,7 +115,7 @@ def test_expiry_moves_rows_and_a_tick_alone_costs_no_sweep(monkeypatch):
         consumer.check(rows_of(client, range(COUNT)))
 
 
-def test_each_type_has_a_feed_of_its_own():
+def serve_shop():
     torch.manual_seed(0)
     example = HeteroData()
     example["user"].x, example["item"].x = torch.randn(3, 2), torch.randn(5, 3)
@@ -123,9 +123,13 @@ def test_each_type_has_a_feed_of_its_own():
     example["item", "rev_buys", "user"].edge_index = torch.tensor([[0, 1, 4], [0, 1, 2]])
     model = nn.to_hetero(nn.GraphSAGE(-1, 6, 2), example.metadata())
     model(example.x_dict, example.edge_index_dict)
-    with graphtide.serve(model, example, ids={"user": ["a", "b", "c"]}) as client:
+    return graphtide.serve(model, example, ids={"user": ["a", "b", "c"]})
+
+
+def test_each_type_has_a_feed_of_its_own():
+    with serve_shop() as client:
         users, items = (
-            Consumer(client.changes(type=each, moved_by=0)) for each in example.node_types
+            Consumer(client.changes(type=each, moved_by=0)) for each in ("user", "item")
         )
         users.reach(0), items.reach(0)
         client.add_edges(["d"], [9], ("user", "buys", "item"))

@@ -1,17 +1,19 @@
 """Publishers on real stores, with a graph inside this process."""
 
+import re
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
 
 from graphtide import FeedChange, InvalidInput, Unavailable
-from graphtide.connectors.publish.publisher import Publisher, sink_at
+from graphtide.connectors.publish.publisher import Publisher, Publishers, sink_at
 from graphtide.connectors.publish.sinks import SinkError, SinkMarker, SinkRows
 from tests.cluster.waiting import eventually
 from tests.feed.stores import Kafka, Postgres, Valkey, holds, open_store
-from tests.feed.test_served import WIDTH, rows_of, serve
+from tests.feed.test_served import WIDTH, rows_of, serve, serve_shop
 from tests.text_ids import ODD, colliding
 
 
@@ -119,3 +121,18 @@ def test_a_url_that_cannot_be_read_is_not_shown(url):
     with pytest.raises(InvalidInput) as caught:
         sink_at(url, SinkRows("vertex", False, WIDTH))
     assert "secret" not in str(caught.value) and not caught.value.__cause__
+
+
+def test_without_a_type_each_goes_to_its_own_place(store):
+    def has(type, ids):
+        name = f"graphtide:{type}" if isinstance(store, Valkey) else f"graphtide_{type}"
+        return holds(store, name, rows_of(client, ids, type=type))
+
+    with ThreadPoolExecutor() as pool, serve_shop() as client:
+        client.cluster_identity = "first"
+        with pytest.raises(InvalidInput, match="give --type as one of 'item', 'user'"):
+            Publishers(client, None, 0.0, store.url("both"))
+        bare = re.sub(r".\w+=both:?|both", "", store.url("both"))
+        running = pool.submit(Publishers(client, None, 0.0, bare).run)
+        eventually(lambda: has("user", "abc") and has("item", range(5)))
+    assert isinstance(running.exception(), Unavailable)

@@ -294,7 +294,7 @@ def publish(
     log: shared.LogUrls = None,
     token: shared.Token = None,
     only_type: Annotated[
-        str | None, typer.Option("--type", help="In a graph with types: the one to publish.")
+        str | None, typer.Option("--type", help="The one type to publish (default: each).")
     ] = None,
     moved_by: Annotated[
         float, typer.Option(help="Write a row again once it has moved by this part of its length.")
@@ -313,16 +313,16 @@ def publish(
     """
     from graphtide.client.blocking import connect
     from graphtide.connectors.metrics_port import serving_metrics
-    from graphtide.connectors.publish.publisher import Publisher
+    from graphtide.connectors.publish.publisher import Publishers
 
     _log_to_terminal()
     cluster = shared.access(folder, log, token)
     with connect(cluster.urls, token=cluster.token) as client, ExitStack() as stack:
-        publisher = Publisher(client, only_type, moved_by, to, take_over)
+        publishers = Publishers(client, only_type, moved_by, to, take_over)
         if metrics:
             address = parsing.addresses(metrics, METRICS_PORT)[0]
-            stack.enter_context(serving_metrics(publisher.metrics, cluster.token, *address))
-        publisher.run()
+            stack.enter_context(serving_metrics(publishers, cluster.token, *address))
+        publishers.run()
 
 
 def backup(

@@ -8,9 +8,11 @@ vertex is written again, and the others are removed.
 import importlib
 import logging
 import secrets
+import threading
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from queue import SimpleQueue
 
 from msgspec.structs import replace
 from prometheus_client import Metric
@@ -60,18 +62,11 @@ def rows_of(client: Client, type: str | None) -> SinkRows:
 
 
 @dataclass(eq=False)
-class PublishMetrics(Collector):
+class PublishMetrics:
     rows: int = 0
     removals: int = 0
     through: int = NEVER
     through_s: float = 0.0  # when that position was the newest
-
-    def collect(self) -> Iterator[Metric]:
-        name, age_s = "graphtide_publish_{}".format, time.monotonic() - self.through_s
-        yield CounterMetricFamily(name("rows"), "Rows written to the store.", self.rows)
-        yield CounterMetricFamily(name("removals"), "Rows removed from it.", self.removals)
-        yield GaugeMetricFamily(name("through"), "The position that it has reached.", self.through)
-        yield GaugeMetricFamily(name("through_age_seconds"), "The age of that position.", age_s)
 
 
 class Publisher:
@@ -89,6 +84,10 @@ class Publisher:
         self._feed: Iterator[FeedChange] = iter(())
         self._unconfirmed: tuple[SinkMarker, FeedChange] | None = None
         self._reported_s = -REPORT_EVERY_S
+
+    @property
+    def place(self) -> str:
+        return self._sink.name
 
     def run(self) -> None:
         """Ends only by raising."""
@@ -167,6 +166,47 @@ class Publisher:
             counts = f"{metrics.rows:,} rows written and {metrics.removals:,} removed"
             logger.info("published through position %d, with %s", change.through, counts)
         metrics.through, metrics.through_s = change.through, now_s - change.age_s
+
+
+class Publishers(Collector):
+    """That of one type or, if none is given, one for each type that has embeddings."""
+
+    def __init__(
+        self, client: Client, type: str | None, moved_by: float, url: str, takes_over: bool = False
+    ) -> None:
+        types = [*client.embedding_widths] if type is None and client.schema.is_typed else [type]
+        self._all = [Publisher(client, each, moved_by, url, takes_over) for each in types]
+        if len({each.place for each in self._all}) < len(types):
+            raise InvalidInput(
+                f"{self._all[0].place} can hold only one type: give --type as one of "
+                f"{', '.join(map(repr, types))}, or leave that name out of the URL"
+            )
+
+    def run(self) -> None:
+        """Ends by raising, once any of them does. Closing the client ends the others."""
+        failures: SimpleQueue[Exception] = SimpleQueue()
+
+        def run_one(publisher: Publisher) -> None:
+            try:
+                publisher.run()
+            except Exception as error:
+                failures.put(error)
+
+        if len(self._all) == 1:
+            self._all[0].run()
+        for each in self._all:
+            threading.Thread(target=run_one, args=[each], daemon=True).start()
+        raise failures.get()
+
+    def collect(self) -> Iterator[Metric]:
+        name, parts = "graphtide_publish_{}".format, [each.metrics for each in self._all]
+        rows, removals = sum(each.rows for each in parts), sum(each.removals for each in parts)
+        through = min(each.through for each in parts)
+        age_s = time.monotonic() - min(each.through_s for each in parts)
+        yield CounterMetricFamily(name("rows"), "Rows written to the store.", rows)
+        yield CounterMetricFamily(name("removals"), "Rows removed from it.", removals)
+        yield GaugeMetricFamily(name("through"), "The position that it has reached.", through)
+        yield GaugeMetricFamily(name("through_age_seconds"), "The age of that position.", age_s)
 
 
 def _in_parts(changes: Changing, most_bytes: int) -> Iterator[FeedChange]:
