@@ -4,8 +4,8 @@ from uuid import UUID
 
 import pytest
 
-from graphtide.connectors.publish.publisher import Publisher
-from graphtide.connectors.publish.sinks import SinkError
+from graphtide.connectors.publish.publisher import Publisher, sink_at
+from graphtide.connectors.publish.sinks import SinkError, SinkMarker, SinkRows
 from tests.cluster.waiting import eventually
 from tests.feed.stores import holds, open_store
 from tests.feed.test_served import rows_of, serve
@@ -61,3 +61,12 @@ def test_one_that_cannot_hold_the_rows_is_refused(store, columns, words):
         with pytest.raises(SinkError, match=words):
             Publisher(client, None, 0.0, store.url("mine")).run()
     assert not store.server.run("SELECT FROM mine")
+
+
+def test_one_with_rows_is_left_alone(store):
+    store.server.run("CREATE TABLE mine (id bigint PRIMARY KEY, embedding vector(8))")
+    store.server.run("INSERT INTO mine VALUES (99)")
+    sink = sink_at(store.url("mine"), SinkRows("vertex", False, 8))
+    with sink.connected(), pytest.raises(SinkError, match="has rows that `publish` did not write"):
+        sink.claim(None, SinkMarker("first", "vertex", 1))
+    assert store.server.run("SELECT * FROM mine") == [(99, None)]

@@ -98,7 +98,7 @@ class PgvectorSink:
         query = "SELECT marker::text FROM {markers} WHERE embeddings = {own}"
         if found := self._run(query) if has_table and has_markers else []:
             return SinkMarker.decode(found[0][0], MARKERS)
-        if has_table and self._run("SELECT FROM {table} LIMIT 1"):
+        if has_table and self._run("SELECT 1 FROM {table} LIMIT 1"):
             raise SinkError(
                 f"{self.name} has rows that `publish` did not write, so it is left alone: empty "
                 "it, or name another by ending the URL with ?table=NAME"
