@@ -189,7 +189,7 @@ class Publishers(Collector):
         def run_one(publisher: Publisher) -> None:
             try:
                 publisher.run()
-            except Exception as error:
+            except Exception as error:  # noqa: BLE001 - it is raised below
                 failures.put(error)
 
         if len(self._all) == 1:
