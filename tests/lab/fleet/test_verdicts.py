@@ -112,3 +112,15 @@ def test_a_full_run_needs_an_audit_and_a_snapshot_on_every_worker(tmp_path):
     assert lacking((9, 1), (9, 2), (1, 1)) == 0
     assert lacking((9, 1), (9, 0), (0, 1)) == 2
     assert lacking((9, 1), (9, 1)) == 1
+
+
+@pytest.mark.parametrize(
+    ("seconds", "audited", "saved", "lacking"),
+    [(180, 48, 0, 0), (180, 47, 0, 1), (600, 48, 0, 3), (600, 48, 3, 0), (900, 48, 23, 1)],
+)
+def test_two_large_replicas_need_every_audit_and_the_snapshots_whose_turn_came(
+    seconds, audited, saved, lacking
+):
+    scenario = replace(Scenario(Workload.STEADY, MARKET, 24, 1, 1), seconds=seconds)
+    workers = [WorkerRun("w", "h", 1, n < audited, n < saved, 0, 0, 0.0, {}) for n in range(48)]
+    assert f"; {lacking} workers lack" in brief_verdict(summary_of(scenario, workers=workers))

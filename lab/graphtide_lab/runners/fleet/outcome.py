@@ -12,7 +12,7 @@ from rich.console import Console
 
 from graphtide import InvalidInput
 from graphtide.metadata.stores import FEW_WORKERS
-from graphtide.node.worker.snapshots import FLEET_INTERVAL_S
+from graphtide.node.worker.snapshots import FLEET_INTERVAL_S, TURNS
 from graphtide.protocol.arrays import Int64s
 from graphtide_lab.checkers.replay import Checked
 from graphtide_lab.runners.bench import figures, report
@@ -41,6 +41,7 @@ READ_P99_MS = 100
 FRESH_AGAIN_S = 30  # after an overload
 RECOVERY_SECONDS = FRESH_AGAIN_S + 10
 FULL_RUN_SECONDS = 180  # in which every worker must have had an audit and saved a snapshot
+PUBLISHED_RUN_SECONDS = 600
 AFTER_A_CELEBRITY_SECONDS = 10  # for which harm is put down to its new features
 LOAD_KIND = "load"  # machines of every other kind count as servers
 
@@ -106,10 +107,16 @@ def merge(folders: list[Path]) -> FleetOutcome:
 
 
 def _lacking_chores(run: Summary) -> int:
-    """A large fleet saves so seldom that a run may end before a partition's turn."""
-    has_turn = run.scenario.workers <= FEW_WORKERS or run.scenario.seconds >= 1.5 * FLEET_INTERVAL_S
-    done = sum(bool(each.audits and (each.snapshots or not has_turn)) for each in run.workers)
-    return max(run.scenario.workers - done, 0)
+    """A large fleet saves so seldom that a run may end before a partition's turn.
+
+    One that is long enough to be published must still cross the saves of one turn.
+    """
+    partitions, seconds = run.scenario.workers, run.scenario.seconds
+    saved = sum(bool(each.audits and each.snapshots) for each in run.workers)
+    if partitions <= FEW_WORKERS or seconds >= 1.5 * FLEET_INTERVAL_S:
+        return max(partitions - saved, 0)
+    unaudited = max(partitions, len(run.workers)) - sum(bool(each.audits) for each in run.workers)
+    return max(unaudited, partitions // TURNS * (seconds >= PUBLISHED_RUN_SECONDS) - saved)
 
 
 def brief_verdict(run: Summary) -> str:
