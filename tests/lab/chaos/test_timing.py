@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from graphtide.model.files import stand_in
 from graphtide_lab.checkers.black_box.judge import judge
 from graphtide_lab.checkers.black_box.record import Answer, FailedRead, Fault
 from tests.lab.chaos.histories import A, Script
@@ -54,6 +55,18 @@ def backs_up(held: int, named: int) -> Callable[[Script], object]:
     return error
 
 
+def reads_a_candidate(client: str) -> Callable[[Script], object]:
+    """Its rows are right for the model that they name."""
+
+    def error(script: Script) -> None:
+        (script.folder / "candidate").write_bytes(stand_in())
+        script.note("added a candidate", "candidate")
+        script.read(15, client)
+        script.note("rolling out")
+
+    return error
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("fault", "gap_s", "error", "broken"),
@@ -70,6 +83,8 @@ def backs_up(held: int, named: int) -> Callable[[Script], object]:
         ("pause worker worker-0", 0.5, fails_at(3), ["second_replica_hides"]),
         ("pause candidate worker-2-0", 0.5, fails_at(3), ["candidate_harms_nothing"]),
         ("pause candidate worker-2-0", 1.1, id, ["candidate_harms_nothing"]),
+        ("pause candidate worker-2-0", 0.5, reads_a_candidate("challenger"), []),
+        ("pause candidate worker-2-0", 0.5, reads_a_candidate(A), ["exact"]),
         ("harm_long order cut both log-0", 0.5, fails_at(5), ["stragglers_are_replaced"]),
         ("move_clock order -3 log-0", 1.1, id, ["clocks_do_nothing"]),
         ("kill order log-0", 0.5, logs("Traceback"), ["nothing_crashes"]),

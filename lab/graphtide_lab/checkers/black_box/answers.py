@@ -88,6 +88,12 @@ def exact(case: Case) -> Iterator[str]:
             for read in reads:
                 if note.ended < read.began and read.ended < until and read.model != name:
                     yield f"{case.describe(read)} has the old model"
+    for note in case.noted("added a candidate"):
+        name = model_name(case.folder / note.text)
+        until = min((n.ended for n in case.noted("rolling out", note.ended)), default=np.inf)
+        for read in case.record.reads:
+            if read.client != "challenger" and read.ended < until and read.model == name:
+                yield f"{case.describe(read)} has the candidate's model"
     rows = defaultdict(list)
     for number, read in enumerate(case.record.reads, 1):
         for position in np.unique(read.positions):
