@@ -98,6 +98,8 @@ def describe(scenario: Scenario, rig: Rig) -> str:
         notes.append(
             f"the rates are divided, and giants' lags multiplied, by {scenario.slowdown:g}"
         )
+    if not rig.lingers:
+        notes.append(f"readers nap {1e3 * rig.reader_nap_s:g} ms, and their clients do not linger")
     if rig.merges_reads:
         notes.append(f"a reader makes one call of its requests of {1e3 * rig.reader_nap_s:g} ms")
     return (
