@@ -55,3 +55,16 @@ def test_its_neighbours_are_bounded_and_removals_make_room(cluster: Cluster) -> 
     cluster.client.read([0], at_least=position, timeout=120)
     time.sleep(10)
     cluster.client.add_edges(*edges(0))
+
+
+def test_a_writer_at_full_speed_is_refused_before_the_limit(cluster: Cluster) -> None:
+    saved = 0
+    while saved < LIMIT:
+        try:
+            position = cluster.client.add_edges(*edges(saved), timeout=120)
+            saved += BATCH
+        except graphtide.Overloaded as error:
+            if "neighbours" in str(error):
+                break
+    assert saved < LIMIT
+    cluster.client.read([0], at_least=position, timeout=120)

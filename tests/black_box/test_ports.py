@@ -62,6 +62,18 @@ def newest_snapshot(cluster: Cluster) -> Blob:
     return blob
 
 
+def test_stores_take_only_an_admin(cluster: Cluster) -> None:
+    """The admin's token is the planted error."""
+    blob, stores = newest_snapshot(cluster), ports(cluster, "node.store")
+    assert stores
+    for address in stores:
+        for token in "", cluster.token("read"), cluster.token("write"):
+            for verb in "get", "room":
+                heard = say(address, to_store(token, verb, blob), 30)
+                assert b"token is wrong" in heard and len(heard) < 64, heard
+        assert b"refusal\xc0" in say(address, to_store(cluster.token("admin"), "room", blob), 30)
+
+
 @pytest.mark.alone
 def test_no_port_answers_a_stranger(cluster: Cluster) -> None:
     """Each is asked in every protocol. The read token is the planted error."""

@@ -226,6 +226,16 @@ def test_a_mapping_that_does_not_fit_the_graph_is_refused_before_any_record(
         check_mapping(read_mapping(tmp_path / "m.toml"), schema)
 
 
+def test_a_mapping_with_types_and_attributes_fits_its_graph(tmp_path: Path) -> None:
+    movies = 'table = "movies"\ntype = "movie"\nid = "id"\nfeatures = ["year", "genres"]'
+    ratings = 'table = "ratings"\nsrc = "user_id"\ndst = "movie_id"\nattributes = ["stars"]'
+    kind = 'kind = ["user", "rates", "movie"]'
+    text = f"[[vertices]]\n{movies}\n[[edges]]\n{ratings}\n{kind}\n[postgres]"
+    (tmp_path / "m.toml").write_text(text)
+    check_mapping(mapping := read_mapping(tmp_path / "m.toml"), TYPED)
+    assert len(mapping.sources) == 2
+
+
 def typed_columns(*records: tuple[list[MappingEntry], object]) -> list[list]:
     """The first record is in a batch of its own, which is dropped."""
     out, lengths = BatchBuilder(TYPED), []

@@ -23,7 +23,7 @@ def test_kills_and_a_zombie_double_nothing_and_lose_no_dead_letter(
     shop: Shop, tmp_path: Path
 ) -> None:
     shop.run(MANY.format(30_000) + "; UPDATE views SET b = -n WHERE n % 5000 = 0")
-    words, choices = ("--batch-rows", 40, "--dead-letter", tmp_path / "bad"), random.Random(0)
+    words, choices = ("--batch-rows", 10, "--dead-letter", tmp_path / "bad"), random.Random(0)
     for _ in range(3):
         await_progress(connector := shop.start(*words, "--rate", 4000))
         time.sleep(choices.uniform(0, 0.3))
