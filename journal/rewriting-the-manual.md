@@ -27,7 +27,7 @@ We kept what a user can act on: what to type, what is refused and why, what a fa
 
 A model that had not seen Graphtide followed the README's first example, the tutorial and `make demo` in a new clone. It then read every page, and compared the manual with that of `d4c60629`. No person has done either.
 
-- **Every step worked as printed.** It did not run `make test` or `make test-all`.
+- **Every step worked.** It did not run `make test` or `make test-all`.
 - **Shortening had dropped the second half of many sentences,** which held the remedy or the exception. Notices of harm had lost what to do about them.
   The costliest loss was that, after a restore, a writer that starts again from sequence 0 has its batches taken for repeats. Another was that a restored copy which follows a slot stops the original's connector.
 - **It had also made some claims false.** The README said that the tutorial's cluster survives the loss of a machine. The guarantees said that with several replicas no read fails, where the known issues said that one can.
