@@ -27,6 +27,63 @@ The tests that 0.10.0 changed or deleted since `2a830614` were read by somebody 
 | `loading/test_loading.py`: builders that ask many loaders | Its mock takes one more argument. Only its changer has looked at this one. |
 | `gateway/test_watching.py`: the page's count of edges | It expected 5.x thousand, which the stream passes after about 100 batches. It now compares with the stream's own count. Only its changer has looked at it. |
 
+## Changed tests, since `d4c60629`
+
+Read by somebody who had changed none of them. Again, those not named only follow a name or a signature, or gained cases.
+
+| test | verdict |
+|---|---|
+| `postgres/test_first_copy.py`: kills and a zombie | Was looser: after a timeout on crowded cores its batches went from 10 rows to 40, so fewer were in flight. **Restored,** and it passed at a load of over 100. |
+| `test_mapping.py`: the manual's mappings | Had lost the only typed mapping that must be accepted there. **Restored** as a test of its own. |
+| `test_tables.py`, `test_replacements.py`, `test_table_writers.py` | Another rule, on purpose: new rows are taken while old replicas retire. As strict. They name the two refusals that remain, and compare what the old model and the new one are given. |
+| `test_building.py`: a second reading that differs | The builder now reads once. Arcs of no graph are still refused, and a file that changes between two reads still fails a load in `test_loading.py`. |
+| `test_planted.py`, `test_simulated.py`, `test_messages.py`, `lab/chaos/planted` | The same faults in new structures. A delta is now dropped or doubled through its arc's copies. The seeds are unchanged. |
+| `test_wide_sums.py`: `LARGEST_SUM` of 2^34 for 2^40 | As strict. It must still reach the high halves. |
+| `test_budget.py` | Stricter: reads keep a third, not a quarter. |
+| `e2e/test_returning.py`, marked `alone` after it failed | No limit or workload changed. It passed once more, at a load of over 100. The marks of its failure were put down to elections in the log, which we did not confirm. |
+| `candidates/test_full_log.py`, which now shortens and waits out a command's hold | Fair, for a log of 4 MB. No test fills the log within 30 s of a rollout. |
+
+### The lab's verdicts and loads, since `9f430565`
+
+| change | could a run hold, or look faster, where it would not have? |
+|---|---|
+| Over 16 workers need a snapshot only in a run of 900 s | **Yes.** A published run of 600 s could hold with no snapshot at all, and with two replicas half the workers could lack an audit. **Mended:** it needs the saves of one turn in eight, and every audit. That is still less than "every partition", which a save in 600 s cannot give. Runs under 600 s need no snapshot. |
+| `exact`, with a candidate | **Yes.** Before the first rollout, the default's reads could have had the candidate's rows under the candidate's name. **Mended.** `candidate_harms_nothing` is new. It judges lone faults of a candidate, and not a promotion. |
+| The large rig's naps, and no lingering | It can look faster, by about 2 ms of read latency by our reading: a nap of 3 ms replaces one of 2 and up to 3 of lingering, which a default client has. Latency still counts from when a call was due, and rates and checks are unchanged. The first line of a run now says so. Writers' naps can only look slower. |
+| `--merge-reads` | Yes, since the client does less. It is off by default, and named in the first line and the JSON. Each request shares its call's worst outcome, so no mark or failure is hidden. |
+| A fleet's readers nap 3 ms, not 10 | Reads look up to 7 ms faster than in earlier runs, with no change in the servers. |
+| The finder of capacities | No. It goes on for longer and keeps the best span, so capacities can only rise, and goodput is harder to reach. Its figures cannot be compared with earlier ones. |
+| Giants | Stricter: with two copies no mark is excused, and the chaos writer now changes and removes celebrities. But `second_replica_hides` does not match `giants+kill worker`, so **no rule judges the reads that fail there.** |
+
+### The trials that were not ported
+
+We count ten, not nine. The half of `no_file_is_a_pickle` about another user's cache is in `test_compiling.py`.
+
+| trial | its cover |
+|---|---|
+| `stores_take_only_an_admin` | **None:** only a guessed token was tried, and not the cluster's lesser ones. **Restored** in `black_box/test_ports.py`. |
+| `overload_keeps_the_pace` | `e2e/test_many_writes.py` has the same load, but **its 70% is an expected failure.** Only the time that a write is held is enforced on a real cluster. |
+| `idle_writer_keeps_64` | `test_idle_writers.py`, with the same numbers, on the sequencer's state and not for a real hour. |
+| `ingest_changes` | `test_ingest.py`: a bad line, a file that grew, and one that was rewritten. |
+| `bad_graph_is_not_loaded` | `test_commands.py`: a first `up` that fails. |
+| `full_worker_goes_on` | `e2e/test_memory.py`, and `lab/test_fill.py` for the dump. |
+| `kafka_stops_rather_than_err` | `test_kafka.py`: another cluster's group, a remade topic, and Debezium's edges. |
+| `bad_records_of_postgres` | `test_postgres.py`. A good row that is spoilt is tested only without a database, in `test_mapping.py`. |
+| `lost_relay_costs_little` | `lab/chaos/test_run.py` pauses and kills relays. `client/test_relays.py` loses all of them, with fakes. |
+| `leftovers_are_removed` | `test_supervisor.py` and `test_commands.py` for the output, and `test_compiling.py` for the kernels. |
+
+| ported, and then changed | verdict |
+|---|---|
+| `test_largest_vertex.py` | Was looser: it waits for measurements near the bound. The manual says "about 80%", so the exact bound at full speed was wrong. **Added:** a writer at full speed must be refused before the limit itself. It has passed once, on a crowded machine, where it is slow. |
+| `test_growth.py` | As strict. Raft's snapshots have a bound of their own. |
+| `test_bits.py` | As strict about bits: 300,000 batches are still saved. It no longer notices a refusal. |
+| `test_limits.py`: an admin among guests | As strict. It tries again only while there is no answer. |
+| `test_models.py`: infinity for the largest float32 | It follows the manual. |
+
+### Written twice
+
+A search for six or more lines alike in all that was added found seven pairs, and no logic: four lists of a command's options, one of imports, two markers of expected failures, and the loop over episodes in two rules. We left them.
+
 ## What a run of all tests found
 
 We ran them once on a crowded machine, after the features had been merged: 27 of 7,030 failed.
