@@ -7,8 +7,8 @@ Each `through` was checked too: every vertex, held or absent, had to fit some po
 
 | run | checked |
 |---|---|
-| 5 clusters and one `serve`, with removals, `within`, types, text ids, two replicas and two shards. Each cluster had 7 consumers, slow and cancelled ones among them. Four went through a resize, a rollout to another width and a promotion | 563,000 rows, 150,000 removals, 37,000 values of `through` |
-| 63 kills and pauses in those: of workers, log nodes, publishers, Valkey and PostgreSQL (which was only killed) | 1,803 rows in the three stores at the end |
+| 6 clusters and one `serve`, with removals, `within`, types, text ids, two replicas and two shards. Each cluster had 7 consumers, slow and cancelled ones among them. Four went through a resize, a rollout to another width and a promotion | 647,000 rows, 163,000 removals, 40,000 values of `through` |
+| 70 kills and pauses in those: of workers, log nodes, publishers, Valkey and PostgreSQL | 2,565 rows in the three stores at the end |
 | 10 giant batches on two replicas, with 2 workers killed and 10 idle consumers | 17.9 million rows |
 | hubs of 100,000 edges on three shards, directed and not, through `down` and `up` | 26 quiet states |
 | 100 consumers of 100,000 vertices, and 4 in processes that stop themselves | 13 quiet states |
