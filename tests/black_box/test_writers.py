@@ -72,6 +72,13 @@ def test_a_new_name_past_the_limit_is_refused_and_known_writers_go_on(own_cluste
     assert own_cluster.targets(17) == [0, 1]
 
 
+async def write_patiently(client: graphtide.AsyncClient, name: str) -> int:
+    """A busy machine refuses some of a thousand writes at once."""
+    while True:
+        with contextlib.suppress(graphtide.Overloaded):
+            return await client.write(NO_UPDATES, writer=name, sequence=0)
+
+
 def test_sessions_are_bounded_and_an_expired_one_applies_nothing_twice(
     own_cluster: Cluster,
 ) -> None:
@@ -86,9 +93,7 @@ def test_sessions_are_bounded_and_an_expired_one_applies_nothing_twice(
         async with graphtide.connect_async(own_cluster.folder) as a:
             for first in range(0, 101_000, 1000):
                 names = (f"{stem}-{n:016x}" for n in range(first, first + 1000))
-                await asyncio.gather(
-                    *(a.write(NO_UPDATES, writer=name, sequence=0) for name in names)
-                )
+                await asyncio.gather(*(write_patiently(a, name) for name in names))
 
     with (
         graphtide.connect(own_cluster.folder) as old,

@@ -48,7 +48,8 @@ class Cost(NamedTuple):
         lines = [
             f"A vertex holds {self.vertex_bytes:,} bytes of rows, which is "
             f"{self.vertex_bytes / STAND_IN_BYTES:.1f} times as many as in GraphSAGE of width 16.",
-            f"When it changes, its layers send {sent} bytes to each worker that has a neighbour.",
+            f"In a replica of several workers, a change to it sends {sent} bytes, layer by layer, "
+            "to each worker that has one of its neighbours.",
         ]
         if self.patched_bytes:
             lines[0] += f" A whole copy keeps {self.patched_bytes:,} more, to patch them."
@@ -62,7 +63,9 @@ class Cost(NamedTuple):
                 "nearly every window is a pass over all of it."
             )
         elif self.layers[-1].attends and not self.is_capped:
-            lines.append("With attention, nearly every window scans all the arcs of every hub.")
+            lines.append(
+                "With attention, each change to a popular vertex reads all its neighbours again."
+            )
         return "\n".join([*lines, "`graphtide plan --model FILE` projects the machines it needs."])
 
 

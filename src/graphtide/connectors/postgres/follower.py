@@ -42,7 +42,7 @@ from graphtide.connectors.postgres.survey import Survey, SurveyedVertex, SurveyN
 from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
-from graphtide.connectors.streams import Offset, SourceError, Stream
+from graphtide.connectors.streams import BadRecord, Offset, SourceError, Stream
 from graphtide.protocol.errors import Error, InvalidInput
 
 _REDONE = 2**31  # added to the numbers of a redone transaction's net rows, so that none is skipped
@@ -160,7 +160,11 @@ class SlotFollower:
             return
         if change.offset >= self._stream.bookmarked:
             if change.new and change.table.mapper.admits(change.new):
-                refuse_soft_delete(change.new, change.table)
+                try:
+                    refuse_soft_delete(change.new, change.table)
+                except BadRecord:
+                    self._stream.wait()  # a `where` cannot be added while a batch is half applied
+                    raise
             self._stream.memo = self._memo = replace(
                 self._memo,
                 rows=added(self._memo.rows, change.table.lane, change.checksum()),
