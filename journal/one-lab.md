@@ -138,3 +138,7 @@ Each is in `benchmarks/` at `8a3bf7d1`. The journal's entries that cite them giv
 | `plot.py`, `plot_fleet.py`, `plot_soak.py` | They drew past runs. The rows stay in `benchmarks/results/`. |
 
 [What the old checks found](runs/independent-checks.md) is kept too.
+
+## The micro-benchmarks that went
+
+`fleet_model`, `fan_out`, `lone_write`, `read_cost`, `replay`, `gateway` and `snapshots` were last at `ba0caa5f`. Each had answered its question, and `graphtide-lab interfaces` now times the calls.
