@@ -148,7 +148,7 @@ def test_for_small_machines_the_command_advises_larger_ones_and_warns_of_so_many
     output = CliRunner().invoke(app, words.split()).output
     assert "whole copies, on machines of 32 cores and 128 GiB" in output
     assert f"4 replicas of {plan(shares(1000, load=0.1), SMALL).workers:,} machines" in output
-    assert "No run with more than 250 workers" in output
+    assert "No replica of more than 32 workers has met every limit" in output
 
 
 @pytest.mark.parametrize("width", [16, 64])

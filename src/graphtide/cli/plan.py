@@ -100,4 +100,7 @@ def plan(
         f"Give `init` or `up` --replicas {replicas}."
     )
     if each.workers > planning.MOST_WORKERS_HELD:
-        typer.echo(f"No run with more than {planning.MOST_WORKERS_HELD} workers has held yet.")
+        typer.echo(
+            f"No replica of more than {planning.MOST_WORKERS_HELD} workers has met every limit for "
+            "minutes. Ours shared their hosts with other tenants."
+        )

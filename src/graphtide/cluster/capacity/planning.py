@@ -16,9 +16,9 @@ MOST_BUSY_IF_LARGE = 0.5  # a copy of 6B edges caught up after a giant at this, 
 MOST_COPIES, USUAL_COPIES = 16, 8
 MOST_EXCHANGING = 1 / 3  # of the time. At 0.4, 125 workers gave stale rows to one read in 80
 MOST_WORKERS = 4096
-MOST_WORKERS_HELD = 250  # in a run that was measured, whose workers had one core
+MOST_WORKERS_HELD = 32  # of a replica, in a run of some minutes. None of 120 or 240 has
 MOST_UPDATES_HELD = 750_000  # a second, that a whole copy has kept up with in a run
-MOST_IN_TWO_REPLICAS = 200  # workers of each. By a model: no such fleet has been run
+MOST_IN_TWO_REPLICAS = 32  # workers of each. Of four replicas of 120, two were often stale
 MOST_WITHOUT_RELAYS = 16  # workers
 IDS_PER_RELAY_SECOND = 320_000
 
