@@ -50,6 +50,14 @@ so every change to such sums ends by carrying the lower limb's excess up. Equal 
 **The deferred map** is applied to 100,000 embeddings and not to 2.3M hidden rows. The bounds are worked out after the rewrite, so the proof is unchanged.
 The message must stay a product: `precision` assumes that the tolerance covers any other message, and the model as trained may never have sent this one.
 
+## Other families
+
+A window and its reads over those of `d4c60629`, by turns on 2 shares, once each unless there are more figures. The bits were the same. The noise is 15%, so these show only that none is much slower.
+
+| `gatv2-64` | `transformer-16` | `normed-sage-64` | `weighted-gcn-16` | `gine-16` | `typed-sage-64` |
+|---|---|---|---|---|---|
+| 0.91 | 0.90 | 0.97 | 1.07, 0.97, 1.08 | 0.95 | 1.11, where unchanged kernels had 1.2 |
+
 ## What failed
 
 - **Touching the lists of many changes together** (`15fa3838`). Under `latest`, changing lists went from 121 ms to 108 and choosing from 59 to 66. The stand-in's went from 165 to 178.
@@ -57,4 +65,12 @@ The message must stay a product: `precision` assumes that the tolerance covers a
 - **One line of all a run's rows before each strip,** in a loop of its own: 53 ns where one with each term took 42.
 - **Unrolling the exponential's polynomial,** and **giving AVX2 attention's digits one register at a time.** Neither changed anything. LLVM still spills three or four sums there.
 - **Dearer deltas in the last layer's cache.** At 2 shares, prices of 1, 2 and 3 gathers gave 1.80M, 1.62M and 1.49M deltas, and 0.79M, 1.14M and 1.46M rows gathered. A delta costs two gathers, so that is a draw.
+- **Fetching only a head's own keys.** Narrow heads load whole lanes, so a Transformer of width 16 became 1.36 times slower. It now fetches those too.
 - Not a failure of the engine, but it cost two runs: a kernel's fingerprint leaves out whether the functions that it calls are `inline`, so changing only that reuses the old code.
+
+## What stands in the way
+
+- **`sage-128` moves about 160M cache lines in a window,** by counting, and 60M of them are differences. Only fewer bytes would help much: half of a difference's lanes are zeros, and the 500 largest hubs take a third of the deltas.
+- A changed arc still takes a product at each end, and a listing still reads its whole list to find one changed sender. Sorted pairs would save about 4%.
+- Attention is now bound by arithmetic: 18 ns for an arc at width 64 with AVX-512, and 36 with AVX2. Nearly half of a short list's time is bookkeeping for each head.
+- Under `latest`, changing the lists is a fifth to a third of a window. And hubs keep aggregators for their 20 arcs, which is a tenth of `gat-128-latest`.

@@ -89,4 +89,4 @@ A patch of `sage-128` takes 1.1 µs. By the cycle counter, reading the list is 3
 
 - A listing reads hundreds of cells to find one changed sender. The search for reached vertices sees each such pair anyway, and could sort them with the arcs.
 - A changed arc takes a product, since y and z are not stored.
-- In GCN a patch takes 0.65 to 0.85 µs, of which the update is a quarter. The second weights could be applied after the last sum, when an id is read. That is projected to save a tenth of the patches' time, and is not built.
+- In GCN a patch takes 0.65 to 0.85 µs, of which the update is a quarter. The second weights could be applied after the last sum, when an id is read. That [has since been built](finding-pages-together.md).
