@@ -58,6 +58,8 @@ A window and its reads over those of `d4c60629`, by turns on 2 shares, once each
 |---|---|---|---|---|---|
 | 0.91 | 0.90 | 0.97 | 1.07, 0.97, 1.08 | 0.95 | 1.11, where unchanged kernels had 1.2 |
 
+On a machine without AVX-512, with all its cores busy, [these gains did not show](runs/wide-models-by-turns.md#after-the-second-round-of-tuning).
+
 ## What failed
 
 - **Touching the lists of many changes together** (`15fa3838`). Under `latest`, changing lists went from 121 ms to 108 and choosing from 59 to 66. The stand-in's went from 165 to 178.

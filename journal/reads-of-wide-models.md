@@ -39,3 +39,20 @@ So we think that read threads which have once met on a CPU stay there together. 
 | **Each read thread has CPUs that no other has** | Of n threads, each takes every nth of the worker's CPUs. So they cannot queue behind each other, and on a large machine each still has a choice. |
 | Close the gate only when no read is inside | With help, the wait for reads in progress is at most 3.6 ms, and the gate is shut for at most 2.8. Not worth a longer window. |
 | No budget for reads | It made no difference here. |
+
+## What CPUs of their own gained
+
+The same setting at `152b572f`, for 16 s, one run each and with no oracle. The first two ran side by side, while the host took up to 60 s of CPU.
+
+| model, updates/s | read p99, ms | read threads: running, waiting | worker's cores | the other limits |
+|---|---|---|---|---|
+| `gat-64`, 30,000, any CPU | **46** | 2.4, **2.5** | 7.1 | **1,325 writes refused, 3,299 stale reads** |
+| the same, CPUs of their own | 14 | 2.3, 0.4 | 6.8 | **2,868 refused, 3,591 stale** |
+| `sage-128`, 150,000 | 11 | 2.5, 0.4 | 6.5 | met |
+| `gat-128-latest`, 150,000 | 10 | 1.8, 0.3 | 6.6 | met |
+
+So reads are within their limit. `gat-64` still cannot keep up here, and **refused twice as many writes with the change.** Its worker used 0.3 of a core less. One pair cannot tell whether that is a cost.
+
+## What stands in the way
+
+The dataflow's threads now wait for a core about half as long as they run, while the ten cores are only four fifths busy. Presumably a helper that a read has displaced is not moved to an idle core soon enough, and the others wait for its claim.

@@ -138,3 +138,22 @@ One more pair, side by side, at 8,000 updates a second with seed 219. The host t
 | `dcd87d70` | 7,998 | 0 | 248,627 | 536 | 2,075 | 74,317 | 35,124 | 37.5% |
 
 Neither is of use. The new build is fresher, but **the old one answered every read, and the new one failed a fifth of them.**
+
+## After the second round of tuning
+
+`9f430565` against `152b572f`, by turns on such a machine: `windows --model FILE --rate R --seed 1 --warm-up 6 --windows 4`. **Eight cases ran at once,** on four cores each, and not six as above.
+The new build's third runs were checked, with 121 rows each. None was wrong, and the largest error was 1.9e-6. The host took 6 to 60 s in a turn.
+
+| model | rate | before | after | ratio of the medians | the earlier ratio | target | of that, reads: before, after |
+|---|---|---|---|---|---|---|---|
+| `sage-128` | 250k | 8,020; 8,245; 7,865 | 3,599; 3,259; 3,504 | **0.44** | 0.45 | 0.33 | 1,191; 912 |
+| tripled | | 8,786; 8,471; 7,706 | 3,643; 3,668; 4,015 | **0.43** | 0.39 | 0.33 | 1,411; 971 |
+| `sage-128-latest` | 400k | 7,051; 7,257; 6,178 | 2,935; 2,858; 2,838 | **0.41** | 0.38 | 0.4 | 761; 652 |
+| tripled | | 7,428; 7,513; 6,984 | 2,942; 2,870; 3,170 | 0.40 | 0.43 | 0.4 | 858; 781 |
+| `gcn-64` | 60k | 12,446; 12,057; 11,557 | 5,033; 4,483; 5,060 | **0.42** | 0.37 | 0.33 | 1,543; 1,243 |
+| tripled | | 12,363; 12,264; 11,784 | 4,544; 4,372; 5,074 | **0.37** | 0.40 | 0.33 | 1,378; 1,182 |
+| `gat-128-latest` | 150k | 5,142; 5,369; 5,686 | 2,944; 2,783; 2,901 | **0.54** | 0.58, at 100k | 0.4 | 1,184; 577 |
+| `gat-64` | 60k | 11,716; 11,266; 12,037 | 4,684; 4,258; 4,701 | **0.40** | 0.43 | 0.33 | 891; 1,232 |
+
+**The [gains on the Zen 5](../finding-pages-together.md) do not show here, except perhaps for attention.** With 32 busy cores the memory's bandwidth is the likely limit, and a better order of fetches does not help that.
+The reads of SAGE and GCN are dearer than in the earlier table. The load differs, and the build before this round was not run beside these, so **we cannot rule out that they became slower on this processor.**
