@@ -29,7 +29,7 @@ The tests that 0.10.0 changed or deleted since `2a830614` were read by somebody 
 
 ## Changed tests, since `d4c60629`
 
-Read by somebody who had changed none of them. Again, those not named only follow a name or a signature, or gained cases.
+Read up to `2e0244a6` by somebody who had changed none of them. Nobody else has read what that reader restored or mended. Again, those not named only follow a name or a signature, or gained cases.
 
 | test | verdict |
 |---|---|
@@ -78,11 +78,12 @@ We count ten, not nine. The half of `no_file_is_a_pickle` about another user's c
 | `test_growth.py` | As strict. Raft's snapshots have a bound of their own. |
 | `test_bits.py` | As strict about bits: 300,000 batches are still saved. It no longer notices a refusal. |
 | `test_limits.py`: an admin among guests | As strict. It tries again only while there is no answer. |
+| `test_writers.py`: sessions | As strict. It tries a refused write again, so every session must still be taken. |
 | `test_models.py`: infinity for the largest float32 | It follows the manual. |
 
 ### Written twice
 
-A search for six or more lines alike in all that was added found seven pairs, and no logic: four lists of a command's options, one of imports, two markers of expected failures, and the loop over episodes in two rules. We left them.
+A search for six or more lines alike in all that was added found eight pairs, none of them the product's logic. Four are lists of a command's options. The others are a list of imports, the marker of an expected failure, the loop over episodes in two rules, and the loop that fills the largest vertex in its two tests. We left them.
 
 ## What a run of all tests found
 
