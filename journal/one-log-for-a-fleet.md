@@ -52,7 +52,23 @@ We changed these together, so only the first has a gain of its own. The other fi
 
 It costs a log node of a fleet Numba's second and 100 MB, at its first caller, and it needs `libssl` even without TLS, for its routes. A cluster on `127.0.0.1` loads neither.
 
+## The rehearsal on one machine
+
+`graphtide-lab bench-fleet rehearse --scale 0.2`, on 32 quiet cores of an EPYC. One worker is throttled for a third of the time, and then lost. There was time for only one run of each, and their lengths differ, so this shows no gain.
+
+| | required | `d4c60629`, 42 s | `e70e8488`, 600 s |
+|---|---|---|---|
+| stale or failed reads, and wrong rows | none | none | none |
+| acknowledgements' p99 | 180 ms | 122 | 91 |
+| reads' p99 | 70 ms | 46 | 39 |
+| a worker's cores outside its dataflow | 0.1 | **0.102 to 0.115** | **0.107 to 0.116** |
+| workers with no audit or no snapshot | none | not judged | **1** |
+
+**We guessed wrong about the upkeep.** Giving a small cut to one log reader did not lower it. In a profile of three workers on crowded cores, fetching was a tenth of the event loop's time.
+The rest is spread over about 100 wake-ups a second: cuts, read indexes, the CPU meter and other timers. [Among 120 and 240](runs/a-thousand-nodes.md) the mean worker used 0.05 to 0.13.
+We did not look into the last row. The lab leaves out the lost worker and its successor, which would explain it if that replica made all the saves.
+
 ## What we left
 
 - **The sequencer still moves after 0.45 to 0.65 s of silence.** More patience would slow every real failover. Above, the needless moves came only with a full forwarder.
-- **A starved relay still says that it is busy.** Its clients try a counterpart first. We have no better sign that tells it from an overloaded one.
+- **A starved relay still says that it is busy.** Its clients try a counterpart first. We have no better sign that tells it from an overloaded one, and it failed reads in the large run.

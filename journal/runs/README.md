@@ -29,4 +29,4 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [Trying sources](trying-sources.md) | Filters against SQL, the first copy against the stream, and `source_lag` against a record of commits. |
 | [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The large rig beside its limit, with each phase's long tail. |
 | [The figures of 0.1.0 to 0.4.0](figures-of-earlier-releases.md) | What the manual said of performance until 0.10.0. |
-| [Four replicas of 240](a-thousand-nodes.md) | The run on 1,000 machines, with where its time went. |
+| [The run for 1,000 machines, on 500](a-thousand-nodes.md) | Two replicas of 240 and four of 120: why none held, and where the time went. |
