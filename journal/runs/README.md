@@ -27,6 +27,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [Trying text ids and writes of `x` alone](trying-text-ids-and-x-alone.md) | Eight faults in files and frames, and rollouts under writers. |
 | [Trying two models side by side](trying-two-models.md) | Candidates, promotions and upgrades under faults, and three bugs. |
 | [Trying sources](trying-sources.md) | Filters against SQL, the first copy against the stream, and `source_lag` against a record of commits. |
+| [Trying the engine](trying-the-engine.md) | Loading, restoring, maxima, shared reads and warming, against PyG and the bits from before the speed work. |
 | [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The large rig beside its limit, with each phase's long tail. |
 | [The figures of 0.1.0 to 0.4.0](figures-of-earlier-releases.md) | What the manual said of performance until 0.10.0. |
 | [The run for 1,000 machines, on 500](a-thousand-nodes.md) | Two replicas of 240 and four of 120: why none held, and where the time went. |
