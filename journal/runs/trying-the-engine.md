@@ -19,7 +19,8 @@ The graphs had hubs, self loops, 2 to 70,000 copies of one edge, and ids up to 2
 | 4.4M vertices and 6.3M edges, a snapshot of 340 MB | load on 4 cores (rows only), kill, flip a late bit in one store and the cache (rows only) |
 | 700,000 edges with attributes and times | load on 1 core, kill, `verify` |
 | 700,000 edges, saved by 0.9.0 on 2 workers under a stream | open, kill both, `verify` |
-| two types of vertex and 300,000 edges, in 120 files | load on 3 cores (rows and edges, under 3e-6) |
+| two types of vertex and 300,000 edges, in 120 files | load on 3 cores, kill, resize to 2 workers and back, `verify` (rows and edges, under 3e-6) |
+| 700,000 edges with text ids and times, in 200 files | load on 3 cores, kill, `verify` |
 
 A graph of 3.2M vertices under `--memory-limit 1GiB` was refused by `up`, with the cause.
 
