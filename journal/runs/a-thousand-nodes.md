@@ -105,7 +105,7 @@ The limit for this code is the 142 ms that a machine computes and sends, and a w
 - **Twelve load machines were too few.** A relay's cost goes by its workers, and not by ids: with 60, it took 0.37 of a core for 4,000 ids a second. Relays and the tunnel took about 2.5 cores of each machine before any client did.
 - **Pacing refuses writes that are not the cause.** Windows were long for lack of one machine's core, and at 15,000 updates a second over a fifth of the writes were still refused.
 - **Starved relays still refuse reads.** The failures that we looked at among four replicas were all of that kind.
-- **The log was not the cause.** Each node used 2.6 to 3.0 of its 8 cores. The sequencer moved once, while the first fleet was logging in, and never under load.
+- **The log was not the cause.** Each node used 2.6 to 3.0 of its 8 cores. The sequencer moved three times: once while the first fleet was logging in, and twice 2 s before a run began, as its clients started. We do not know why.
 
 ## What we got wrong
 
