@@ -115,3 +115,50 @@ Each thread now stops at its part, and 179 tries passed. After those two mends w
 - With mixed types, `replay` may take a JSON query's integer for a type whose ids are text. That is from reading the source.
 - `plan` counts neither the names of text ids, nor the larger entries of a wide model's cache.
 - `src/` has 109,658 lines, and is to end at 104,000. A search for unused code found one small function, so only merging or dropping features can get there.
+
+## After two models, sources, the feed and the second round of tuning
+
+### A run of all tests
+
+It ran at `79e567f5`, beside other work, at load averages of 100 to 250. Of 7,416 tests, 15 failed.
+
+| | |
+|---|---|
+| Two of the fuzzer's targets | The new restore checked a snapshot's summary before its structure, and so raised another error. The order is as before. |
+| A filter that was refused after a soft delete | The connector had stopped with a batch in flight. It now waits for that. We inferred the cause from the message, and no test forces that race. |
+| `bench --within` | A writer's first, empty range of ticks had the wrong type. |
+| Three tests of the manual, and one of the recorded kernels | They had not followed a change. |
+| Three of the ported trials | They judged the machine's speed by accident. Two now repeat a refused write, and one listens again. Their verdicts are above. |
+| Leadership of a slow disk, a candidate and a full log, a topic's lag, and a damaged request to a relay | We changed nothing, and each passed on a quieter machine. We put them down to the load. |
+
+Four quick runs at once used up all ports, since each keeps about 500 until it ends. That spoiled the broad runs of four of the changes, so this run was their first.
+
+### The standard rig and a restart, by turns
+
+`d4c60629` against `2e0244a6`, on a Zen 3 whose host was busy. `bench steady --rate 1.5M --seconds 20` ran on 18 cores. Beside it, a graph of 32 shares was loaded and its worker killed, on 12 cores, with its files in memory.
+Every checked row was right, and the restarted workers of both builds had the same bits. No run held.
+
+| turn | build | the host took, s | saved/s | visible p50, s | stale reads | `up --graph`, s | restart, s |
+|---|---|---|---|---|---|---|---|
+| 1 | old | 876 | 1,276,000 | 1.3 | 0 | 104 | 32.1 |
+| | new | 769 | 369,000 | 2.3 | 9,788 | 74 | 11.1 |
+| 2 | old | 210 | 981,000 | 1.7 | 7,505 | 81 | 10.5 |
+| | new | 12 | 1,500,000 | 1.4 | 3,673 | 38 | 9.7 |
+| 3 | old | 20 | 1,500,000 | 0.9 | 1,046 | 56 | 13.9 |
+| | new | 102 | 1,221,000 | 1.9 | 0 | 46 | 8.3 |
+
+By medians, a restart takes 0.70 of the time and a load 0.56. So neither is shown to be halved. In the two quietest runs the new build's writes showed later, which [a further comparison](runs/after-the-second-round-of-tuning.md) looked into.
+
+### Doubts
+
+- **Stores delete a snapshot's last copies if all are damaged.** It takes three faults, but the data could have been saved, so it comes first. The likely mend: the scrub only marks a copy, `has` denies it, `get` still serves its parts, and a repair overwrites it.
+- The large rig and the paired rig have not run since the changes to windows, admission, loading and the load itself.
+- Read threads are now kept to CPUs of their own. That was measured only with wide models, and with it `gat-64` refused twice as many writes in one pair.
+- In a small overload with giants, the new admission was fresher (78% against 45%) but saved less (96,000 against 166,000 a second).
+- The chaos scenario `two-models` broke `quiet_is_quiet` and `candidate_harms_nothing` once, by six marked reads on full cores. It has not been run again.
+- A candidate with tables of its own is given up if it is away until the log has used two thirds of its room. Rows that were written only for its tables are then lost, and must be written again.
+- Positions are ordered for each model, and not between the two. A new source's `source_lag` counts from when it was first followed.
+- The testers found fourteen faults in two models, the feed and filters, and mended them themselves. Nobody else has tried those mends. From `56953816` until `152be281`, `publish` could delete the rows of a user's own PostgreSQL table.
+- The large fleet was started although a worker still took 0.107 to 0.116 of a core outside its dataflow, where the condition was 0.1. Its runs were judged before the lab's rule on audits and snapshots was tightened, and none held by the looser rule either.
+- Nobody independent has tried the compiled forwarder, or the admission of writes on real processes.
+- `Worker` is not yet divided, and `Ingester` and `Stream` still resume in two ways. `src/` has 115,000 lines, against a cap of 104,000.
