@@ -35,6 +35,7 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 # Files are dealt out in order. A long one that began last would leave the other processes idle.
 LONGEST_FIRST = (
     *("dataflow/test_simulated", "cluster/test_replacing", "connectors/test_kafka"),
+    "connectors/postgres/test_migrations",
     *("connectors/test_ingest", "examples/", "black_box/", "log/nats/", "cluster/", "connectors/"),
     *("docs/", "pyg/test_baselines", "e2e/", "lab/", "dataflow/"),
 )
