@@ -133,6 +133,10 @@ It ran at `79e567f5`, beside other work, at load averages of 100 to 250. Of 7,41
 
 Four quick runs at once used up all ports, since each keeps about 500 until it ends. That spoiled the broad runs of four of the changes, so this run was their first.
 
+A second run, at `e9eb6338` on a quiet machine, passed 7,447 and failed one. In `test_a_named_member_that_died_in_an_outage_has_its_partitions_back_at_once`, neither member had got its partitions after 60 s, before any fault.
+Its beginning alone stuck in 1 of 60 tries. Both connectors were then idle in librdkafka's poll, with no assignment. So we think that the test's broker loses a join that comes during another, and then waits out the test's 600 s. We did not try the older code, and **left the test as it is.**
+The whole now takes about 34 minutes, against our aim of 30. For the last three, only `test_migrations.py` ran, so it now begins early. That change has not been timed.
+
 ### The standard rig and a restart, by turns
 
 `d4c60629` against `2e0244a6`, on a Zen 3 whose host was busy. `bench steady --rate 1.5M --seconds 20` ran on 18 cores. Beside it, a graph of 32 shares was loaded and its worker killed, on 12 cores, with its files in memory.
