@@ -135,6 +135,7 @@ Four quick runs at once used up all ports, since each keeps about 500 until it e
 
 A second run, at `e9eb6338` on a quiet machine, passed 7,447 and failed one. In `test_a_named_member_that_died_in_an_outage_has_its_partitions_back_at_once`, neither member had got its partitions after 60 s, before any fault.
 Its beginning alone stuck in 1 of 60 tries. Both connectors were then idle in librdkafka's poll, with no assignment. So we think that the test's broker loses a join that comes during another, and then waits out the test's 600 s. We did not try the older code, and **left the test as it is.**
+Of the 27 tests that need quiet cores, one failed: [a slow refusal](bugs/many_writes_in_flight_slow_the_log.md), which is now an open bug.
 The whole now takes about 34 minutes, against our aim of 30. For the last three, only `test_migrations.py` ran, so it now begins early. That change has not been timed.
 
 ### The standard rig and a restart, by turns
