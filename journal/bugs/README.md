@@ -6,7 +6,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 - [Failed logins, with no token, stopped the log (fixed, but for callers on the log node's own machine)](strangers_exhaust_the_log_servers.md).
 - [The log kept the keys of replaced snapshots](replaced_snapshot_in_s3_keeps_its_key.md).
-- [Stores delete the last copy of a snapshot if it is damaged (open)](stores_delete_the_last_damaged_copy.md).
 - [A log node that restarts while another is away stops writes (fixed for a planned restart; a limit after a crash)](node_restarts_while_another_is_away.md).
 - [Trusting an empty disk does not resume writes (open)](trusted_empty_disk_does_not_resume_writes.md).
 - [A burst of refused writes filled the log's disks for good](refused_writes_fill_the_logs_disks_for_good.md).
@@ -47,6 +46,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 
 ## Fixed since `61a93650`
 
+- [Stores delete the last copy of a snapshot if it is damaged](stores_delete_the_last_damaged_copy.md).
 - [Additions were refused early while the only replica's worker was away (a limit remains)](known_k27_additions_refused_while_a_worker_is_away.md).
 - [`ingest` of a file that `--graph` had loaded doubled its edges](known_k12_ingest_doubles_a_loaded_graph.md).
 - [Half a line was undone by removing an older edge, in silence](half_a_line_is_undone_by_removing_an_older_edge.md).

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-from graphtide.snapshots.stores.blobs import Blob, StorageError
+from graphtide.snapshots.stores.blobs import Blob
 from graphtide.snapshots.stores.folder import open_copy
 from graphtide.snapshots.stores.intake import drop_from_cache, read_sound_part, write_at
 from graphtide.snapshots.stores.parts import PART_BYTES, span_of
@@ -82,7 +82,7 @@ class OwnDisk(NamedTuple):
     def find(self, blob: Blob, may_cache: bool) -> LocalCopy:
         """The store's copy, or else the cache."""
         if self.store:
-            with suppress(OSError, StorageError):
+            with suppress(OSError):
                 return LocalCopy(blob, open_copy(self.store, blob))
         return self.open_cache(blob, blob.size_bytes) if may_cache else LocalCopy(blob)
 

@@ -55,6 +55,9 @@ class StoreServer:
             borrowed_bytes = self._folder.borrowed_bytes(request.blob, request.room_bytes)
             self._folder.expect_room(request.room_bytes, borrowed_bytes)
             wire.send(connection, StoreReply())
+        elif request.verb == "has":
+            self._folder.open(request.blob).close()
+            wire.send(connection, StoreReply())
         else:
             self._get(connection, request)
 
@@ -75,13 +78,12 @@ class StoreServer:
         wire.send(connection, StoreReply(parts=intake.parts))
 
     def _get(self, connection: socket.socket, request: StoreRequest) -> None:
-        with self._folder.open(request.blob) as file:
+        blob = request.blob
+        end = blob.size_bytes if request.end is None else min(request.end, blob.size_bytes)
+        with self._folder.open_up_to(blob, end) as file:
             wire.send(connection, StoreReply())
-            if request.verb == "get":
-                size_bytes = request.blob.size_bytes
-                end = size_bytes if request.end is None else min(request.end, size_bytes)
-                with self._folder.lending(request.blob):
-                    _send_range(connection, file, request.start, end)
+            with self._folder.lending(blob):
+                _send_range(connection, file, request.start, end)
 
 
 def _send_range(connection: socket.socket, file: BinaryIO, start: int, end: int) -> None:

@@ -136,8 +136,8 @@ class Upkeep:
     async def _sweep(self) -> None:
         """Delete garbage, and note the snapshots that count."""
         await asyncio.to_thread(self._folder.delete_idle_uploads)
-        whole = self._folder.blobs()
-        blobs = whole | self._folder.unfinished()
+        copies = self._folder.blobs()
+        whole, blobs = copies - self._folder.damaged(), copies | self._folder.unfinished()
         keys = {blob: manifest_key(blob.layout, blob.partition) for blob in blobs}
         wanted = [DESCRIPTION_KEY, TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())]
         found = await self._registry.peek_all(wanted)
@@ -277,15 +277,17 @@ async def _is_running(server_url: str, token: str) -> bool:
 
 
 def scrub(folder: Folder, bytes_per_s: int) -> NoReturn:
-    """Read every copy, over and over, and delete those that are damaged. It needs no log."""
+    """Read every copy, over and over, so that the folder knows the damaged. It needs no log."""
+
+    def undamaged() -> set[Blob]:
+        return folder.blobs() - folder.damaged()
 
     def pace(blob: Blob) -> float:
-        speedup = _FIRST_SCRUB_SPEEDUP if folder.blobs() - folder.verified() else 1
+        speedup = _FIRST_SCRUB_SPEEDUP if undamaged() - folder.verified() else 1
         return speedup * bytes_per_s * max(1, blob.size_bytes / _SCRUBBED_AT_BASE_RATE_BYTES)
 
     while True:
-        for blob in folder.blobs():
+        for blob in undamaged():
             if damage := folder.find_damage(blob, partial(pace, blob)):
-                logger.error("deleting the copy of %s: %s", blob.name, damage)
-                folder.delete(blob)
+                logger.error("the copy of %s is damaged, and awaits repair: %s", blob.name, damage)
         time.sleep(_SCRUB_PAUSE_S)

@@ -5,6 +5,9 @@ that broke off is kept under another name, even across a restart, so that it can
 when it is garbage, when it has been idle for long, or when another upload needs its room.
 Deleting a file does not disturb a reader that has it open. Methods block; any thread may call them.
 
+A copy that is found damaged no longer counts, but stays until a sound one replaces it or it is
+garbage. Its other parts may be the last sound ones, and readers check each part that they get.
+
 The log keeps room for the successor of each copy, and refuses writes if it cannot. That is not so
 for an *overflow* copy, which a log node holds only for want of workers. So losing a worker stops
 no writes.
@@ -63,6 +66,7 @@ class Folder:
         self._path = path
         self._reserve_bytes = reserve_bytes
         self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
+        self._damaged: dict[Blob, _Stamp] = {}
         self._loans: dict[tuple[Blob, object], float] = {}  # one for each download, and its end
         self._unbroken: set[Blob] = set()  # uploads all of whose parts it has checked itself
         self._allocating = threading.Lock()
@@ -103,8 +107,18 @@ class Folder:
         return {blob for blob in named if blob is not None}
 
     def open(self, blob: Blob) -> BinaryIO:
-        """Raises `OSError` or `StorageError` unless there is a copy of the right size."""
-        return open_copy(self._path, blob)
+        """Raises `OSError` or `StorageError` unless there is a copy with no known damage."""
+        if blob in self.damaged():
+            raise StorageError(f"the copy of {blob.name} is damaged")
+        return self.open_up_to(blob, blob.size_bytes)
+
+    def open_up_to(self, blob: Blob, end: int) -> BinaryIO:
+        """Even a damaged copy, if it reaches so far. Or raise `OSError` or `StorageError`."""
+        file = open_copy(self._path, blob)
+        if os.fstat(file.fileno()).st_size < end:
+            file.close()
+            raise StorageError(f"the copy of {blob.name} has been cut short")
+        return file
 
     @contextmanager
     def lending(self, blob: Blob) -> Iterator[None]:
@@ -131,12 +145,16 @@ class Folder:
 
         Not those whose files have since been deleted or changed, by anyone.
         """
-        stamps = self._verified.copy().items()
-        return frozenset(blob for blob, stamp in stamps if self._stamp(blob) == stamp)
+        return self._unchanged(self._verified)
+
+    def damaged(self) -> frozenset[Blob]:
+        """The copies in which `find_damage` has found some, until they are replaced."""
+        return self._unchanged(self._damaged)
 
     def delete(self, blob: Blob) -> None:
         """Its copy, and an upload of it. One that is in progress then fails."""
         self._verified.pop(blob, None)
+        self._damaged.pop(blob, None)
         self._unbroken.discard(blob.begun)
         _delete(self._path / blob.name)
         self._overflow_mark(blob).unlink(missing_ok=True)
@@ -175,7 +193,10 @@ class Folder:
                 raise
             if whole := intake.whole:
                 self.mark_if_overflow(whole, max(room_bytes, whole.size_bytes))
+                if whole in self.damaged():  # or the renaming would free its room all at once
+                    _delete(self._path / whole.name)
                 path.rename(self._path / whole.name)
+                self._damaged.pop(whole, None)
                 sync(self._path)
                 if blob.begun in self._unbroken:  # or else it counts once it has been scrubbed
                     self._verified[whole] = _Stamp.of(os.fstat(file.fileno()))
@@ -209,24 +230,22 @@ class Folder:
 
     def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
         """Read the copy slowly, and say what is wrong with it, if it is there and is not sound."""
+        stamp = self._stamp(blob)
         try:
-            with self.open(blob) as file:
-                stamp = _Stamp.of(os.fstat(file.fileno()))
-                is_sound = all(map(Checker(blob).accepts, read_parts(blob, file, bytes_per_s)))
+            with open_copy(self._path, blob) as file:
+                damage = _damage_in(blob, file, bytes_per_s)
         except FileNotFoundError:
             return None
-        except StorageError as error:
-            return str(error)
         except OSError as error:
             if error.errno != errno.EIO:  # running out of descriptors says nothing of the copy
                 raise
-            return str(error)
-        if self._stamp(blob) != stamp:  # what was read is no longer the copy
+            damage = str(error)
+        if stamp is None or self._stamp(blob) != stamp:  # what was read is no longer the copy
             return None
-        if not is_sound:
-            return "its checksum is wrong"
-        self._verified[blob] = stamp
-        return None
+        if damage:
+            self._verified.pop(blob, None)
+        (self._damaged if damage else self._verified)[blob] = stamp
+        return damage
 
     def mark_if_overflow(self, blob: Blob, size_bytes: int) -> None:
         """Tell the log whether to keep room for the copy's successor."""
@@ -282,6 +301,9 @@ class Folder:
         except FileNotFoundError:
             return 0
 
+    def _unchanged(self, stamps: dict[Blob, _Stamp]) -> frozenset[Blob]:
+        return frozenset(each for each, was in stamps.copy().items() if self._stamp(each) == was)
+
     def _stamp(self, blob: Blob) -> _Stamp | None:
         try:
             return _Stamp.of((self._path / blob.name).stat())
@@ -296,13 +318,11 @@ class Folder:
 
 
 def open_copy(folder: Path, blob: Blob) -> BinaryIO:
-    """As `Folder.open`, for any process."""
+    """The blob's file, whatever it holds. Any process may open it."""
     with ExitStack() as on_failure:
         file = on_failure.enter_context((folder / blob.name).open("rb", buffering=0))
         if not _lock(file, fcntl.LOCK_SH):
             raise FileNotFoundError(errno.ENOENT, "it is being deleted", file.name)
-        if os.fstat(file.fileno()).st_size != blob.size_bytes:
-            raise StorageError(f"the copy of {blob.name} has the wrong size")
         on_failure.pop_all()
     return file
 
@@ -328,6 +348,16 @@ def read_parts(
             rest(took_s, at_least_s=len(chunk) / rate - took_s)
         drop_from_cache(file, span)
         yield part
+
+
+def _damage_in(blob: Blob, file: BinaryIO, bytes_per_s: Callable[[], float]) -> str | None:
+    if os.fstat(file.fileno()).st_size != blob.size_bytes:
+        return "it has the wrong size"
+    try:
+        is_sound = all(map(Checker(blob).accepts, read_parts(blob, file, bytes_per_s)))
+    except StorageError as error:
+        return str(error)
+    return None if is_sound else "its checksum is wrong"
 
 
 def _require_room(size_bytes: int, free_bytes: int, left_bytes: int) -> None:
