@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from graphtide.dataflow.warmup import compile_for
 from graphtide.model.files import load_model, save_program
 from tests.programs import FAMILIES
@@ -33,10 +35,25 @@ for seed, program in trials:
     compiled += len(recorder.buffer)
 print(compiled)
 """
+PATCHING = """
+from numba.core import event
+from graphtide.dataflow.warmup import compile_for, compile_kernels
+from tests.dataflow.test_patches import SPLIT, SUMMED, arcs_saved, model_of, stream
+
+compile_kernels()
+compiled = 0
+for programs in SPLIT, SUMMED:
+    compile_for(model := model_of(next(iter(programs.values()))))
+    with event.install_recorder("numba:compiler_lock") as recorder:
+        arcs_saved(model, stream(model, 8))
+    compiled += len(recorder.buffer)
+print(compiled)
+"""
 
 
-def test_no_kernel_is_compiled_or_loaded_after_warming_up():
-    command, root = [sys.executable, "-c", PROGRAM], Path(__file__).parents[2]
+@pytest.mark.parametrize("program", [PROGRAM, PATCHING], ids=["trials", "patching"])
+def test_no_kernel_is_compiled_or_loaded_after_warming_up(program):
+    command, root = [sys.executable, "-c", program], Path(__file__).parents[2]
     assert subprocess.check_output(command, text=True, cwd=root).strip() == "0"
 
 

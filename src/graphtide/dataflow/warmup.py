@@ -98,8 +98,8 @@ def compile_kernels(model: Model | None = None) -> None:
     _remove_a_busy_vertex(model)
     _load_a_graph(model)
     if any(model.patchings):  # only a whole copy patches
-        worker, feed = Worker(model, 0, 1, None, pool=_EagerPool()), OneAtATime(batches[:2])
-        for _ in batches[:2]:
+        worker, feed = Worker(model, 0, 1, None, pool=_EagerPool()), OneAtATime(batches)
+        for _ in batches:  # the first window patches nothing, and may take two
             run_together([worker.window(feed)])
     names = NameTable(schema := Schema(0, text_types=(0,)))
     names.add(from_rows(check_ids(["an id"], schema), schema))
