@@ -60,11 +60,11 @@ def dump_through(monkeypatch, steps_before, plant=lambda: None):
         replica.new_epoch()
         replica.run_until_quiet()
         for worker in replica.workers:
-            worker.advance_dump()
+            worker.publisher.advance_dump()
     for worker, dump in zip(replica.workers, dumps, strict=True):
         assert not dump.has_ended
         while not dump.has_ended:
-            worker.advance_dump()
+            worker.publisher.advance_dump()
         assert dump.is_whole
         assert not worker.graph.watchers
     return [by_id(dump.position, *dump.sink.whole()) for dump in dumps] == wholes

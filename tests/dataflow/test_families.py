@@ -166,6 +166,6 @@ def test_a_dump_of_one_type_folds_only_that_type_on_every_worker():
         _, ids, embeddings = worker.embeddings()
         dump, are_wanted = worker.begin_dump(vertex_type=1), ids >> TYPE_SHIFT == 1
         while not dump.has_ended:
-            worker.advance_dump(50)
+            worker.publisher.advance_dump(50)
         assert 0 < dump.folded == are_wanted.sum() < len(ids)
         assert by_id(0, *dump.sink.whole()) == by_id(0, ids[are_wanted], embeddings[are_wanted])

@@ -6,10 +6,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange.intake import most_intake_bytes
 from graphtide.dataflow.exchange.routing import Routed, Router, route
 from graphtide.dataflow.ports import Offer
-from graphtide.dataflow.worker import Budget, Tuning
+from graphtide.dataflow.worker import Tuning
 from graphtide.graph import partition
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import DETAIL, OP_SHIFT, POSITION_SHIFT

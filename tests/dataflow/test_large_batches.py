@@ -7,12 +7,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange import large_batches, routing
 from graphtide.dataflow.exchange.checksums import ChecksumMismatch
 from graphtide.dataflow.exchange.large_batches import SlicingRouter
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.worker import Budget, Tuning, Worker
+from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.node.worker.capacity import WindowSize
 from graphtide.protocol.updates import MAX_UPDATES, Op, Updates, check, pack

@@ -7,9 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.operators import patches
 from graphtide.dataflow.reserve import reserve_for
-from graphtide.dataflow.worker import Budget, Tuning
+from graphtide.dataflow.worker import Tuning
 from graphtide.model import precision, splitting
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program

@@ -8,9 +8,10 @@ from itertools import cycle
 import numpy as np
 import pytest
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.operators.cache import Cache, CacheTuning
 from graphtide.dataflow.reserve import reserve_for
-from graphtide.dataflow.worker import Budget, Worker
+from graphtide.dataflow.worker import Worker
 from graphtide.protocol.updates import Op
 from graphtide.system.memory import resident_bytes
 from graphtide_lab.runners.simulator.readers import run_with_readers, setup_for_readers

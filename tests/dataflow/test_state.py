@@ -207,7 +207,6 @@ def test_the_stripes_have_each_owned_vertex_once_among_long_runs_of_mirrors():
 
 def test_stripes_that_were_listed_ahead_follow_vertices_that_come_and_go():
     graph, stripes, random = Partition(16, 2, 0), Stripes(), np.random.default_rng(0)
-    graph.on_new_owned = stripes.new_vertices
     graph.add_vertices(random.integers(2**63, size=40_000))
     for turn in [*range(250, 270), 300, 303, 304]:
         gone = random.choice(np.flatnonzero(graph.ids >= 0), 2000, replace=False)

@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from graphtide import Op, Updates
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.ports import Offer
 from graphtide.dataflow.repartition import Repartition
-from graphtide.dataflow.worker import Budget, Tuning
+from graphtide.dataflow.worker import Tuning
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.runners.simulator import replica as simulated

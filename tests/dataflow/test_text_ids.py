@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from graphtide import Op, Updates
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange import large_batches
 from graphtide.dataflow.in_process import MemoryFeed, run_together
 from graphtide.dataflow.ports import Audit
-from graphtide.dataflow.worker import Budget, Worker
+from graphtide.dataflow.worker import Worker
 from graphtide.graph import names
 from graphtide.graph.checksums import Spoiled
 from graphtide.graph.partition import Partition

@@ -8,10 +8,10 @@ import msgspec
 import pytest
 
 from graphtide import Keep
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange import large_batches
 from graphtide.dataflow.exchange.checksums import ChecksumMismatch
 from graphtide.dataflow.exchange.routing import Router
-from graphtide.dataflow.worker import Budget
 from graphtide.graph.records import CLOCK, TIME
 from graphtide.graph.retention.expiry import Expiry
 from graphtide.protocol.schema import KeepRule

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow import reserve
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.serving.reader import Reader
-from graphtide.dataflow.worker import Budget
 from graphtide.graph.adjacency import lists
 from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.reads import UNPUBLISHED

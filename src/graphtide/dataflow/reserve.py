@@ -73,7 +73,7 @@ def reserve_for(worker: Worker) -> Reserve:
     graph, (hub_bytes, segment_bytes) = worker.graph, _hub_bytes(worker)
     prices = HubPrices(_COPIES_OF_A_HUB * hub_bytes, segment_bytes)
     stored = Footprint(graph, prices)
-    old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
+    old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.publisher.dump
     share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
     caches = [layer.cache for layer in worker.layers]
     of_caches = sum(max(0, each.allowed_size - each.held_size) * each.slot_bytes for each in caches)

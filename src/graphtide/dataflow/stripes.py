@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.ports import Audit
 from graphtide.graph.columns import distinct
-from graphtide.graph.number_sets import Members, NumberSet, include_word
+from graphtide.graph.number_sets import Members, NewNumbers, NumberSet, include_word
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import OWNED
 from graphtide.kernels.compiling import kernel
@@ -37,19 +37,11 @@ class _Band:
 
 
 class Stripes:
-    """For one graph, which must tell `new_vertices` of each vertex that it begins to own."""
+    """For one graph."""
 
     def __init__(self) -> None:
         self._bands: list[_Band] = []  # none, or the present one and the next
-        self._new: list[Int64s] = []
-        self._room = 0  # for more of those
-
-    def new_vertices(self, numbers: Int64s) -> None:
-        self._room -= len(numbers)
-        if self._room < 0:
-            self._bands, self._new = [], []
-        elif len(numbers):
-            self._new.append(numbers)
+        self._new = NewNumbers(0)  # that the graph has begun to own since the bands were listed
 
     def find(self, graph: Partition, mark: Audit) -> Int64s:
         """The vertices of the mark's stripe that are owned here, or split, in order."""
@@ -68,21 +60,22 @@ class Stripes:
         return distinct(np.append(owned, split))
 
     def _from_band(self, graph: Partition, first: int, keys: range) -> Int64s:
-        known = {band.keys.start: band for band in self._bands}
+        is_current = graph.new_owned is self._new and self._new.is_complete
+        known = {band.keys.start: band for band in self._bands if is_current}
         firsts = first, (first + _KEYS_IN_A_BAND) % _KEYS
         self._bands = [known.get(each) or _Band(each) for each in firsts]
         count = len(graph.ids)
         goals = count, count * (keys.stop - first) // _KEYS_IN_A_BAND
         for band, goal in zip(self._bands, goals, strict=True):
             found = _search(graph, band.keys, range(band.reached, goal))
-            found, band.reached = np.concatenate([found, *self._new]), max(band.reached, goal)
+            found, band.reached = np.concatenate([found, *self._new.parts]), max(band.reached, goal)
             theirs = _keys_of(graph, graph.ids.take(found))
             if len(places := np.flatnonzero(_are_within(theirs, band.keys))):
                 places = places[theirs[places].argsort(kind="stable")]
                 band.parts.append(
                     (found[places].astype(np.int32), theirs[places] - band.keys.start)
                 )
-        self._new, self._room = [], int(_MOST_NEW * count)
+        self._new = graph.new_owned = NewNumbers(int(_MOST_NEW * count))
         bounds = np.array([keys.start - first, keys.stop - first], np.uint16)
         listed = [some[slice(*at.searchsorted(bounds))] for some, at in self._bands[0].parts]
         numbers: Int64s = np.concatenate([np.zeros(0, np.int64), *listed])

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.operators.cache import CacheTuning
@@ -14,7 +15,7 @@ from graphtide.dataflow.overlays.overlay import EVENT, empty_overlay
 from graphtide.dataflow.overlays.removals import Removals, add_expiries, add_removals
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.serving.inspection import stored_edges
-from graphtide.dataflow.worker import Budget, Tuning, Worker
+from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import copy_rows

@@ -9,15 +9,16 @@ right whenever a worker is interrupted. Everything else is derived. After `join`
 complete window sends the rows that a peer may lack (`recovery`), and scans every list. No delta is
 ever replayed, so none can be applied twice or lost. Meanwhile the last view is still read.
 
+A `ViewPublisher` keeps that view, and `WindowMemory` says when there is no room for it. The worker
+calls them and the graph, and none of them calls it.
+
 A feed may give rows of a giant batch before that has a position. The graph is then *ahead* of the
 log, and is that of no position. Windows go on as ever. But every read, answer, snapshot, dump and
 audit is labelled with a position, and takes that from `exact_position`, which then has none.
 """
 
-import threading
-import weakref
 from collections import deque
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
@@ -25,25 +26,23 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.audit import StripeAudit
+from graphtide.dataflow.budget import Budget, WindowMemory
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.grid import MOST_DIRECT, Grid
-from graphtide.dataflow.exchange.intake import ANY_AMOUNT, Intake, Shares
+from graphtide.dataflow.exchange.intake import ANY_AMOUNT, Shares
 from graphtide.dataflow.exchange.large_batches import SlicingRouter
 from graphtide.dataflow.exchange.rounds import Round, carrying
 from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
 from graphtide.dataflow.operators.cache import CacheTuning
-from graphtide.dataflow.operators.layer import build_layers, share_memory
-from graphtide.dataflow.operators.scan import LayerInputs
-from graphtide.dataflow.overlays.publication import Publication
+from graphtide.dataflow.operators.layer import build_layers
 from graphtide.dataflow.ports import ALL_TYPES, NO_DUMP, Audit, AuditReport, EmptyFeed, Feed
 from graphtide.dataflow.progress import WindowPlan, WorkerReport, agree
 from graphtide.dataflow.recovery import RecoveryLevel, introduce_to_newcomers, newcomers
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.serving.dump import Dump, Gathered, Sink
-from graphtide.dataflow.serving.pages import Pager
-from graphtide.dataflow.serving.reader import Reader
-from graphtide.dataflow.serving.view import MEMO_BYTES, View
+from graphtide.dataflow.serving.view import MEMO_BYTES
+from graphtide.dataflow.serving.view_publisher import ViewPublisher
 from graphtide.dataflow.split_latest import SplitLatest
 from graphtide.dataflow.stripes import Stripes
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
@@ -69,32 +68,6 @@ from graphtide.protocol.updates import are_additions
 
 _AUDITS_KEPT = 16
 _WHOLE_COPY_ORDER = 3
-_BYTES_FOR_A_CHANGE = 24  # besides a row's old value: its number, in three lists
-_RELEASED_AT_ONCE = 1 << 16  # vertices, since reads wait meanwhile
-
-
-class Budget(NamedTuple):
-    """What a worker has memory for in one window.
-
-    Vertices that come and go within a window all have numbers at once. So a replay, in which no
-    writer was held back, could take many more than the graph ever had.
-    """
-
-    size_bytes: int = ANY_AMOUNT  # as in `Intake`
-    numbers: int = ANY_AMOUNT  # of vertices, with those that it has
-    least_additions: int = 0
-    old_bytes: int = ANY_AMOUNT  # for readers' old rows and, on a lone worker, lists
-    cache_fraction: float = 1.0  # of their full size, that the layers' caches may take
-    vertex_bytes: int = 0  # that each new one takes of `old_bytes`
-
-    def intake(self, graph: Partition) -> Intake:
-        """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
-
-        Only half, because peers hear this limit one window ahead, and the window in between may
-        use up the other half.
-        """
-        additions = max(self.least_additions, (self.numbers - len(graph.ids)) // 2)
-        return Intake(self.size_bytes, additions)
 
 
 class Tuning(NamedTuple):
@@ -180,7 +153,6 @@ class Worker:
         )
         self.position = start.position if start else 0
         self.is_ahead = False  # at that position
-        self.computed: int | None = None  # the position of the last view, be it read or not
         self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
@@ -194,46 +166,40 @@ class Worker:
         self._failed_checks = 0  # that `_trust` takes account of
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
-        self.before_withdrawing: Callable[[], object] = bool  # the readers' view. It may block
         # An id and a type of vertex. Set it on any worker, and after the next window all have it.
         self.due_dump = NO_DUMP
         self.is_compared = True  # whether another replica has digests; any thread may set it
         self.budget = tuning.budget  # likewise
-        self._most_bytes = ANY_AMOUNT  # that lists and old rows may come to in this window
-        self._vertex_bytes = 0  # as in that window's budget
         self.is_cut_short = False  # whether the last window left some of the log for lack of memory
         self._log_readers, self._shares = workers, Shares.of([[0] * workers] * 2, workers, index)
-        self.reader = Reader(model, hub_order, Pool(), tuning.memo_bytes * pool.cores)
-        self.reader.names = self.graph.names
-        # Audits and dumps take no lock that a client's read waits for.
-        self._audit_reader = Reader(model, hub_order, pool, 0)
-        self._dump_reader = Reader(model, hub_order, pool, 0)
-        self.dump: Dump | None = None
-        self.pager = Pager(self.graph, self._dump_reader)
-        self._view: View | None = None  # the published one
-        *blank_rows, self._blank_embeddings = blank_outputs(model)
+        *blank_rows, blank_embeddings = blank_outputs(model)
         if self.graph.latest:  # its lists are not symmetric, and are cheap to fold
             caching = caching._replace(share=0)
         self.layers = build_layers(
             model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction, caching
         )
-        self.publication = Publication(self.graph, self.layers)
-        self.graph.before_naming = partial(Publication.end_quiet, weakref.proxy(self.publication))
-        self._withdrawing = threading.Lock()
-        for layer in self.layers:  # by a proxy, or only the collector could free a worker
-            asking = partial(Worker._keeps_old_mirrors, weakref.proxy(self), layer.rows)
-            layer.multicast.may_keep_old = asking
+        memo_bytes = tuning.memo_bytes * pool.cores
+        self.publisher = ViewPublisher(
+            model, self.graph, self.layers, blank_embeddings, hub_order, memo_bytes
+        )
+        self.reader, self.pager = self.publisher.reader, self.publisher.pager
+        self.publication = self.publisher.publication
+        self.memory = WindowMemory(self.graph, self.layers, self.publisher)
         self._stripes = Stripes()
-        self.graph.on_new_owned = self._stripes.new_vertices
         self.replaying_readers = 1  # with whom it shares the log for a replay, itself included
         self._agreed_to = self.position  # the same on every worker; a graph may be ahead of it
-        self._router = SlicingRouter(self.graph, [self.position] * workers, self.counters)
+        self._router = self._router_from([self.position] * workers)
         self._whole_at = self.position  # before which some graph is ahead, or in pieces
 
     @property
     def published(self) -> int | None:
         """The position that reads see, once there is one."""
         return self.reader.position
+
+    @property
+    def computed(self) -> int | None:
+        """The position of the last view, be it read or not."""
+        return self.publisher.computed
 
     @property
     def exact_position(self) -> int | None:
@@ -278,41 +244,23 @@ class Worker:
         """
         dump = self.begin_dump(gathered := Gathered(self.reader.width))
         while not dump.has_ended:
-            self.advance_dump()
+            self.publisher.advance_dump()
         return dump.position, *gathered.whole()
 
     def begin_dump(
         self, sink: Sink | None = None, memory_bytes: int = ANY_AMOUNT, vertex_type: int = ALL_TYPES
     ) -> Dump:
-        """As `embeddings`, by `advance_dump`, between which windows may run. It ends any other."""
-        assert self._view is not None
-        position = self.exact_position
-        assert position is not None
-        self.end_dump()
+        """As `embeddings`, by `ViewPublisher.advance_dump`, between which windows may run."""
+        assert self.exact_position is not None
         sink = Gathered(self.reader.width) if sink is None else sink
-        source = self.graph, self.layers[-1].rows, self._dump_reader, position, self._view
-        self.dump = Dump(*source, sink, memory_bytes, vertex_type)
-        return self.dump
-
-    def advance_dump(self, most_cells: int = ANY_AMOUNT) -> int:
-        """As `Dump.advance`. Call it between windows, and not while recovering."""
-        assert self.dump is not None
-        assert self._view is not None
-        cells = self.dump.advance(self._view, most_cells)
-        self.dump = None if self.dump.has_ended else self.dump
-        return cells
-
-    def end_dump(self) -> None:
-        """Give up the one that is under way, if any."""
-        if self.dump:
-            self.dump.end()
-            self.dump = None
+        return self.publisher.begin_dump(self.exact_position, sink, memory_bytes, vertex_type)
 
     def page(self, request: PageRequest, most_cells: int) -> tuple[FeedPage, int] | None:
         """As `Pager.page`, between windows. None if the graph is not the one that is published."""
-        if self.recovering or self._view is None or self.exact_position is None:
+        view = self.publisher.view
+        if self.recovering or view is None or self.exact_position is None:
             return None
-        return self.pager.page(request, self.exact_position, self._view, most_cells)
+        return self.pager.page(request, self.exact_position, view, most_cells)
 
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin an epoch: go back in the log to the graph that is furthest behind."""
@@ -336,7 +284,7 @@ class Worker:
         self._shares = Shares.of([sizes, additions], self._log_readers, self.index)
         graph.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
         self._agreed_to, self._whole_at = min(positions), max(wholes)
-        self._router = SlicingRouter(self.graph, positions, self.counters)
+        self._router = self._router_from(positions)
         feed.seek(self._agreed_to)
         # Only now, so that every worker's feed fills meanwhile.
         progress = partial(setattr, self, "restored")
@@ -350,20 +298,18 @@ class Worker:
 
     def claim_memory(self) -> None:
         """Before the first window: touch what it will need, so that it waits for no fresh page."""
-        self._fit_caches()
+        self.memory.fit_caches(self.budget, may_shrink=not self.recovering)
         for layer in self.layers:
             layer.claim_memory()
 
     def window(self, feed: Feed) -> Iterator[Round]:
         """Take in as much of the log as every worker has ready. It may raise `Outdated`."""
         plan = yield from self._agree(feed)
-        self._fit_caches()
         budget = self.budget  # which another thread may replace
-        self._vertex_bytes = budget.vertex_bytes
-        self._most_bytes = self._graph_bytes + budget.old_bytes
-        if (
-            self._trust is not RecoveryLevel.MIRRORS
-        ):  # all have what they were sent, or will get every row
+        self.memory.fit_caches(budget, may_shrink=not self.recovering)
+        self.memory.begin_window(budget)
+        if self._trust is not RecoveryLevel.MIRRORS:
+            # All have what they were sent, or will get every row.
             self._changes = Changes()
         is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
         if not is_idle:
@@ -393,7 +339,7 @@ class Worker:
         self.vertex_cuts.survey(self._changes)
         if not self.recovering:  # or every vertex might seem to have changed
             self.tally.note_window(self._changes.touched)
-        if self.recovering or self._view is None:
+        if self.recovering or self.publisher.view is None:
             self.pager.note_change()
         if self.graph.workers > 1:
             self.pager.note_peers(any(len(layer.rows.changed) for layer in self.layers))
@@ -416,7 +362,8 @@ class Worker:
         mark, self._due_audit = self._due_audit, None
         if mark:
             self.publication.end_quiet()  # since hubs' totals are added up again in place
-            self._audit = StripeAudit(mark, self.graph, self.layers, self._read_own, self._stripes)
+            read = self.publisher.read_for_audit
+            self._audit = StripeAudit(mark, self.graph, self.layers, read, self._stripes)
             if not self._audit.report.has_findings:
                 self.publication.begin_quiet()
         if self._is_refuted or (self._audit and self._audit.report.has_findings):
@@ -444,22 +391,10 @@ class Worker:
         self.is_cut_short = plan.is_cut_short
         return plan
 
-    def _fit_caches(self) -> None:
-        """To the budget. One that is too large shrinks by a step, so that no window waits long."""
-        fraction = share_memory(self.layers, self.budget.cache_fraction)
-        for layer in self.layers:
-            layer.cache.allow(fraction)
-            if layer.cache.is_too_large and self._view and not self.recovering:
-                layer.shrink_cache()
-                if layer is self.layers[-1]:
-                    self._show_new_cache(self._view)
-                layer.cache.give_back()
-
-    def _show_new_cache(self, view: View) -> None:
-        with self.reader.exclusive():
-            self._view = view._replace(cached=(cached := self.layers[-1].cache.publish()))
-            self.reader.publish(self.published, self._view, self.reader.clock)
-        self._audit_reader.publish(self.published, view._replace(cached=cached.unnoticed()))
+    def _router_from(self, positions: Sequence[int]) -> SlicingRouter:
+        router = SlicingRouter(self.graph, positions, self.counters)
+        router.before_naming = self.publication.end_quiet
+        return router
 
     def _follow_split_list(
         self, feed: Feed, plan: WindowPlan
@@ -510,7 +445,7 @@ class Worker:
         for layer in self.layers:
             layer.extend()  # now, so that what is measured of the memory includes their rows
         idle = idle_vertices(self.graph)
-        self._release(unseen_among(self.graph, idle, is_symmetric=not self._patchwork))
+        self.publisher.release(unseen_among(self.graph, idle, is_symmetric=not self._patchwork))
 
     def _run_layers(self, new_workers: list[int]) -> Iterator[Round]:
         if self._trust is RecoveryLevel.MIRRORS:
@@ -537,98 +472,26 @@ class Worker:
         It then goes on as if it had just started: it keeps no old value, answers no read, and
         computes everything afresh. That is slow, but takes no memory. See `dataflow.reserve`.
         """
-        if self._view is None or self.graph.workers > 1 or self._has_room(rows, changing):
+        if not self.memory.must_withdraw(rows, changing):
             return True
-        self.before_withdrawing()
+        self.memory.before_withdrawing()
         self._trust = min(self._trust, RecoveryLevel.NOTHING)
-        self._withdraw_view()
+        self.publisher.withdraw()
         self.graph.withdraw(self._changes)
         return False
 
-    def _keeps_old_mirrors(self, rows: VertexRows, changing: int) -> bool:
-        """The same among peers, on any thread. They notice only a wait, and the window goes on."""
-        with self._withdrawing:
-            if self._view and not self._has_room(rows, changing):
-                self.before_withdrawing()
-                self._withdraw_view()
-            return self._view is not None
-
-    @property
-    def _graph_bytes(self) -> int:
-        """As far as they count against the budget. Among peers all old lists are reserved for."""
-        of_vertices = len(self.graph.ids) * self._vertex_bytes
-        return (self.graph.list_bytes + of_vertices) * (self.graph.workers == 1)
-
-    def _has_room(self, rows: VertexRows | None, changing: int) -> bool:
-        needed_bytes = self._graph_bytes
-        for each in (layer.rows for layer in self.layers):
-            count = len(each.changed) + changing * (each is rows)
-            needed_bytes += count * (each.array.strides[0] + _BYTES_FOR_A_CHANGE)
-        return needed_bytes <= self._most_bytes
-
-    def _withdraw_view(self) -> None:
-        self._view = self.computed = None
-        with self.publication.switching():
-            self.publication.withdraw()
-            self.reader.withdraw()
-        self.end_dump()
-
     def _publish(self) -> None:
-        """Move the readers on, and only then reuse what their last view was made of."""
-        if self.dump and self._view:
-            self.dump.outlast(self._view, self._changes.touched)
-            self.dump = None if self.dump.has_ended else self.dump
-        weights, hub_outputs = self.layers[-1].inputs.weights, self.layers[-1].hub_outputs
-        with self.publication.switching(), self.reader.exclusive():
-            versions = [layer.rows.publish() for layer in self.layers]
-            table, lists, slots, *_ = shown = self.graph.publish()
-            hubs = hub_outputs.publish(*self.graph.reassigned_slots)
-            inputs = LayerInputs(weights, lists, versions[-1])
-            cached = self.layers[-1].cache.publish()
-            view = View(0, table, inputs, slots, hubs, cached, self._blank_embeddings)
-            self.reader.publish(self.exact_position, view, self.clock)
-            self.publication.publish(self.exact_position, self.clock, shown, versions)
-        self.publication.copy_totals()
-        self._audit_reader.publish(self.exact_position, view._replace(cached=cached.unnoticed()))
-        self._view, self.computed = view, self.position
-        self._count_window()
-        self._trust = RecoveryLevel.EVERYTHING
-        self.graph.settle(self._changes)
-        for layer in self.layers:
-            layer.rows.settle()
-            layer.cache.settle()
-
-    def _sweep(self) -> None:
-        self._release(idle_vertices(self.graph))
-        self._count_holdings()
-
-    def _release(self, idle: Int64s) -> None:
-        for first in range(0, len(idle), _RELEASED_AT_ONCE):
-            some = idle[first : first + _RELEASED_AT_ONCE]
-            with self.publication.switching():
-                if self._view is None:
-                    self.graph.release(some)
-                else:
-                    self._release_beside_reads(some, self._view)
-                self.publication.replace_table(self.graph.lookup.table)
-            for layer in self.layers:
-                layer.release(some)
-
-    def _release_beside_reads(self, idle: Int64s, view: View) -> None:
-        with self.reader.exclusive():
-            self.graph.release(idle)
-            # The index may have moved since, and only its present table has lost these ids.
-            self._view = view._replace(table=self.graph.lookup.table)
-            # A new edition: the memo goes by numbers, and these may go to another type.
-            self.reader.publish(self.published, self._view, self.reader.clock)
-
-    def _read_own(self, ids: Int64s) -> Float32s:
-        return self._audit_reader.read(ids)[1]
-
-    def _count_window(self) -> None:
+        is_exact = self.exact_position is not None
+        self.publisher.publish(self.position, self.clock, self._changes, is_exact=is_exact)
         self.counters.windows += 1
         self.counters.rebuilds += self._trust <= RecoveryLevel.NOTHING
         self.counters.resumptions += self._trust is RecoveryLevel.MIRRORS
+        self._trust = RecoveryLevel.EVERYTHING
+        self.publisher.settle(self._changes)
+
+    def _sweep(self) -> None:
+        self.publisher.release(idle_vertices(self.graph))
+        self._count_holdings()
 
     def _count_holdings(self) -> None:
         graph, counters = self.graph, self.counters

@@ -95,6 +95,25 @@ def _flag_block(members: Members, number: int, flag: bool) -> None:
         members.blocks[np.uint64(number >> _BLOCK_SHIFT)] = flag
 
 
+class NewNumbers:
+    """The numbers that were given out since some moment, unless they are more than `room`."""
+
+    def __init__(self, room: int) -> None:
+        self.parts: list[Int64s] = []
+        self._room = room
+
+    @property
+    def is_complete(self) -> bool:
+        return self._room >= 0
+
+    def note(self, numbers: Int64s) -> None:
+        self._room -= len(numbers)
+        if not self.is_complete:
+            self.parts = []
+        elif len(numbers):
+            self.parts.append(numbers)
+
+
 class NumberSet:
     """Its methods are for one thread at a time, while no kernel is adding to it."""
 

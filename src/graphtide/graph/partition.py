@@ -33,7 +33,7 @@ from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import Index
 from graphtide.graph.kept_features import whole_features
 from graphtide.graph.names import NameTable
-from graphtide.graph.number_sets import Members, NumberSet
+from graphtide.graph.number_sets import Members, NewNumbers, NumberSet
 from graphtide.graph.placing import (
     RECORDS_AT_ONCE,
     ArcPlacer,
@@ -131,7 +131,6 @@ class Partition:
         if workers > 1 and self.schema.text_types:
             raise InvalidInput(ONE_WORKER)
         self.names = NameTable(self.schema, self.index)
-        self.before_naming: Callable[[], object] = bool  # new vertices, ahead of their records
         self.lists = Lists(hub_order, self.pool, hash_key, widths.payload)
         self.raw_features = features_for(widths, encoder, self.index, self.pool)
         self.features = self.raw_features.rows
@@ -162,7 +161,7 @@ class Partition:
         self.recorders: list[Recorder] = []
         self.cached: set[NumberSet] = set()  # of each layer that has cached any vertex
         self.keeps_arcs = False  # whether some layer wants `Changes.arcs` of every vertex
-        self.on_new_owned: Callable[[Int64s], object] = len  # is told their numbers
+        self.new_owned = NewNumbers(0)  # whoever wants to know puts one with room here
         self._sought = np.empty((self.pool.cores, 2 * RECORDS_AT_ONCE), np.int64)
         self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
 
@@ -358,7 +357,7 @@ class Partition:
             self.vertices.masters[numbers] = owners = self.partitioner.owners(ids, self.workers)
             owned = numbers[owners == self.worker]
         self.flags[owned] = OWNED
-        self.on_new_owned(owned)
+        self.new_owned.note(owned)
         self._count_owned(owned if len(self.index) - given == len(ids) else distinct(owned), 1)
         return numbers
 
@@ -522,7 +521,6 @@ class Partition:
         self.index.release(numbers)
 
     def _add_named(self, ids: Int64s) -> Int64s:
-        self.before_naming()
         numbers = self.add_vertices(ids, are_distinct=True)
         self.sweep.note(len(ids))
         return numbers

@@ -9,10 +9,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.reserve import Overdraft, Reserve, reserve_for
-from graphtide.dataflow.worker import Budget, Tuning
+from graphtide.dataflow.worker import Tuning
 from graphtide.graph.adjacency import cells
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from graphtide.dataflow.worker import Budget
+from graphtide.dataflow.budget import Budget
 from graphtide.log.connection import Message, NoAnswer
 from graphtide.metadata.worker_totals import Traffic
 from graphtide.node.worker import rebuild_turns
@@ -38,6 +38,12 @@ class Bus:
             raise NoAnswer(subject)
         self.handlers[subject](Message(subject, "reply", b"", body))
         return self.answer
+
+
+def stand_in(index):
+    """For a worker."""
+    parts = {"counters": SimpleNamespace(windows=0), "memory": SimpleNamespace()}
+    return SimpleNamespace(index=index, published=1, is_compared=True, **parts)
 
 
 @pytest.fixture(autouse=True)
@@ -83,7 +89,8 @@ def test_a_worker_with_peers_waits_for_its_turn_too():
     replica.log.batches.append(batch(Op.ADD_EDGE, *ring(len(ids), [1, 2])))
     replica.run_until_quiet()
     worker = replica.workers[0]
-    worker.budget, worker.before_withdrawing = Budget(old_bytes=0), lambda: asked.append("turn")
+    worker.budget = Budget(old_bytes=0)
+    worker.memory.before_withdrawing = lambda: asked.append("turn")
     worker.reader.on_publish = lambda new: asked.append(new.position)
     replica.log.batches.append(batch(Op.SET_FEATURES, ids, rows=np.ones((200, 16), np.float32)))
     replica.run_until_quiet()
@@ -94,14 +101,11 @@ def test_no_turn_is_awaited_from_another_models_replica():
     async def scenario(bus):
         workers, tasks = [], []
         for replica in range(2):
-            counters = SimpleNamespace(windows=0)
-            workers.append(
-                SimpleNamespace(index=0, published=1, is_compared=True, counters=counters)
-            )
+            workers.append(stand_in(0))
             (turns := RebuildTurns(bus, replica, workers[-1], Traffic())).is_peer = lambda _: False
             tasks.append(asyncio.create_task(turns.run()))
         for worker in workers:
-            await asyncio.to_thread(worker.before_withdrawing)
+            await asyncio.to_thread(worker.memory.before_withdrawing)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(rebuild_turns, "WATCHING_S", 600)
@@ -115,13 +119,12 @@ def test_a_replica_keeps_the_turn_until_its_last_worker_is_done(monkeypatch, end
         monkeypatch.setattr(rebuild_turns, name, 600)
 
     def start(bus, replica, index):
-        counters = SimpleNamespace(windows=0)
-        worker = SimpleNamespace(index=index, published=1, is_compared=True, counters=counters)
+        worker = stand_in(index)
         worker.task = asyncio.create_task(RebuildTurns(bus, replica, worker, Traffic()).run())
         return worker
 
     def turn_of(worker):
-        return asyncio.create_task(asyncio.to_thread(worker.before_withdrawing))
+        return asyncio.create_task(asyncio.to_thread(worker.memory.before_withdrawing))
 
     async def scenario(bus):
         first, second = ([start(bus, at, index) for index in range(3)] for at in range(2))

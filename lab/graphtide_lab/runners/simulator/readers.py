@@ -13,12 +13,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.overlays.assuming import Assumer
 from graphtide.dataflow.overlays.publication import Base
 from graphtide.dataflow.serving.inspection import stored_edges, stored_features
 from graphtide.dataflow.serving.reader import Reader
-from graphtide.dataflow.worker import Budget, Worker
+from graphtide.dataflow.worker import Worker
 from graphtide.kernels.threads import Pool, T
 from graphtide.model.program import Program
 from graphtide.protocol.arrays import Bools, Int64s

@@ -16,7 +16,7 @@ _TINY = {
     "graphtide.dataflow.operators.hub_aggregates._SCANNED_AT_ONCE": 5,
     "graphtide.dataflow.operators.layer._VERTICES_IN_A_SLICE": 30,
     "graphtide.dataflow.serving.dump._VERTICES_IN_A_SLICE": 30,
-    "graphtide.dataflow.worker._RELEASED_AT_ONCE": 30,
+    "graphtide.dataflow.serving.view_publisher._RELEASED_AT_ONCE": 30,
     "graphtide.graph.adjacency.building._LEAST_STEP_WORDS": 30,
     "graphtide.graph.adjacency.staging._LEAST_DEALT": 30,
     "graphtide.graph.adjacency.staging._MOST_WAVE_WORDS": 30,

@@ -413,7 +413,7 @@ class Trial:
             return
         if not self._dumps[worker].has_ended and worker.position % 3 == 0:
             is_short = self._setup.shrinks and self._memory.random() < 0.3
-            worker.advance_dump(100 if is_short else ANY_AMOUNT)
+            worker.publisher.advance_dump(100 if is_short else ANY_AMOUNT)
         if self._dumps[worker].has_ended and (dump := self._dumps.pop(worker)).is_whole:
             places = {vertex: place for place, vertex in enumerate(self._ids.tolist())}
             assert isinstance(dump.sink, Gathered)
@@ -468,7 +468,7 @@ class Trial:
 
     def _check(self, worker: Worker) -> None:
         asked = self._is_read(worker)
-        with worker._withdrawing:  # or a helper thread might give up the view in between
+        with worker.memory.withdrawing:  # or a helper thread might give up the view in between
             if worker.published is None:
                 return
             position, embeddings = worker.read(self._spelling.rows(self._ids[asked]))

@@ -10,7 +10,7 @@ any other change of the list they are routed again.
 """
 
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -105,6 +105,7 @@ class Router:
     def __init__(self, graph: Partition, positions: Sequence[int]) -> None:
         """`positions` are those of the workers' graphs, which need no record up to there."""
         self._graph, self._positions = graph, np.array(positions)
+        self.before_naming: Callable[[], object] = bool  # vertices, which changes the graph early
         self.rewind(min(positions))
 
     def rewind(self, position: int) -> None:
@@ -156,6 +157,7 @@ class Router:
             due = [each.between(after, reach) for each in feed.peek(reach)]
             joined = join_batches(due, self._graph.widths)
             if len(joined.updates.names):  # so it is a lone worker, which applies them at once
+                self.before_naming()
                 joined = replace(joined, updates=self._graph.resolved(joined.updates))
             self._joined[after, reach] = joined
         return self._joined[after, reach]

@@ -23,10 +23,10 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
+from graphtide.dataflow.budget import Budget
 from graphtide.dataflow.exchange.grid import MOST_DIRECT
 from graphtide.dataflow.exchange.intake import ANY_AMOUNT
 from graphtide.dataflow.reserve import Overdraft, Reserve, reserve_for
-from graphtide.dataflow.worker import Budget
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.widths import Widths
 from graphtide.log.feed import LogFeed, most_held_bytes

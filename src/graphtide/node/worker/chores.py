@@ -138,7 +138,7 @@ class Chores:
 
     def _take_step(self) -> None:
         began_s = time.monotonic()
-        cells = self._worker.advance_dump(self._step_cells)
+        cells = self._worker.publisher.advance_dump(self._step_cells)
         if (took_s := time.monotonic() - began_s) > STEP_S:
             self._step_cells = max(self._step_cells // 2, 1)
         elif 2 * took_s < STEP_S and 2 * cells > self._step_cells:
@@ -162,7 +162,7 @@ class Chores:
         self._dumps.note(dump_id, reason)
 
     def _drop_dump(self) -> None:
-        self._worker.end_dump()
+        self._worker.publisher.end_dump()
         if self._dumping:
             self._dumps.discard(self._dumping[0])
             self._dumping = None

@@ -18,7 +18,8 @@ from functools import partial
 
 import uvloop
 
-from graphtide.dataflow.worker import Budget, Tuning, Worker
+from graphtide.dataflow.budget import Budget
+from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.log.connection import Log, connect
 from graphtide.log.registry import MOST_WATCHERS, Registry
 from graphtide.log.rollback import RolledBack, raise_alarm

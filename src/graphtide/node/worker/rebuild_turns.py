@@ -91,7 +91,7 @@ class RebuildTurns:
         self._wanting: dict[int, float] = {}  # partitions, and when each will count as lost
         self._is_wanted = asyncio.Event()
         self._worked_s = 0.0
-        worker.before_withdrawing = self._wait_for_turn
+        worker.memory.before_withdrawing = self._wait_for_turn
 
     async def run(self) -> NoReturn:
         """Go on until cancelled."""
