@@ -336,3 +336,22 @@ async def test_a_busy_worker_gets_no_read_of_another_behind_its_relay_refused(mo
         finally:
             cluster[0, 1].seconds_per_id = 0
             await asyncio.gather(*admitted)
+
+
+@on_loop
+async def test_a_worker_that_is_busy_with_others_reads_or_starved_makes_no_relay_busy(monkeypatch):
+    """Or in a large cluster some worker would always have every relay's slow reads refused."""
+    monkeypatch.setattr(server.RelayServer, "is_busy", False)
+    async with fake_cluster(1, relays=1) as cluster:
+        cluster[0, 0].seconds_per_id = 0.05 / MAX_IDS
+        direct, desk = await cluster.add_reader(), cluster.relays[0].server._desks[0]
+        direct.set_servers(cluster.addresses, [])
+        ids, deadline = np.arange(MAX_IDS), time.monotonic() + 600
+        queued = [direct._gather(ids, 0, deadline) for _ in range(200)]
+        async with asyncio.timeout(20):
+            while desk.pacer.busy_s == -math.inf:
+                await asyncio.gather(*(cluster.read(ids[:1]) for _ in range(2)))
+        await cluster.read(ids[:1])
+        cluster[0, 0].seconds_per_id = 0
+        await asyncio.gather(*queued)
+        assert cluster.readers[0]._pacer.busy_s == -math.inf

@@ -363,3 +363,75 @@ async def test_reads_that_would_queue_at_a_busy_relay_go_to_its_counterpart(monk
         await cluster.read(np.arange(2000))
         own = [relay.address for relay in cluster.relays].index(link.address)
         assert relayed_ids(cluster)[own] == before[own]
+
+
+@pytest.mark.parametrize("crowd", [1, 4096])
+@on_loop
+async def test_no_client_goes_round_its_relays_to_a_worker_that_is_only_slow(crowd, monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", crowd)
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENT_CHECKS", 10**6)
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENCE_S", 600)  # on any machine
+    monkeypatch.setattr(server, "STARVED_TICK_S", 600)
+    async with fake_cluster(2, relays=2) as cluster:
+        await cluster.read(EVERYWHERE)
+        route = cluster.readers[0]._route
+        cluster[0, 0].flowing.clear()
+        waiting = asyncio.create_task(cluster.read(ids_of(0, 2, 5)))
+        await until(lambda: route._silences.has_long_one)
+        later = asyncio.create_task(cluster.read(EVERYWHERE))
+        await asyncio.sleep(0.1)
+        cluster[0, 0].flowing.set()
+        await asyncio.gather(waiting, later)
+        assert not route.direct._partitions
+
+
+@on_loop
+async def test_clients_go_round_a_relay_whose_link_to_a_worker_has_fallen_silent(monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENT_CHECKS", 10**6)
+    async with fake_cluster(2, relays=1) as cluster:
+        await cluster.read(EVERYWHERE)
+        unproxied = {key: ("127.0.0.1", worker.port) for key, worker in cluster.items()}
+        cluster.readers[0].set_servers(unproxied, [cluster.relays[0].address])
+        cluster[0, 0].flowing.clear()  # which only the relay will notice
+        await cluster.read(EVERYWHERE)
+        assert 0 in cluster.readers[0]._route.direct._partitions
+
+
+@pytest.mark.parametrize("is_reached", [True, False], ids=["behind", "unreached"])
+@on_loop
+async def test_a_crowd_goes_round_for_a_stale_row_only_if_the_relay_cannot_reach_a_replica(
+    is_reached, monkeypatch
+):
+    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 0)
+    monkeypatch.setattr("graphtide.client.read.relayed.SECOND_OPINION_S", 600)
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENCE_S", 600)  # on any machine
+    async with fake_cluster(1, replicas=2, relays=1) as cluster:
+        [relay], route = cluster.relays, cluster.readers[0]._route
+        cluster[0, 0].publish(1)
+        await cluster.read(EVERYWHERE, at_least=1)
+        cluster[0, 0].stale = True  # and the other has yet to say so
+        if not is_reached:
+            cluster[1, 0].publish(2)
+            relay.server.set_workers([cluster.replica_set], cluster.addresses | {(1, 0): NOWHERE})
+            await until(lambda: route._links[relay.address].is_cut_off_from(np.array([0])))
+        assert (await cluster.read(EVERYWHERE)).stale.tolist() == [is_reached] * 100
+        assert bool(route.direct._partitions) != is_reached
+
+
+@on_loop
+async def test_a_relay_does_not_pause_for_a_worker_that_it_only_watches(monkeypatch):
+    """Of the hundreds that it watches in a large cluster, one is always lagging."""
+    monkeypatch.setattr("graphtide.client.read.link.LATE_AFTER_S", 600)
+    monkeypatch.setattr(
+        "graphtide.node.reads.server.pause_to_ask_ms", lambda _, is_lagging: 36 * is_lagging
+    )
+    async with fake_cluster(2, replicas=2, relays=1) as cluster:
+        relay = cluster.relays[0].server
+        relay.set_workers([cluster.replica_set], cluster.addresses, lambda _: 0)
+        await relay._desks[0].route.meet_workers()
+        cluster[1, 0].server.is_lagging = lambda: True
+        await until(lambda: cluster[1, 0].server.pause_ms)
+        cluster[1, 0].publish(1)
+        await cluster.read(EVERYWHERE)
+        await until(lambda: cluster.heard_positions(1, 0) == {1})
+        assert relay._desks[0].pacer.pause_ms == 0

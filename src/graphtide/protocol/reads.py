@@ -28,7 +28,8 @@ So a client that needs a later position waits on its own side, and costs the wor
 To a relay, a read carries a *ticket* of the client's choosing. Its rows come back under that ticket
 as their owners give them, each with its own position and mark. The last answer may leave some out.
 An *eager* read is for the rows of whichever replica is ahead. While any read is open, the relay
-also sends a status now and then.
+also sends a status now and then. Its body lists the partitions that have a worker which the relay
+cannot reach, as uint32. Every client is sent a status when that list changes.
 """
 
 import hashlib
@@ -57,7 +58,7 @@ ANY_PARTITION = 2**32 - 1  # in a greeting to a relay
 MAX_SILENCE_S = 1.0  # how long a healthy server may leave a request without any answer
 BUSY_AFTER_S = 0.1  # of reads queueing all the time
 STALE, BUSY, WARMING = 1, 2, 8  # an answer's flags
-UNSURE = 2  # beside STALE in a relayed row: the relay cannot reach every replica
+UNSURE = 2  # beside STALE in a relayed row: another replica may be fresh
 UNPROVEN = 4  # in a relayed row: its worker's clock may have stood still unnoticed
 
 FORMAT = b"GTr6"

@@ -92,7 +92,7 @@ class QuestionLink(ServerChannel):
             self._loop.call_later(_CHECKS_AT_ONCE * CHECK_INTERVAL_S, self._check)
             self._count_silence(_CHECKS_AT_ONCE)
 
-    def _take_status(self, position: int, stale: bool) -> None:
+    def _take_status(self, position: int, stale: bool, body: memoryview) -> None:
         self._judge_clock(self._connected_s)
         self._depart()
 

@@ -132,6 +132,11 @@ class ServerChannel(ABC):
         """Whether it is connected, or has yet to fail for the first time."""
         return self.trouble in (None, CONNECTING)
 
+    @property
+    def is_reached(self) -> bool:
+        """Whether it is up, and has not been silent for longer than a healthy server may be."""
+        return self.is_up and self._silent_checks <= MAX_SILENCE_S / CHECK_INTERVAL_S
+
     def close(self) -> None:
         """Hang up for good."""
         self._task.cancel()
@@ -179,7 +184,8 @@ class ServerChannel(ABC):
             if of_body != read_checksum(body, seed):
                 self._reject_damage()
                 return
-            self._pacer.hear(pause_ms)
+            if kind != Answer.STATUS or self.trouble:  # one that is only watched needs no pause
+                self._pacer.hear(pause_ms)
             self.log_clock = log_clock
             stale, self.is_warming = bool(flags & STALE), bool(flags & WARMING)
             self._clock_s, self._clock_offset_s = clock_s, clock_s - now_s
@@ -189,7 +195,7 @@ class ServerChannel(ABC):
             if kind == Answer.STATUS:
                 self.trouble = None
                 self._greeted.set()
-                self._take_status(number, stale)
+                self._take_status(number, stale, body)
             else:
                 self._take_rows(kind, number, stale, body)
 
@@ -198,8 +204,8 @@ class ServerChannel(ABC):
         """The checksum of the request that such an answer is for. None if there is none."""
 
     @abstractmethod
-    def _take_status(self, position: int, stale: bool) -> None:
-        """The answer to the greeting, or to a watch."""
+    def _take_status(self, position: int, stale: bool, body: memoryview) -> None:
+        """The answer to the greeting, or to a watch. Only a relay's has a body."""
 
     @abstractmethod
     def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:

@@ -15,17 +15,22 @@ SILENT_TICKS = 12  # time for a counterpart to be tried; a pause of the client t
 
 
 class Silences:
-    """For how many ticks the relays have brought nothing of each partition that they failed at."""
+    """For how many ticks the relays have brought nothing of each partition that they failed at.
+
+    One that has been gone round stays so until rows come. A relay whose link loses only large
+    packets seems to reach the worker each time that it connects anew.
+    """
 
     def __init__(self, workers: int) -> None:
         self._ticks = np.zeros(workers, np.int64)
         self.has_long_one = False
+        self.is_gone_round = np.zeros(workers, np.bool_)
 
     def begin(self, partitions: Int64s) -> None:
         self._ticks[partitions] = np.maximum(self._ticks[partitions], 1)
 
     def end(self, partitions: Int64s) -> None:
-        self._ticks[partitions] = 0
+        self._ticks[partitions], self.is_gone_round[partitions] = 0, False
 
     def tick(self) -> None:
         self._ticks += self._ticks > 0

@@ -128,6 +128,15 @@ class DirectRoute:
             if replicas.links and not any(link.is_up for link in replicas.links.values())
         ]
 
+    def partly_unreached(self) -> list[int]:
+        """The partitions that have been asked for, and of whose workers some cannot be reached."""
+        count = len(self._replica_set.replicas)
+        return sorted(
+            partition
+            for partition, replicas in self._partitions.items()
+            if sum(link.is_reached for link in replicas.links.values()) < count
+        )
+
     def explain(self, lookup: RowLookup, row: int) -> str:
         """Why a row has not come, for an error's message."""
         missing = self._requests[lookup].missing

@@ -148,7 +148,7 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         elif position != number:
             self._listener.advanced(self)
 
-    def _take_status(self, position: int, stale: bool) -> None:
+    def _take_status(self, position: int, stale: bool, body: memoryview) -> None:
         self._note(position, stale, self._connected_s)
         self._watching = False
         self._listener.changed(self)

@@ -10,11 +10,13 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
+import numpy as np
+
 from graphtide.client.read.channel import Greeting, ServerChannel
 from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import ReadPacer
 from graphtide.protocol.access import Address
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.reads import Answer, encode_read
 
 CHECKS_AT_ONCE = 3  # nothing here is as urgent as a hedge, and each wakes the client
@@ -44,6 +46,7 @@ class RelayLink(ServerChannel):
         self._asked_s = math.inf  # when the first read since the last rows was sent
         self._early: list[bytes] = []  # frames that wait for the first connection
         self._shunned_until_s = 0.0
+        self._unreached = np.zeros(0, np.uint32)  # partitions, by the relay's last status
 
     @property
     def is_full(self) -> bool:
@@ -52,6 +55,10 @@ class RelayLink(ServerChannel):
     @property
     def is_shunned(self) -> bool:
         return time.monotonic() < self._shunned_until_s
+
+    def is_cut_off_from(self, partitions: Int64s) -> Bools:
+        """For each, whether the relay is silent, or says that it cannot reach some worker of it."""
+        return np.isin(partitions, self._unreached) | (not self.is_reached)
 
     def read(self, ids: Int64s, receiver: Receiver, eager: bool, deadline: float) -> None:
         """Ask for `ids`, int64 [1 to MAX_IDS]."""
@@ -74,7 +81,8 @@ class RelayLink(ServerChannel):
         if self._open:
             self._count_silence(CHECKS_AT_ONCE)
 
-    def _take_status(self, position: int, stale: bool) -> None:
+    def _take_status(self, position: int, stale: bool, body: memoryview) -> None:
+        self._unreached = np.frombuffer(bytes(body), np.uint32)
         self._judge_clock(self._connected_s)
         for frame in self._early:
             self._send(frame)

@@ -11,9 +11,12 @@ Taking rows in costs the same for few as for many. So answers are set aside unti
 was asked has given one, or one of them is late.
 
 If none of a stretch's relays is up, the lookup takes the direct route. Rows that the relays keep
-failing to bring, or bring stale while they cannot reach every replica, take a detour by it.
+failing to bring take a detour by it, but only if their relay is *cut off*: it is silent, or says
+that it cannot reach one of their workers. A worker that is merely slow would be as slow to a client.
+So do rows that come stale while another replica may be fresh.
+
 In a *crowd*, linking every client to every worker at once would stop them all. There, rows only
-take detours, and only as far as a `LinkBudget` allows.
+take detours, only round a relay that is cut off, and only as far as a `LinkBudget` allows.
 """
 
 import asyncio
@@ -177,9 +180,15 @@ class RelayedRoute:
         return min(max(LEAST_PATIENCE_S, usual_s), MOST_PATIENCE_S)
 
     def _may_go_round(self, partitions: Int64s) -> Bools:
-        if self._is_crowd:
-            return self._link_budget.take(partitions, time.monotonic())
-        return np.ones(len(partitions), np.bool_)
+        """Those from which the relay that would be asked now is cut off, if they are affordable."""
+        may = np.ones(len(partitions), np.bool_)
+        stretches = self._first_partitions.searchsorted(partitions, "right") - 1
+        for stretch in set(stretches.tolist()) if self._relays else ():
+            if link := self._choose(stretch, None):
+                may[stretches == stretch] = link.is_cut_off_from(partitions[stretches == stretch])
+        if self._is_crowd and may.any():
+            may[may] = self._link_budget.take(partitions[may], time.monotonic())
+        return may
 
     def _ask(self, request: _PendingRequest, rows: Int64s) -> None:
         """Send each relay its stretch of `rows`, which rise."""
@@ -281,9 +290,10 @@ class RelayedRoute:
         # The client has seen more than their home has, so some other replica may well have it.
         is_ahead = not lookup.eager and (request.needed[rows[~good]] > lookup.at_least).any()
         lookup.eager |= not good.all()
-        # The relay cannot reach every replica, but the client may, and may have read from another.
+        # The client may reach a replica that the relay does not, and may have read from it.
         if (is_unsure := came["stale"] & UNSURE != 0).any():
-            is_unsure[is_unsure] = self._may_go_round(partitions[is_unsure])
+            if self._is_crowd:
+                is_unsure[is_unsure] = self._may_go_round(partitions[is_unsure])
             self._accept_later(lookup, rows[good & is_unsure], came[good & is_unsure])
             request.detours.add(rows[is_unsure])
             good &= ~is_unsure
@@ -322,7 +332,9 @@ class RelayedRoute:
         is_busy = time.monotonic() - self._pacer.busy_s < BUSY_FOR_S
         if self._silences.has_long_one and not is_busy and request.lookup in self._requests:
             rows = self._silences.among(request.lookup, rows)
-            request.detours.add(rows[self._may_go_round(request.lookup.owners[rows])])
+            partitions, is_gone_round = request.lookup.owners[rows], self._silences.is_gone_round
+            is_gone_round[partitions[self._may_go_round(partitions)]] = True
+            request.detours.add(rows[is_gone_round[partitions]])
 
     def _check(self) -> None:
         patience_s, now_s = self._patience_s, time.monotonic()

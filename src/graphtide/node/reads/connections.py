@@ -125,9 +125,6 @@ class Server(ABC):
         checksum = reads.read_checksum(frame, connection.greeting_checksum)
         return PendingRead(frame[REQUEST.size :], number, eager, deadline, checksum)
 
-    def _send_status(self, connection: "ReadConnection", flags: int) -> None:
-        self._answer(connection, Answer.STATUS, 0, flags, b"", connection.greeting_checksum)
-
     def _answer(
         self,
         connection: "ReadConnection",

@@ -6,10 +6,13 @@ mark holds for it. Nothing is cached. A read is held while a worker is busy with
 asks again if it cares. Rows are passed on as they come, so a slow partition delays no others.
 No more reads are taken while `MAX_OPEN_IDS` are unanswered.
 
-A relay refuses nothing. It says that it is busy while it or any of its workers is, and clients do.
+A relay refuses nothing. It says that it is busy while it is, or while its own reads queue at a busy
+worker for which no other stands in, and clients do. It also tells them which partitions have a
+worker that it cannot reach, since only for those can they do better without it.
 """
 
 import asyncio
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -51,7 +54,7 @@ STARVED_TICK_S = 0.075  # so late, time after time, that reads miss any usual li
 # each departure costs them nearly a millisecond.
 PART_OF_WORKERS_PAUSE = 0.3
 MOST_PASSED_ON_MS = 8
-WORKER_BUSY_FOR_S = 0.25  # after its last word of that
+WORKER_BUSY_FOR_S = 0.25  # after reads were last seen to queue for one
 
 
 class _Read(NamedTuple):
@@ -133,7 +136,7 @@ class RelayServer(Server):
 
     def _welcome(self, connection: ReadConnection, replica: int) -> None:
         self._desk_of[connection] = self._desks[replica]
-        self._send_status(connection, 0)
+        self._send_status(connection)
 
     def _handler(self, replica: int) -> Handler:
         return self._desks[replica].pass_on
@@ -150,8 +153,15 @@ class RelayServer(Server):
         passed_on_ms = min(round(PART_OF_WORKERS_PAUSE * workers_ms), MOST_PASSED_ON_MS)
         self.pause_ms = max(self.pause_ms, passed_on_ms)
         self._open_reads = +self._open_reads
-        for connection in [*self._open_reads, *self._kept_waiting]:
-            self._send_status(connection, self._flags(connection))
+        changed = [desk for desk in self._desks.values() if desk.note_unreached()]
+        for connection, desk in self._desk_of.items():
+            is_waiting = connection in self._open_reads or connection in self._kept_waiting
+            if is_waiting or desk in changed:
+                self._send_status(connection)
+
+    def _send_status(self, connection: ReadConnection) -> None:
+        flags, body = self._flags(connection), self._desk_of[connection].unreached
+        self._answer(connection, Answer.STATUS, 0, flags, body, connection.greeting_checksum)
 
     def _tick(self, due_s: float, had_run_s: float) -> None:
         """Reads that queue in its sockets show in nothing but the lateness of its loop.
@@ -169,11 +179,13 @@ class RelayServer(Server):
         if now_s - due_s <= LATE_TICK_S and has_run_s - had_run_s < SPARE_CORE * elapsed_s:
             self._behind_s = 0.0
         self._behind_s = min(max(self._behind_s, 0.0), 2 * BUSY_AFTER_S)
+        for desk in self._desks.values():
+            desk.note_queues(now_s)
         self._next_tick = self._loop.call_later(TICK_S, self._tick, now_s + TICK_S, has_run_s)
 
     def _flags(self, connection: ReadConnection) -> int:
         desk = self._desk_of.get(connection)
-        has_busy_worker = desk and time.monotonic() - desk.pacer.busy_s < WORKER_BUSY_FOR_S
+        has_busy_worker = desk and time.monotonic() - desk.queued_s < WORKER_BUSY_FOR_S
         return BUSY if has_busy_worker or self.is_busy else 0
 
     def _serve(self, connection: ReadConnection) -> None:
@@ -218,6 +230,8 @@ class _Desk:
         self.pacer = ReadPacer(self._depart)
         self.route = DirectRoute(token, replica_set, self.pacer, counters)
         self.asker = Asker(token, replica_set)
+        self.unreached = b""  # the body of a status
+        self.queued_s = -math.inf  # when its reads were last seen to queue for a worker
         self._asking: set[asyncio.Task[None]] = set()  # the loop does not keep its tasks alive
         self._replica_set = replica_set
         self._counters = counters
@@ -225,6 +239,17 @@ class _Desk:
         self._gathered: list[_Read] = []
         self._gathered_ids = 0
         self._last_was_shared = False
+
+    def note_unreached(self) -> bool:
+        """Returns whether that has changed."""
+        before = self.unreached
+        self.unreached = np.array(self.route.partly_unreached(), np.uint32).tobytes()
+        return self.unreached != before
+
+    def note_queues(self, now_s: float) -> None:
+        """By the rule of a client: one that its host starves is busy however little it is asked."""
+        if now_s - self.pacer.busy_s < WORKER_BUSY_FOR_S and self.route.waits_s(now_s).any():
+            self.queued_s = now_s
 
     def pass_on(self, question: QueryRequest, reply: Callable[[QueryReply], None]) -> None:
         """Questions are not merged. One is held for long enough to hear a worker's reason."""
