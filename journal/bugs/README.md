@@ -13,6 +13,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
+- [Crowded hosts get writes refused that are not the cause (open)](crowded_hosts_get_writes_refused.md).
 - [In an overload, one dear update marks reads (open)](dear_update_in_an_overload_marks_reads.md).
 - [A dump on a nearly full worker marks reads and gets writes refused (open)](dump_short_of_memory_marks_reads.md).
 - [A nearly full worker with peers refuses most of a stream that takes no memory (open)](nearly_full_shard_refuses_a_cheap_stream.md).
@@ -162,6 +163,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 ## Fixed since `161f4f5b`
 
 - [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
+- [Clients went round their relays to a worker that was only slow](clients_go_round_to_a_slow_worker.md).
 - [Among a thousand writers on a slow log, some are starved](a_crowd_of_writers_starves_some.md).
 - [A connector's metrics needed no token](connectors_metrics_need_no_token.md).
 - [One flipped bit, a loss of power and a repeated `init` lost the whole graph](damaged_registry_lets_init_replace_the_cluster.md).

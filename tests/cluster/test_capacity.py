@@ -22,6 +22,7 @@ from graphtide_lab.workloads.marketplace import Marketplace
 from tests.programs import FAMILIES
 
 SMALL = MachineSize(cores=1, memory_gib=4)
+IDLE_MACHINE_GIB = 435 / 1024  # that those of a fleet used before their nodes started
 
 
 def shares(count, load=1.0, width=16):
@@ -99,10 +100,17 @@ def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps(
     demand = shares(workers, load=0.1, width=width)._replace(edges=workers * 6e6 * density)
     each, full_gib = (
         planning.estimate(demand, workers, SMALL),
-        counted_mib / 1024 / refusing_at(MEMORY),
+        counted_mib / 1024 / refusing_at(MEMORY) + IDLE_MACHINE_GIB,
     )
     assert not planning.fits(each, MachineSize(1, full_gib))
     assert planning.fits(each, MachineSize(1, 1.15 * full_gib))
+
+
+@pytest.mark.parametrize(("workers", "peak_mib"), [(120, 2619), (240, 2766)])
+def test_a_plan_has_the_memory_that_the_fullest_machine_of_a_fleet_used(workers, peak_mib):
+    """From `benchmarks/results/fleet-500.csv`."""
+    each = planning.estimate(shares(workers, load=0.4), workers, SMALL)
+    assert 1024 * each.memory_gib == pytest.approx(peak_mib, rel=0.03)
 
 
 def test_kestrelmart_gets_whole_copies_of_which_one_can_be_lost_and_more_for_more_reads():

@@ -75,7 +75,7 @@ def fit_workers(terms: list[tuple[str, int]], column: str, unit: float) -> None:
 
 
 def compare_memory() -> None:
-    print("planned over measured: memory, and any reserve")
+    print("planned over measured: a machine's memory over its worker's, and any reserve")
     for run in runs_in("workers.csv"):
         each = estimate(demand_of(run), int(run["workers"]), MachineSize(int(run["cores"]), 0))
         pairs = (each.memory_gib, run["peak_mib"]), (each.reserve_gib, run["reserve_mib"])

@@ -12,8 +12,8 @@ was asked has given one, or one of them is late.
 
 If none of a stretch's relays is up, the lookup takes the direct route. Rows that the relays keep
 failing to bring take a detour by it, but only if their relay is *cut off*: it is silent, or says
-that it cannot reach one of their workers. A worker that is merely slow would be as slow to a client.
-So do rows that come stale while another replica may be fresh.
+that it cannot reach one of their workers. A worker that is only slow would be as slow to a client.
+Rows that come stale while another replica may be fresh take a detour too.
 
 In a *crowd*, linking every client to every worker at once would stop them all. There, rows only
 take detours, only round a relay that is cut off, and only as far as a `LinkBudget` allows.

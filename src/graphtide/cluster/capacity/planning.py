@@ -44,7 +44,7 @@ class Estimate(NamedTuple):
 
     workers: int
     busy_cores: float
-    memory_gib: float
+    memory_gib: float  # of the whole machine
     reserve_gib: float
     received_mb_s: float
     exchanging: float  # the share of the time that windows take for their rows. At 1 the lag grows
@@ -74,6 +74,7 @@ def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
     cores += prices.UPKEEP_CORES * machine.cores + received * prices.NETWORK_SECONDS
     busy = max(cores, prices.LEAST_CORES) / machine.speed
     byte_s = 1 / (machine.network_mb_s * 1e6) + prices.WINDOW_SECONDS / machine.speed
+    memory = memory * (prices.FULLEST_SHARD if workers > 1 else 1) + prices.SYSTEM_BYTES
     reserve = prices.reserved_bytes(*layers[0], machine.cores)
     return Estimate(workers, busy, memory / _GIB, reserve / _GIB, received / 1e6, received * byte_s)
 

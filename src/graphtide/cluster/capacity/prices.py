@@ -10,7 +10,9 @@ from typing import NamedTuple
 
 from graphtide.cluster.capacity.work import Demand, WorkerLoad
 
-IDLE_BYTES = 530e6  # of a machine whose worker stands by: the system, the code and the kernels
+IDLE_BYTES = 530e6  # of a worker's process before it has a graph: the code and the kernels
+SYSTEM_BYTES = 500e6  # of the rest of its machine: the system, the supervisor and the store
+FULLEST_SHARD = 1.08  # of a large replica's workers, over the one that was fitted
 UPKEEP_CORES = 0.15  # of each core, at any load: heartbeats, rounds, snapshots. From fleets' runs
 LEAST_CORES = 0.55  # likewise: a worker with time to spare spends it on more windows
 NETWORK_SECONDS = 5.8e-9  # of CPU, for a byte each way
