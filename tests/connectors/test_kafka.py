@@ -442,18 +442,25 @@ def test_the_partitions_of_a_dead_member_are_taken_over(rig: Rig, connectors: Co
     assert graph_of(rig, ids) == Graph(+expected.edges, expected.features)
 
 
+@pytest.mark.parametrize(("leader", "first_id"), [("first", 5000), ("second", 5200)])
 def test_a_named_member_that_died_in_an_outage_has_its_partitions_back_at_once(
-    rig: Rig, broker: Broker, connectors: Connectors
+    rig: Rig, broker: Broker, connectors: Connectors, leader: str, first_id: int
 ) -> None:
-    """Its session outlasts the test, so only its name can give them back."""
-    topic, ids = broker.new_topic(PARTITIONS), range(5000, 5200)
+    """Its session outlasts the test, so only its name can give them back.
+
+    The members join one after the other. If a join comes just as another completes, the test
+    broker forgets that other, and both wait out `max.poll.interval.ms`.
+    """
+    topic, ids = broker.new_topic(PARTITIONS), range(first_id, first_id + 200)
 
     def start(name: str) -> Connector:
         text = mapping(broker.address, topic, f'group.instance.id = "{name}"')
         return connectors.start(text.replace(f"= {SESSION_S * 1000}", "= 600000"))
 
     with streaming(broker, topic, ids) as expected:
-        first, second = start("first"), start("second")
+        leading = start(leader)
+        eventually(lambda: len(lag(leading)) == PARTITIONS)
+        first, second = (leading if name == leader else start(name) for name in ("first", "second"))
         eventually(lambda: len(lag(first)) == len(lag(second)) == PARTITIONS // 2)
         await_progress(second)
         own = lag(second).keys()
