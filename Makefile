@@ -11,8 +11,8 @@ TEST_CACHE := XDG_CACHE_HOME="$(CURDIR)/build/test-cache" NUMBA_OPT=2
 # A test that starts no process keeps one core busy.
 QUICK_JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, len(os.sched_getaffinity(0))))")
 
-# Many tests start a whole cluster, which wants several cores but spends most of its time waiting.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, max(2, len(os.sched_getaffinity(0)) // 2)))")
+# Only half as many start clusters at once: see tests/scheduling.py.
+JOBS ?= $(shell $(PYTHON) -c "import os; print(min(32, max(2, len(os.sched_getaffinity(0)))))")
 
 # Tests that judge time run side by side only if each can have 8 cores to itself.
 LANES ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 8))")
@@ -27,10 +27,11 @@ test: .venv/.tests
 	$(MAKE) -j 2 lint kernels
 	$(BIN)/pytest -n $(QUICK_JOBS) --dist loadfile --no-loadscope-reorder --quick --durations 5
 
+# The second run follows even if the first has failed.
 test-all: .venv/.tests
 	$(MAKE) -j 3 lint kernels .venv/feast/.installed
-	$(BIN)/pytest -n $(JOBS) --dist loadfile --no-loadscope-reorder -m "not alone"
-	$(BIN)/pytest -n $(LANES) -m alone
+	$(BIN)/pytest -n $(JOBS) --scheduled -m "not alone"; first=$$?; \
+	$(BIN)/pytest -n $(LANES) --scheduled -m alone && exit $$first
 
 lint: .venv/.tests
 	$(BIN)/ruff format --check

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
-from tests import selection
+from tests import scheduling, selection
 
 # Tests patch the code, so neither they nor the processes that they start may write kernels where a
 # real cluster would find them. They all share one cache, which lasts from run to run.
@@ -32,37 +32,27 @@ os.environ["GRAPHTIDE_CORES"] = "2"
 # A shell's background job ignores interrupts, and so would the commands that tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
-# Files are dealt out in order. A long one that began last would leave the other processes idle.
-LONGEST_FIRST = (
-    *("dataflow/test_simulated", "cluster/test_replacing", "connectors/test_kafka"),
-    "connectors/postgres/test_migrations",
-    *("connectors/test_ingest", "examples/", "black_box/", "log/nats/", "cluster/", "connectors/"),
-    *("docs/", "pyg/test_baselines", "e2e/", "lab/", "dataflow/"),
-)
-
 Report = pytest.TestReport | pytest.CollectReport
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--quick", action="store_true", help="only the tests of `make test`")
+    parser.addoption("--scheduled", action="store_true", help="share the cores as `make test-all`")
 
 
 def pytest_configure(config: pytest.Config) -> None:
     if config.getoption("quick"):
         config.pluginmanager.register(selection.QuickRun())
-    # Where several processes run the tests that judge time, each gets cores of its own.
-    if config.option.markexpr == "alone" and (given := getattr(config, "workerinput", None)):
-        cpus, lane = sorted(os.sched_getaffinity(0)), int(given["workerid"].removeprefix("gw"))
-        cores = len(cpus) // given["workercount"]
-        os.sched_setaffinity(0, cpus[lane % given["workercount"] * cores :][:cores])
+    if config.getoption("scheduled"):
+        scheduling.configure(config)
+
+
+def pytest_itemcollected(item: pytest.Item) -> None:
+    scheduling.require_visible_mark(item)
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    def rank(item: pytest.Item) -> int:
-        name = item.nodeid.removeprefix("tests/")
-        return [*map(name.startswith, LONGEST_FIRST), True].index(True)
-
-    items.sort(key=rank)
+    items.sort(key=scheduling.rank_of)
 
 
 def _without_a_skip_in_ci(report: Report, config: pytest.Config) -> Report:
