@@ -52,3 +52,5 @@ Sinks, in rows of width 128 a second, from one run of `micro.feed sinks`:
 | noida-db, for Kafka | 97,000 | 145,000 | 411,000: no headers, and one flush |
 
 We did not profile the gaps. Valkey also runs a script and keeps the set of ids. PostgreSQL writes each row twice, first to a temporary table. Kafka waits for each 4 MiB.
+
+## Bursts of pages

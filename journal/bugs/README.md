@@ -15,6 +15,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
 - [Crowded hosts get writes refused that are not the cause (open)](crowded_hosts_get_writes_refused.md).
 - [In an overload, one dear update marks reads (open)](dear_update_in_an_overload_marks_reads.md).
+- [The feed's named vertices wait while windows leave no time to spare (open)](named_vertices_wait_for_spare_time.md).
 - [A dump on a nearly full worker marks reads and gets writes refused (open)](dump_short_of_memory_marks_reads.md).
 - [A nearly full worker with peers refuses most of a stream that takes no memory (open)](nearly_full_shard_refuses_a_cheap_stream.md).
 - [Debezium's edges stopped though nothing was lost (a limit remains)](debezium_stops_though_nothing_is_lost.md).

@@ -28,6 +28,7 @@ def patience(monkeypatch):
     monkeypatch.setattr(page_requests, "KEPT_FOR_S", 600)
     monkeypatch.setattr(page_requests, "LISTENING_S", 600)
     monkeypatch.setattr(page_requests, "_SWEEPING_S", 600)
+    monkeypatch.setattr(page_requests, "_FOLLOWING_S", 600)
 
 
 class Scene:
@@ -52,6 +53,20 @@ class Scene:
             )
             self.chores.pages.take(asked, 1, self.replies.append)
 
+    def follow(self, request):
+        """As a consumer does: it asks for the next page a moment after each has come."""
+
+        def hear(reply):
+            self.replies.append(reply)
+            following = request._replace(serial=request.serial + 1, follows=True)
+            asyncio.get_running_loop().call_later(0.02, self.follow, following)
+
+        self.chores.pages.take(request, 1, hear)
+
+    async def ids_from_chores(self, chores_s):
+        await asyncio.to_thread(self.chores.work_until, time.monotonic() + chores_s)
+        return {id for page in await self.pages_after(bool) for id in page}
+
     async def pages_after(self, chore, *arguments):
         chore(*arguments)
         await asyncio.sleep(0)
@@ -72,6 +87,37 @@ async def test_with_no_time_for_chores_a_window_gives_one_page_and_a_rest_gives_
     assert await scene.pages_after(chores.go_on_sweeping, time.monotonic() + 60) == [
         [*range(40, 50)]
     ]
+
+
+@on_loop
+async def test_all_that_a_window_named_come_before_a_snapshot_takes_the_time(monkeypatch):
+    (scene := Scene()).follow(SMALL)
+    scene.write(named := np.arange(60, COUNT))
+    monkeypatch.setattr(Chores, "is_busy", True)
+    given = await scene.ids_from_chores(60)
+    assert {*named} <= given and len(given) < COUNT  # the sweep does not keep the snapshot waiting
+
+
+@on_loop
+async def test_a_stuck_consumer_with_named_vertices_leaves_a_snapshot_half(monkeypatch):
+    (scene := Scene()).ask(SMALL)
+    scene.write(np.arange(COUNT))
+    monkeypatch.setattr(Chores, "is_busy", True)
+    monkeypatch.setattr(scene.chores.pages, "wait", wait := Mock(wraps=lambda s: not s))
+    scene.chores.work_until(time.monotonic() + 60)
+    assert 0 < sum(call.args[0] for call in wait.call_args_list) <= 30
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/named_vertices_wait_for_spare_time.md")
+@on_loop
+async def test_named_vertices_come_though_windows_leave_no_time_to_spare():
+    (scene := Scene()).follow(SMALL)
+    scene.write(named := np.arange(60, COUNT))
+    given = set()
+    for _ in range(3):  # the longest healthy windows that fit in 2 s
+        given |= await scene.ids_from_chores(0)
+        await until(lambda: scene.chores.pages.wait(0))
+    assert {*named} <= given
 
 
 @on_loop

@@ -1,8 +1,11 @@
 """Fetching a feed's pages from the replicas that serve, through faults, resizes and rollouts.
 
-During a sweep a partition has several requests open, so folding, sending and comparing overlap. It
-stays with one replica for as long as that gives fresh pages. A cursor is good only at the worker
-that gave it, so each replica's is kept, and a sweep goes on when the feed comes back to it.
+A worker makes pages in bursts, between windows. So during a sweep each reply is followed at once by
+another request, and the consumer works through the pages while the next window runs. A named vertex
+queues behind those pages, so there are only as many as the consumer takes in a short while.
+
+A partition stays with one replica for as long as that gives fresh pages. A cursor is good only at
+the worker that gave it, so each replica's is kept, and a sweep goes on when the feed comes back.
 """
 
 import asyncio
@@ -36,7 +39,8 @@ from graphtide.protocol.type_names import embedding_width
 
 PAUSE_S = 0.1  # after a whole sweep, and before asking again
 ROUND_BYTES, LEAST_PAGE_BYTES = 2 * MAX_PAGE_BYTES, 1 << 18  # the first is of all partitions
-PAGES_IN_FLIGHT = 4  # of one partition
+PAGES_IN_FLIGHT = 4  # of one partition, which its worker may have to hold
+AHEAD_S, MOST_AHEAD_BYTES = 0.5, 16 * MAX_PAGE_BYTES  # of pages that the consumer has yet to take
 REMIND_EVERY_S = 5.0  # the other replicas, so that they note the named vertices too
 COMPLAIN_AFTER_S = 10.0
 
@@ -63,6 +67,15 @@ class _Partition:
         """The next, if it has come."""
         return self.asking[0].result() if self.asking[0].done() else None
 
+    def has_room(self, most_pages: float) -> bool:
+        """For another request. None follows a reply that has ended the sweep, or has no page."""
+        if not self.is_sweeping:
+            return not self.asking
+        come = [each for each in self.asking if each.done()]
+        if len(self.asking) >= min(most_pages, len(come) + PAGES_IN_FLIGHT):
+            return False
+        return not come or bool((page := _page_in(come[-1].result())) and page.has_more)
+
     def note_wait(self, waited_s: float, timeout_s: float) -> None:
         """It raises before any page is taken, so the feed may go on afterwards."""
         if (reply := self.reply) and reply.outcome != QueryOutcome.LATER:
@@ -80,7 +93,7 @@ class _Partition:
         if not (reply := self.reply):
             return None
         self.asking.popleft()
-        page = FeedPage.decode(reply.body) if reply.outcome == QueryOutcome.DONE else None
+        page = _page_in(reply)
         if page and reply.mark & STALE:  # its position was not the newest, so it has no known age
             page = page._replace(through_s=0.0)
         if page:
@@ -95,6 +108,10 @@ class _Partition:
         self.pause_s = 0.0 if page and page.has_more else PAUSE_S
         self.is_sweeping = not (moves_on or self.pause_s)
         return page
+
+
+def _page_in(reply: QueryReply) -> FeedPage | None:
+    return FeedPage.decode(reply.body) if reply.outcome == QueryOutcome.DONE else None
 
 
 class PageFetcher:
@@ -116,10 +133,14 @@ class PageFetcher:
         self._partitions: list[_Partition] = []
         self._tasks: set[asyncio.Task[QueryReply]] = set()  # the loop does not keep tasks alive
         self._reminded_s = 0.0
+        self._given_s: float | None = None  # when the last call returned, if it gave pages
+        self._turn_s = AHEAD_S  # that the consumer has lately taken over what one call gave
 
     async def fetch(self) -> Pages:
         """The pages that come within a heartbeat. Each must be given to `sent`."""
         (log, reader), began_s = self._connection(), time.monotonic()
+        if self._given_s:
+            self._turn_s, self._given_s = (self._turn_s + began_s - self._given_s) / 2, None
         if reader is not self._reader:
             reached = [each.at_least for each in self._partitions]
             at_least = max(reached or [await self._newest_position(log)])
@@ -140,6 +161,7 @@ class PageFetcher:
         for number, page in pages.items():
             reader.min_positions.lift(number * ranges, page.position, ranges)
         self._ask_all(reader)
+        self._given_s = time.monotonic() if pages else None
         return source, pages
 
     async def _newest_position(self, log: Log) -> int:
@@ -160,15 +182,28 @@ class PageFetcher:
     def _ask_all(self, reader: ReplicaSetReader) -> None:
         if is_due := time.monotonic() > self._reminded_s + REMIND_EVERY_S:
             self._reminded_s = time.monotonic()
-        size = min(max(ROUND_BYTES // len(self._partitions), LEAST_PAGE_BYTES), MAX_PAGE_BYTES)
         for each in self._partitions:
-            while len(each.asking) < (PAGES_IN_FLIGHT if each.is_sweeping else 1):
-                about = self._query.type, size, time.monotonic(), self.sent.age_s
-                place = next(each.serials), bool(each.asking)
-                request = PageRequest(each.cursors[each.replica], *about, *place)
-                each.asking.append(self._ask(reader, each, each.replica, request))
+            self._ask_ahead(reader, each)
             for replica in each.cursors.keys() - {each.replica} if is_due else ():
                 self._ask(reader, each, replica, PageRequest(PageCursor(), self._query.type, 0))
+
+    def _ask_ahead(self, reader: ReplicaSetReader, partition: _Partition) -> None:
+        def go_on(task: asyncio.Task[QueryReply]) -> None:
+            if reader is self._reader and partition.is_sweeping and not task.cancelled():
+                self._ask_ahead(reader, partition)
+
+        count = len(self._partitions)
+        size = min(max(ROUND_BYTES // count, LEAST_PAGE_BYTES), MAX_PAGE_BYTES)
+        fitting = max(PAGES_IN_FLIGHT, MOST_AHEAD_BYTES // (count * size))
+        most_pages = fitting if fitting * self._turn_s <= AHEAD_S else AHEAD_S / self._turn_s
+        while partition.has_room(most_pages):
+            about = self._query.type, size, time.monotonic(), self.sent.age_s
+            place = next(partition.serials), bool(partition.asking)
+            request = PageRequest(partition.cursors[partition.replica], *about, *place)
+            partition.asking.append(
+                task := self._ask(reader, partition, partition.replica, request)
+            )
+            task.add_done_callback(go_on)
 
     def _ask(
         self, reader: ReplicaSetReader, partition: _Partition, replica: int, request: PageRequest

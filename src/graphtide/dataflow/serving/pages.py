@@ -109,6 +109,10 @@ class Pager:
         """Forget the vertices that were named before the last call."""
         self._named.age()
 
+    def has_named_after(self, cursor: PageCursor) -> bool:
+        """Whether the page that gave this cursor left some named vertices for the next."""
+        return cursor.named < self._named.end
+
     def page(
         self, request: PageRequest, position: int, view: View, most_cells: int
     ) -> tuple[FeedPage, int]:
@@ -130,7 +134,7 @@ class Pager:
         ids, rows = graph.ids.take(numbers), np.empty((len(numbers), padded(width)), np.float32)
         self._reader.read_from(view._replace(cached=view.cached.unnoticed()), ids, rows)
         through = SweepStart(*now) if cursor.finished.edition == self._edition else cursor.finished
-        has_more = bool(cursor.number) or named < self._named.end
+        has_more = bool(cursor.number) or self.has_named_after(cursor)
         about = cursor, position, through.position, through.asked_s, has_more
         page = FeedPage(*about, self._names(ids), rows[:, :width], from_rows(gone, graph.schema))
         return page, int(self._cells(numbers).sum())

@@ -79,7 +79,8 @@ class Session:
         return self._transfer(_library().SSL_read, buffer)
 
     def sendmsg(self, buffers: Sequence[memoryview]) -> int:
-        return self._transfer(_library().SSL_write, memoryview(b"".join(buffers)))
+        whole = buffers[0] if len(buffers) == 1 else memoryview(b"".join(buffers))
+        return self._transfer(_library().SSL_write, whole)
 
     def set_trusted(self, is_trusted: bool) -> None:
         """If not, a read ends after one record. Records without data could make it endless."""

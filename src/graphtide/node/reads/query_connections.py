@@ -8,6 +8,7 @@ hold about as much as is still free, at most, so that none takes the room of all
 import asyncio
 import contextlib
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Protocol
@@ -227,18 +228,20 @@ class StreamWire:
     def __init__(self, stream: NonblockingSocket, protocol: asyncio.Protocol) -> None:
         self._stream, self._protocol, self._descriptor = stream, protocol, stream.fileno()
         self._loop = asyncio.get_running_loop()
-        self._unsent, self._buffer = bytearray(), memoryview(bytearray(_BUFFER_BYTES))
+        self._unsent, self._unsent_bytes = deque[memoryview](), 0
+        self._buffer = memoryview(bytearray(_BUFFER_BYTES))
         self._is_open, self._is_reading = True, False
         self.resume_reading()
 
     def write(self, data: bytes) -> None:
         was_idle = not self._unsent
-        self._unsent += data
+        self._unsent.append(memoryview(data))
+        self._unsent_bytes += len(data)
         if was_idle and self._is_open and not self._flush():
             self._loop.add_writer(self._descriptor, self._resume_writing)
 
     def get_write_buffer_size(self) -> int:
-        return len(self._unsent)
+        return self._unsent_bytes
 
     def pause_reading(self) -> None:
         if self._is_reading:
@@ -277,8 +280,9 @@ class StreamWire:
         try:
             with contextlib.suppress(BlockingIOError):
                 while self._unsent:
-                    sent = self._stream.sendmsg([memoryview(self._unsent[:_BUFFER_BYTES])])
-                    del self._unsent[:sent]
+                    self._unsent_bytes -= (sent := self._stream.sendmsg([self._unsent[0]]))
+                    if left := self._unsent.popleft()[sent:]:
+                        self._unsent.appendleft(left)
         except OSError:
             self.abort()
         return not (self._unsent and self._is_open)

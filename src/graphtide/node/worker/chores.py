@@ -49,7 +49,8 @@ class Chores:
         self.pages.age()
         if self.pages.wait(0):
             self._on_phase("feed")
-            self.pages.answer_until((time.monotonic() + deadline_s) / 2)
+            half_s = (time.monotonic() + deadline_s) / 2
+            self.pages.answer_until(half_s, half_s if self.is_busy else deadline_s)
         # A snapshot leaves a dump half of the time.
         self._save_if_asked((time.monotonic() + deadline_s) / 2 if self._dumping else deadline_s)
         self._dump_if_agreed(deadline_s)

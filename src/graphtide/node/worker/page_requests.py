@@ -19,16 +19,18 @@ from graphtide.protocol.queries import QueryOutcome, QueryReply
 KEPT_FOR_S = 1.0  # after which a request is put off, so that its consumer may ask another replica
 AGING_S = 5.0  # a named vertex is listed for once or twice as long
 LISTENING_S = 15.0  # after the last request
-LEAST_PAGE_S, MOST_PAGE_S = 0.005, 0.04
+PAGE_S = 0.03  # however little time is left: a shorter one would be mostly its fixed cost
 FIRST_CELLS_PER_S = 20e6  # until a page has been timed
 
 _CURSORS_KEPT = 64
 _SWEEPING_S = 0.25  # after a page that left more to ask for
+_FOLLOWING_S = 0.03  # within which a consumer that keeps up asks for the next
 
 
 class _Waiting(NamedTuple):
     reply: Callable[[QueryReply], object]  # any thread may call it
     request: PageRequest
+    caller: int
 
 
 class PageRequests:
@@ -63,7 +65,7 @@ class PageRequests:
         if caller not in self._callers:
             self._forget_silent_callers()
         self._callers[caller] = self._asked_s, request.through_age_s
-        waiting = _Waiting(lambda answer: loop.call_soon_threadsafe(reply, answer), request)
+        waiting = _Waiting(lambda answer: loop.call_soon_threadsafe(reply, answer), request, caller)
         with self._changed:
             self._waiting.append(waiting)
             self._changed.notify()
@@ -81,25 +83,35 @@ class PageRequests:
         with self._changed:
             return bool(self._changed.wait_for(lambda: self._waiting, timeout_s))
 
-    def answer_until(self, deadline_s: float) -> None:
-        """Those that wait, and at least one however late it is."""
+    def answer_until(self, deadline_s: float, named_until_s: float = 0.0) -> None:
+        """Those that wait, and at least one however late it is.
+
+        Up to `named_until_s` it also waits for consumers that have named vertices still to fetch.
+        A window may name more than fit in the pages that they may ask for at once.
+        """
+        until_s, behind = deadline_s, set[int]()
         while waiting := self._next():
-            waiting.reply(self._answer(waiting.request, deadline_s))
-            if time.monotonic() >= deadline_s:
+            waiting.reply(self._answer(waiting.request))
+            cursor = self._cursors.get(waiting.request.serial + 1)
+            is_behind = cursor and self._worker.pager.has_named_after(cursor)
+            (behind.add if is_behind else behind.discard)(waiting.caller)
+            until_s = max(deadline_s, named_until_s) if behind else deadline_s
+            if time.monotonic() >= until_s:
                 return
+            if behind:
+                self.wait(min(_FOLLOWING_S, named_until_s - time.monotonic()))
 
     def _next(self) -> _Waiting | None:
         with self._changed:
             return self._waiting.popleft() if self._waiting else None
 
-    def _answer(self, request: PageRequest, deadline_s: float) -> QueryReply:
+    def _answer(self, request: PageRequest) -> QueryReply:
         began_s, cursor = time.monotonic(), self._cursors.pop(request.serial, None)
         if request.follows:
             if not cursor:
                 return QueryReply.failure(QueryOutcome.LATER, "it has put an earlier request off")
             request = request._replace(cursor=cursor)
-        page_s = min(max(deadline_s - began_s, LEAST_PAGE_S), MOST_PAGE_S)
-        if not (made := self._worker.page(request, most_cells := int(page_s * self._cells_per_s))):
+        if not (made := self._worker.page(request, most_cells := int(PAGE_S * self._cells_per_s))):
             return QueryReply.failure(QueryOutcome.LATER, "it is recovering, or ahead of the log")
         page, cells = made
         body, ended_s = page.encode(), time.monotonic()
