@@ -24,6 +24,9 @@ from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.marketplace import Marketplace
 
 _COMMAND = (sys.executable, "-m", "graphtide_lab.runners.bench.seeded_worker")
+# As the product's worker has, by `keep_freed_memory`. Here that call comes too late, since the lab
+# imports Arrow, which starts a thread. A second arena would map each large array afresh.
+_ONE_ARENA = ("env", "MALLOC_ARENA_MAX=1")
 _BEFORE_NODE = "--before-node"
 
 
@@ -37,7 +40,7 @@ def _start_node(market: str, *supervisor: str) -> None:
     path = RunFolder(Path(supervisor[-1])).plan
     plan = msgspec.json.decode(path.read_bytes(), type=SupervisorPlan)
     *_, module, config = plan.commands["worker"]
-    plan.commands["worker"] = [*_COMMAND, config, market, module]
+    plan.commands["worker"] = [*_ONE_ARENA, *_COMMAND, config, market, module]
     write_private(path, msgspec.json.encode(plan))
     os.execv(supervisor[0], supervisor)
 
