@@ -82,6 +82,11 @@ def _add(sums: Sums, thread: int, number: int, term: np.uint64, times: int) -> N
 
 
 @inline
+def prefetch_sum(sums: Sums, thread: int, number: int) -> None:
+    prefetch(sums[np.uint64(thread)], number // NUMBERS_IN_A_RUN)
+
+
+@inline
 def term_of(lists: Adjacency, arc: Arc) -> np.uint64:
     """Odd, so that no number of copies comes to nothing."""
     return _mix(_mix(identity_bits(lists, arc))) | np.uint64(1)

@@ -229,7 +229,9 @@ def _empty_buckets(size: int, multipliers: Int64s) -> Int64s:
 
 @inline
 def _prefetch_ahead(table: IdTable, ids: Int64s, i: int) -> None:
-    buckets.prefetch_bucket(table, hash_of(table, ids[min(i + AHEAD, len(ids) - 1)]))
+    """Many at a time, so that they share their misses of the TLB."""
+    for later in range(i + AHEAD, min(i + 2 * AHEAD, len(ids)) * (i % AHEAD == 0)):
+        buckets.prefetch_bucket(table, hash_of(table, ids[later]))
 
 
 @inline

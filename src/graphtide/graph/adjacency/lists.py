@@ -74,7 +74,7 @@ from graphtide.graph.adjacency.pages import (
     release,
 )
 from graphtide.graph.adjacency.ranking import UNRANKED, Ranking
-from graphtide.graph.checksums import Checksums, Sums, note_arc
+from graphtide.graph.checksums import Checksums, Sums, note_arc, prefetch_sum
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import (
     Members,
@@ -85,7 +85,14 @@ from graphtide.graph.number_sets import (
     prefetch_member,
 )
 from graphtide.kernels.compiling import inline, kernel, uncompiled
-from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.lanes import (
+    address_of,
+    number_at,
+    prefetch,
+    prefetch_near,
+    put_at,
+    stack_space,
+)
 from graphtide.kernels.queues import Queues, receive, scatter
 from graphtide.kernels.threads import Pool, Work, claims, shard_of
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
@@ -93,6 +100,7 @@ from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 ARCS_IN_A_SLICE = 1 << 17  # for each core
 
 _AHEAD = 12
+_TOUCHED_AT_ONCE, _BLOCKS_AHEAD = 64, 4  # together at most `STACK_NUMBERS`
 _HEADS_AT_ONCE = 1 << 20
 _LISTS_AT_ONCE = 256
 _MOST_LEAF_ORDER = 6
@@ -416,16 +424,6 @@ def _is_same_block(head: int, other: int) -> bool:
 
 
 @inline
-def _prefetch_for(heap: Heap, arcs: Arcs, i: int) -> None:
-    lists = heap.lists
-    block = block_for(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
-    is_appended = (arcs.copies[i] > 0) & (most_repeats(lists) > 1) & (not is_full(lists, block))
-    prefetch_block(lists, block * (not is_appended), WIDE)
-    prefetch(lists.words, start_of(block) + length_of(block) * stride_of(lists, block))
-    prefetch_release(heap, block * (not is_appended))
-
-
-@inline
 def _is_too_long(lists: Adjacency, head: int, arc_in: Arcs, i: int, longest: int) -> bool:
     """Whether an addition could overflow the length in the list's head, or a page."""
     if not is_hashed(head):
@@ -459,23 +457,41 @@ def _set_head(lists: Adjacency, books: Bookkeeping, number: int, head: int) -> N
 
 
 @inline
-def _prefetch_ahead(heap: Heap, books: Bookkeeping, arcs: Arcs, own: Int64s, at: int) -> None:
-    """Each of four fetches needs what the one before it brought.
+def _touch_for(
+    thread: int, heap: Heap, books: Bookkeeping, arcs: Arcs, own: Int64s, blocks: int
+) -> None:
+    """Start fetching what these arcs need, and note at an address the blocks that they will read.
 
-    A list's two heads are fetched apart. Together, the second was measured not to arrive.
+    Only fetches that are close together share their misses of the TLB, so each step is a short
+    loop: see journal/finding-pages-together.md.
     """
-    lists, last = heap.lists, len(own) - 1
-    i = own[np.uint64(min(at + 4 * _AHEAD, last))]
-    prefetch(arcs.vertices, i)
-    prefetch(arcs.keys, i)
-    prefetch(arcs.copies, i)
-    number = arcs.vertices[own[np.uint64(min(at + 3 * _AHEAD, last))]]
-    prefetch(lists.heads, number)
-    prefetch_member(books.touched, number)
-    i = own[np.uint64(min(at + 2 * _AHEAD, last))]
-    prefetch(books.published, arcs.vertices[i])
-    prefetch_directory(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
-    _prefetch_for(heap, arcs, own[np.uint64(min(at + _AHEAD, last))])
+    lists, ends = heap.lists, stack_space()
+    for i in own:
+        prefetch(arcs.vertices, i)
+        prefetch(arcs.keys, i)
+        prefetch(arcs.copies, i)
+    for i in own:
+        prefetch_near(address_of(lists.heads, arcs.vertices[np.uint64(i)]))
+    for i in own:
+        prefetch_near(address_of(books.published, arcs.vertices[np.uint64(i)]))
+    for i in own:
+        prefetch_member(books.touched, arcs.vertices[np.uint64(i)])
+        prefetch_sum(books.sums, thread, arcs.vertices[np.uint64(i)])
+    for i in own:
+        prefetch_directory(lists, lists.heads[np.uint64(arcs.vertices[i])], arc_of(arcs, i))
+    for at, i in enumerate(own):
+        block = block_for(lists, lists.heads[np.uint64(arcs.vertices[i])], arc_of(arcs, i))
+        is_appended = (arcs.copies[i] > 0) & (most_repeats(lists) > 1) & (not is_full(lists, block))
+        put_at(blocks, at, block * (not is_appended))
+        end = start_of(block) + length_of(block) * stride_of(lists, block)
+        put_at(ends, at, address_of(lists.words, end))
+    for at in range(len(own)):
+        prefetch_near(number_at(ends, at, np.int64(0)))
+    for at in range(len(own)):
+        prefetch_release(heap, number_at(blocks, at, np.int64(0)))
+    for at in range(_BLOCKS_AHEAD):
+        put_at(blocks, len(own) + at, 0)
+        prefetch_block(lists, number_at(blocks, at, np.int64(0)), WIDE)
 
 
 @inline
@@ -483,12 +499,16 @@ def _change_own(
     thread: int, shard: int, lists: Adjacency, books: Bookkeeping, task: _Task, own: Int64s
 ) -> tuple[int, int, int]:
     """Returns the arc at which it had to stop or the count of all, and then as `_change`."""
-    arcs, added, emptied = task.arcs, 0, 0
+    arcs, added, emptied, blocks = task.arcs, 0, 0, stack_space()
     for at in range(len(own)):
+        place = at & _TOUCHED_AT_ONCE - 1
+        if place == 0:
+            some = own[at : at + _TOUCHED_AT_ONCE]
+            _touch_for(thread, _heap_of(lists, books, 0), books, arcs, some, blocks)
+        prefetch_block(lists, number_at(blocks, place + _BLOCKS_AHEAD, np.int64(0)), WIDE)
         i, number = own[at], arcs.vertices[own[at]]
         owner = shard if len(task.done) > 1 else shard_of(number, len(books.allocators))
         heap, head = _heap_of(lists, books, owner), lists.heads[number]
-        _prefetch_ahead(heap, books, arcs, own, at)
         if arcs.copies[i] == 0:
             continue
         spread = place_if_spread(task.busy, number)
@@ -568,19 +588,21 @@ def _settle(
             own, run = receive(queues, work.thread, shards.start, run)
             for at in range(len(own)):
                 own[at] = touched[own[at]]
-            _settle_own(lists, books, own)
+            for first in range(0, len(own), _TOUCHED_AT_ONCE):
+                _settle_own(lists, books, own[first : first + _TOUCHED_AT_ONCE])
 
 
 @inline
 def _settle_own(lists: Adjacency, books: Bookkeeping, numbers: Int64s) -> None:
-    for at, number in enumerate(numbers):
-        heap, far = heap_for(lists, books, number), numbers[min(at + 3 * _AHEAD, len(numbers) - 1)]
-        prefetch(lists.heads, far)
-        prefetch(books.published, numbers[min(at + 2 * _AHEAD, len(numbers) - 1)])
-        prefetch_member(books.touched, far)
-        near = numbers[min(at + _AHEAD, len(numbers) - 1)]
-        prefetch_release(heap, _left_behind(lists, books, near))
-        release(heap, _left_behind(lists, books, number))
+    for number in numbers:
+        prefetch(lists.heads, number)
+    for number in numbers:
+        prefetch(books.published, number)
+        prefetch_member(books.touched, number)
+    for number in numbers:
+        prefetch_release(_heap_of(lists, books, 0), _left_behind(lists, books, number))
+    for number in numbers:
+        release(heap_for(lists, books, number), _left_behind(lists, books, number))
         lists.heads[number] = books.published[number]
         clear_around(books.touched, number)
 
