@@ -8,6 +8,7 @@ import pytest
 from graphtide import Op, Updates
 from graphtide.dataflow.operators.cache import CacheTuning
 from graphtide.dataflow.worker import Tuning
+from graphtide.graph.adjacency.entries import NUMBER_SHIFT
 from graphtide.graph.cached import CachedVertices
 from graphtide.model.files import load_model, save_program
 from graphtide.protocol.partition import UNKEYED
@@ -92,6 +93,19 @@ def test_longer_lists_displace_shorter_ones_from_a_full_cache():
     market.run(9, LISTINGS)
     assert len(market.cached()) == 16
     assert market.cached() > set(range(190, 198))
+
+
+@pytest.mark.parametrize("cached", [0, 8, 14])
+def test_appraising_only_the_longest_nominees_finds_the_same_best(monkeypatch, cached):
+    monkeypatch.setattr("graphtide.dataflow.operators.cache._MOST_DISPLACING", 2)
+    market = Market(share=0.001)
+    market.write(Op.ADD_EDGE, BUYERS[:465], LISTINGS[:30].repeat(30 - LISTINGS[:30]))
+    market.run(3, LISTINGS[:cached])  # these are the longest, and then cannot be admitted
+    assert market.cached() == set(range(cached))
+    graph, layer = market.replica.workers[0].graph, market.replica.workers[0].layers[-1]
+    ranked = layer.cache._ranked(layer.inputs, graph.numbers_of(LISTINGS), room=0)
+    assert graph.ids[ranked[:2] & (1 << NUMBER_SHIFT) - 1].tolist() == [cached, cached + 1]
+    assert len(ranked) == (9 if cached == 0 else len(LISTINGS) - cached)
 
 
 def test_a_vertex_whose_neighbours_all_keep_changing_is_not_admitted():

@@ -63,7 +63,8 @@ _HIDDEN_LEAST, _HIDDEN_PRICE, _LAST_PRICE = 4, 64, 4  # times `least_length`
 _WIDE_LINES, _WIDE_PRICE = 4, 32
 _NEIGHBOURS_SAMPLED, _NEIGHBOURS_AT_ONCE = 32, 8
 _LISTS_SAMPLED = 1 << 16
-_NOMINEES_AT_ONCE = 64
+_NOMINEES_AT_ONCE, _NOMINEES_SAMPLED = 64, 1 << 10
+_APPRAISED_FIRST = 4  # for each that could be admitted
 _SLOTS_AT_ONCE, _SLOTS_FOR_NUMPY = 1 << 13, 1 << 18
 _AHEAD = 32
 _NONE = np.zeros(0, np.int64)
@@ -204,7 +205,8 @@ class Cache:
             most_arcs = _ARCS_ADMITTED * self._graph.pool.cores
         else:
             return _NONE
-        vertices = self._choose(nominees, self._savings(inputs, nominees), most_arcs)
+        room = self.room
+        vertices = self._choose(self._ranked(inputs, nominees, room), room, most_arcs)
         if len(vertices) == 0:
             return _NONE
         slots = self.members.add(vertices)
@@ -258,6 +260,10 @@ class Cache:
     def _longest(self) -> int:
         return 1 << self._graph.adjacency.short_order
 
+    @property
+    def _most_displacing(self) -> int:
+        return _MOST_DISPLACING * self._graph.pool.cores
+
     def _longest_lists(self) -> Int64s:
         """About as many as there is room for. Reads may never come, so they get only long ones."""
         graph, least = self._graph, self.nominees.least_length
@@ -267,24 +273,34 @@ class Cache:
         least = max(least, *lengths[:1], (self.tuning.long_length + 1) * bool(self.outputs))
         return graph.owned(lambda some: graph.lengths(some) >= least)
 
-    def _savings(self, inputs: LayerInputs, nominees: Int64s) -> Int64s:
-        """What each use of a nominee would save, or 0 if it cannot be cached or would not repay."""
+    def _ranked(self, inputs: LayerInputs, nominees: Int64s, room: int) -> Int64s:
+        """Enough of the best, in order, each after its saving as `_choose` takes them.
+
+        A saving is a length. So if there are far too many, the longest are appraised first.
+        """
+        wanted, step = room + self._most_displacing, 1 + len(nominees) // _NOMINEES_SAMPLED
+        if len(nominees) > 2 * _APPRAISED_FIRST * wanted:
+            lengths = np.sort(self._graph.lengths(nominees[::step]))[::-1]
+            least = int(lengths[_APPRAISED_FIRST * wanted // step])
+            if len(ranked := self._worthy(inputs, nominees, least)) >= wanted:
+                return ranked
+        return self._worthy(inputs, nominees, 0)
+
+    def _worthy(self, inputs: LayerInputs, nominees: Int64s, least: int) -> Int64s:
+        """Likewise: all that are at least so long, can be cached, and would repay."""
         graph, savings = self._graph, np.empty_like(nominees)
         evidence = inputs.lists, graph.flags, self.members.keepers.members, inputs.versions.slots
         space = np.empty((graph.pool.cores, _NOMINEES_AT_ONCE), np.int64)
-        arguments = (*evidence, self.tuning[1:4], nominees, savings, space)
+        arguments = (*evidence, (*self.tuning[1:4], least), nominees, savings, space)
         graph.pool.share(len(nominees), _NOMINEES_AT_ONCE, _appraise, *arguments)
-        return savings
+        worthy = np.flatnonzero(savings > 0)
+        return distinct(savings[worthy] << NUMBER_SHIFT | nominees[worthy])[::-1]
 
-    def _choose(self, nominees: Int64s, savings: Int64s, most_arcs: int) -> Int64s:
-        if len(worthy := np.flatnonzero(savings > 0)) == 0:
-            return _NONE
-        ranked = distinct(savings[worthy] << NUMBER_SHIFT | nominees[worthy])[::-1]
-        savings, room = ranked >> NUMBER_SHIFT, self.room
+    def _choose(self, ranked: Int64s, room: int, most_arcs: int) -> Int64s:
+        savings = ranked >> NUMBER_SHIFT
         count = int(savings.cumsum().searchsorted(most_arcs, "right"))
         if count > room:
-            most = _MOST_DISPLACING * self._graph.pool.cores
-            count = room + self._displace(savings[room:count][:most])
+            count = room + self._displace(savings[room:count][: self._most_displacing])
         return np.sort(ranked[:count] & (1 << NUMBER_SHIFT) - 1)
 
     def _credits(self, slots: Int64s) -> Int64s:
@@ -329,14 +345,14 @@ def _appraise(
     flags: Bytes,
     keepers: Members,
     undo_slots: Int32s,
-    costs: tuple[int, int, int],
+    costs: tuple[int, int, int, int],
     nominees: Int64s,
     savings: Int64s,
     space: Int64s,
 ) -> None:
     """Unless the list is long, a neighbour that is a hub counts as two deltas: its row may well
     change in a busier window than this, and it needs a link."""
-    (output_cost, delta_cost, long_length), deltas = costs, space[work.thread]
+    (output_cost, delta_cost, long_length, least), deltas = costs, space[work.thread]
     for some in claims(work):
         for i in some:
             prefetch(lists.heads, nominees[i])
@@ -344,7 +360,8 @@ def _appraise(
             prefetch_member(keepers, nominees[i])
         for i in some:
             may_join = flags[nominees[i]] == OWNED and not is_member(keepers, nominees[i])
-            savings[i] = lists.heads[nominees[i]] * may_join
+            head = lists.heads[nominees[i]]
+            savings[i] = head * (may_join & (length_of(head) >= least))
             prefetch_block(lists, savings[i], _NEIGHBOURS_SAMPLED)
         deltas[:] = 0
         for first in range(0, _NEIGHBOURS_SAMPLED, _NEIGHBOURS_AT_ONCE):  # most fail in the first
