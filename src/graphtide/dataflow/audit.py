@@ -22,18 +22,18 @@ from graphtide.dataflow.operators.hub_outputs import HubOutputs
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport
 from graphtide.dataflow.stripes import Stripes
-from graphtide.graph.columns import distinct
+from graphtide.graph.columns import distinct, gather
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import degrees_of
 from graphtide.graph.views import HUB, OWNED
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch_row
-from graphtide.kernels.threads import Work, claims
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int32s, Int64s
 
 CACHED_BYTES_AT_ONCE = 1 << 22
 
-_SELECTED_AT_ONCE, _DIGESTED_AT_ONCE = 1 << 16, 1 << 10
+_DIGESTED_AT_ONCE = 1 << 10
 _AHEAD = 16
 # Hubs are compared in parts, since the reserve has only one copy of their totals.
 _MOST_PARTS, _LEAST_PART_BYTES = 32, 1 << 18
@@ -52,16 +52,18 @@ class StripeAudit:
     ) -> None:
         self._graph, self._layers, hubs = graph, layers, graph.hub_slots
         stripe = (stripes or Stripes()).find(graph, mark)
-        is_owned = graph.flags[stripe] & OWNED != 0
+        flags = gather(graph.pool, graph.flags, stripe)
+        is_owned = flags & OWNED != 0
         self._vertices = vertices = stripe[is_owned]
         self._parts = np.sort(hubs.slots[stripe[~is_owned]]).astype(np.int64)
         digest = _digest(graph, vertices, read)
-        owned = np.append(vertices[graph.flags[vertices] & HUB != 0], graph.split_owned)
+        owned = np.append(stripe[is_owned & (flags & HUB != 0)], graph.split_owned)
         owned = distinct(hubs.slots[owned].astype(np.int64))
         graph.encode_again(vertices)
         wrong = int(np.count_nonzero(graph.features.changed))
         wrong += graph.latest.count_wrong(vertices) if graph.latest else 0
-        wrong += sum(_check_outputs(layer, vertices, owned, self._parts) for layer in layers)
+        for layer in layers:
+            wrong += _check_outputs(graph.pool, layer, vertices, owned, self._parts)
         self.report = AuditReport(*mark, wrong, 0, digest)  # complete once all exchanges have ended
 
     def exchanges(self) -> list[Iterator[Round]]:
@@ -80,12 +82,12 @@ class StripeAudit:
         self.report = self.report._replace(wrong_aggregators=self.report.wrong_aggregators + wrong)
 
 
-def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:
+def _check_outputs(pool: Pool, layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:
     """Compute everything again. `owned` and `parts` are slots of hubs."""
     cache, embeddings = layer.cache, None if layer.outputs else layer.hub_outputs
     of_hubs = layer.hubs, embeddings, np.append(owned, parts)
     wrong = _check_kept(layer, *of_hubs, lambda: layer.compute_hubs(owned))
-    cached = cache.members.index.find(vertices[cache.members.numbers.has(vertices)])
+    cached = cache.members.index.find(vertices[cache.members.numbers.has_many(pool, vertices)])
     size = 1 + CACHED_BYTES_AT_ONCE // cache.slot_bytes
     for slots in (cached[first : first + size] for first in range(0, len(cached), size)):
         of_cached = cache.aggregates, cache.outputs, slots
@@ -105,7 +107,7 @@ def _check_kept(
 ) -> int:
     def state(some: slice) -> list[NDArray[Any]]:
         outputs: list[NDArray[Any]] = [embeddings.latest(slots[some])] if embeddings else []
-        return [column[slots[some]] for column in aggregates.totals] + outputs
+        return [column.take(slots[some], axis=0) for column in aggregates.totals] + outputs
 
     def count_changed(some: slice) -> int:
         pairs = zip(before, state(some), strict=True)
@@ -121,14 +123,10 @@ def _check_kept(
 
 def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32s]) -> int:
     """Of those that are live."""
-
-    def select(some: slice) -> tuple[Int64s, Int64s]:
-        live = vertices[some].compress(graph.are_live(vertices[some]))
-        return live, graph.ids.take(live)
-
     if len(vertices) == 0:
         return 0
-    live, ids = np.hstack(graph.pool.map(len(vertices), _SELECTED_AT_ONCE, select))
+    live = vertices.compress(graph.are_live(vertices))
+    ids = gather(graph.pool, graph.ids, live)
     features = graph.features.array.view(np.int32)  # or halves, if encoded
     embeddings = np.require(read(ids), None, ["C", "W"]).view(np.int32)
     of_each = live, embeddings, degrees_of(graph, live), graph.names.keys_of(ids)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.ports import Audit
-from graphtide.graph.columns import distinct
+from graphtide.graph.columns import distinct, gather
 from graphtide.graph.number_sets import Members, NewNumbers, NumberSet, include_word
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import OWNED
@@ -69,7 +69,7 @@ class Stripes:
         for band, goal in zip(self._bands, goals, strict=True):
             found = _search(graph, band.keys, range(band.reached, goal))
             found, band.reached = np.concatenate([found, *self._new.parts]), max(band.reached, goal)
-            theirs = _keys_of(graph, graph.ids.take(found))
+            theirs = _keys_of(graph, gather(graph.pool, graph.ids, found))
             if len(places := np.flatnonzero(_are_within(theirs, band.keys))):
                 places = places[theirs[places].argsort(kind="stable")]
                 band.parts.append(
@@ -79,8 +79,8 @@ class Stripes:
         bounds = np.array([keys.start - first, keys.stop - first], np.uint16)
         listed = [some[slice(*at.searchsorted(bounds))] for some, at in self._bands[0].parts]
         numbers: Int64s = np.concatenate([np.zeros(0, np.int64), *listed])
-        are_still_in = _are_within(_keys_of(graph, graph.ids.take(numbers)), keys)
-        return numbers.compress(are_still_in & (graph.flags.take(numbers) & OWNED != 0))
+        ids, flags = (gather(graph.pool, each, numbers) for each in (graph.ids, graph.flags))
+        return numbers.compress(_are_within(_keys_of(graph, ids), keys) & (flags & OWNED != 0))
 
 
 def _keys_of(graph: Partition, ids: Int64s) -> Keys:

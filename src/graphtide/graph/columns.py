@@ -86,6 +86,20 @@ def give_back(part: NDArray[Any]) -> None:
         space.madvise(mmap.MADV_DONTNEED, first - np.frombuffer(space, np.uint8).ctypes.data, size)
 
 
+def gather(pool: Pool, values: NDArray[Any], places: Int64s) -> NDArray[Any]:
+    """`values.take(places)`, for places that are all over a large column."""
+    found = np.empty(len(places), values.dtype)
+    pool.share(len(places), _ROWS_AT_ONCE, _gather, values, np.ascontiguousarray(places), found)
+    return found
+
+
+@kernel
+def _gather(work: Work, values: NDArray[Any], places: Int64s, found: NDArray[Any]) -> None:
+    for some in claims(work):
+        for i in range(np.uint64(some.start), np.uint64(some.stop)):
+            found[i] = values[np.uint64(places[i])]
+
+
 def copy_rows(
     pool: Pool, source: NDArray[Any], old: Int64s, target: NDArray[Any], new: Int64s
 ) -> None:

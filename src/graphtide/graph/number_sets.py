@@ -23,7 +23,7 @@ _BIT_MASK = (1 << _WORD_SHIFT) - 1
 _BLOCK_SHIFT = 14
 _WORDS_IN_A_BLOCK = 1 << _BLOCK_SHIFT - _WORD_SHIFT
 _WORDS_IN_A_GROUP = 32  # which are searched for members without a branch
-_BLOCKS_AT_ONCE = 16
+_BLOCKS_AT_ONCE, _NUMBERS_AT_ONCE = 16, 1 << 12
 _BLOCKS_FOR_A_THREAD = 64
 
 
@@ -142,6 +142,13 @@ class NumberSet:
     def has(self, numbers: Int64s) -> Bools:
         return uncompiled(is_member)(self.members, numbers)  # type: ignore[no-any-return]
 
+    def has_many(self, pool: Pool, numbers: Int64s) -> Bools:
+        """As `has`, on all threads."""
+        found = np.empty(len(numbers), np.bool_)
+        given = self.members, np.ascontiguousarray(numbers), found
+        pool.share(len(numbers), _NUMBERS_AT_ONCE, _have, *given)
+        return found
+
     def numbers(self, pool: Pool, *, clear: bool = False) -> Int64s:
         """Those that are in the set, in order."""
         blocks = np.flatnonzero(self.members.blocks)
@@ -159,6 +166,13 @@ class NumberSet:
 @intrinsic  # type: ignore[untyped-decorator]
 def _count_ones(_: Any, word: Any) -> Any:
     return types.int64(word), lambda context, builder, signature, args: builder.ctpop(args[0])
+
+
+@kernel
+def _have(work: Work, members: Members, numbers: Int64s, found: Bools) -> None:
+    for some in claims(work):
+        for i in range(np.uint64(some.start), np.uint64(some.stop)):
+            found[i] = is_member(members, numbers[i])
 
 
 @kernel

@@ -27,7 +27,7 @@ from graphtide.graph.adjacency.arcs import NO_ARCS, Arcs, Filter, removals_of
 from graphtide.graph.adjacency.cells import Adjacency
 from graphtide.graph.adjacency.lists import ARCS_IN_A_SLICE, Lists
 from graphtide.graph.changes import Changes
-from graphtide.graph.columns import Column, distinct
+from graphtide.graph.columns import Column, distinct, gather
 from graphtide.graph.features import EncodedFeatures, FeatureEncoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import Index
@@ -330,8 +330,8 @@ class Partition:
 
     def are_live(self, numbers: Int64s) -> Bools:
         """Which of these owned vertices have an edge, or features other than zeros."""
-        live: Bools = self.lists.heads.take(numbers) != 0
-        split = np.flatnonzero(self.flags.take(numbers) & SPLIT)
+        live: Bools = gather(self.pool, self.lists.heads, numbers) != 0
+        split = np.flatnonzero(gather(self.pool, self.flags, numbers) & SPLIT)
         live[split] = self.stored_degrees(self.hubs.slots.array[numbers[split]]) > 0
         live[~live] = self.raw_features.are_set(numbers[~live])
         return live
@@ -596,8 +596,8 @@ class Partition:
             known = len(self.index)
             self.add_vertices(new_ids)
             self.sweep.note(len(self.index) - known)
-            ends[missing] = self.index.find(ids)
-        featured = ends.take(2 * np.flatnonzero(sets_features))
+            ends[missing] = self.numbers_of(ids)
+        featured = gather(self.pool, ends, 2 * np.flatnonzero(sets_features))
         self.set_features(featured, features)
         yield from self._change_edges(records, ends, changes, is_symmetric)
 
@@ -607,7 +607,8 @@ class Partition:
         are_many = changes.arc_count + len(arcs.copies) > unsifted
         if changes.arcs is not None and are_many and not self.keeps_arcs:
             sets = (self.hubs.owned_set, *self.cached)
-            arcs = arcs.select(np.any([each.has(arcs.vertices) for each in sets], axis=0))
+            found = [each.has_many(self.pool, arcs.vertices) for each in sets]
+            arcs = arcs.select(np.any(found, axis=0))
         changes.keep_arcs(arcs, unsifted + self.most_arcs_kept)
 
     def _tell_watchers(self, numbers: Int64s) -> None:

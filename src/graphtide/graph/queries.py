@@ -5,6 +5,7 @@ import numpy as np
 from graphtide.graph.adjacency.cells import Adjacency, entry_at, length_of
 from graphtide.graph.adjacency.directories import has_arc
 from graphtide.graph.adjacency.entries import MAX_COPIES, Arc
+from graphtide.graph.columns import gather
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import HUB
 from graphtide.kernels.compiling import inline, kernel
@@ -19,7 +20,7 @@ def degrees_of(graph: Partition, vertices: Int64s) -> Int64s:
     """Of owned vertices, with every copy that counts. A hub's is as it was last noted."""
     degrees = np.empty_like(vertices)
     graph.pool.share(len(vertices), _LISTS_AT_ONCE, _add_up, graph.inbound, vertices, degrees)
-    hubs = np.flatnonzero(graph.flags.take(vertices) & HUB)
+    hubs = np.flatnonzero(gather(graph.pool, graph.flags, vertices) & HUB)
     degrees[hubs] = graph.hubs.degrees.array[graph.hubs.slots.array[vertices[hubs]]]
     return degrees
 
