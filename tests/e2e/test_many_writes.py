@@ -57,7 +57,6 @@ def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused(tmp_path: Path) ->
     with open_rig(tmp_path) as rig:
         usual, _ = asyncio.run(offer(rig.folder, 4, 4))
         flooded, held_s = asyncio.run(offer(rig.folder, 40, 30))
-    if not held_s < MOST_HELD_S:  # this and the next are the only failures that are expected
-        pytest.fail(f"a write was held for {held_s:.1f} s before it was refused")
-    if not flooded > 0.7 * usual:
+    assert held_s < MOST_HELD_S
+    if not flooded > 0.7 * usual:  # the only failure that is expected
         pytest.fail(f"it saved {flooded} writes, and usually {usual}")
