@@ -165,7 +165,7 @@ def test_a_slow_answer_does_not_make_all_writes_wait_long_for_a_lost_enquiry(mon
 
     async def scenario():
         gate = writer_module._Gate(SlowingLog(), CongestionWindow())
-        gate._patience.note_answer(1.0)
+        gate._patience.note_answer(1.0, now_s=0.0)
         await gate.ask(AdmissionQuery())
         await gate.ask(Mark(0, 1))
 

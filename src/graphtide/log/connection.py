@@ -51,6 +51,7 @@ ADVICE_SUBJECT = "log.advice"  # the names of the servers to use, while that is 
 ADVICE_LIFE_S = 0.5  # short: if the fit nodes die, an unfit one must soon be used again
 RETRY_PAUSE_S = 0.03
 MOST_PATIENCE_S = 3.0
+OUTAGE_S = 1.5  # for which all requests were sent in vain. A log that is only slow answers some
 NO_FOREIGN_SERVERS = (
     "Graphtide no longer runs on NATS servers of your own, where one lost disk could lose "
     "acknowledged writes. Stop the writers, and run `graphtide backup` with the old release. Then "
@@ -84,26 +85,29 @@ class AdaptiveTimeout:
 
     def __init__(self, least_s: float) -> None:
         self._least_s = least_s
-        self._latency_s = 0.0
+        self.latency_s = 0.0
+        self.outage_end_s = -math.inf  # of the last one, and infinite while that goes on
         self._silent_since_s: float | None = None
 
     def timeout_s(self, now_s: float) -> float:
         """For a request sent now."""
-        return min(max(self.brief_timeout_s(now_s), 3 * self._latency_s), MOST_PATIENCE_S)
+        return min(max(self.brief_timeout_s(now_s), 3 * self.latency_s), MOST_PATIENCE_S)
 
     def brief_timeout_s(self, now_s: float) -> float:
         """For one that is cheap to repeat, however slow the last answers were."""
         silent_s = now_s - (self._silent_since_s or now_s)
         return min(max(self._least_s, silent_s / 4), MOST_PATIENCE_S)
 
-    def note_answer(self, latency_s: float) -> None:
+    def note_answer(self, latency_s: float, now_s: float) -> None:
         """A slow answer counts at once, and is forgotten over the next few."""
-        self._latency_s = max(latency_s, 0.8 * self._latency_s)
-        self._silent_since_s = None
+        self.latency_s = max(latency_s, 0.8 * self.latency_s)
+        self._silent_since_s, self.outage_end_s = None, min(self.outage_end_s, now_s)
 
     def note_silence(self, asked_s: float) -> None:
         """A request sent at `asked_s` went unanswered."""
         self._silent_since_s = self._silent_since_s or asked_s
+        if asked_s - self._silent_since_s >= OUTAGE_S:
+            self.outage_end_s = math.inf
 
 
 @dataclass(eq=False)

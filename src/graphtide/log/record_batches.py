@@ -159,6 +159,11 @@ class Uploader:
         self._patience = AdaptiveTimeout(PATIENCE_S)
         self._shunned_until = [0.0] * len(SHARDS)
 
+    @property
+    def outage_end_s(self) -> float:
+        """Of the shards, as in `AdaptiveTimeout`."""
+        return self._patience.outage_end_s
+
     async def store(
         self, batch: bytes, hold_s: float = 0.0, wait: Wait | None = None, is_alone: bool = False
     ) -> tuple[Location, int] | None:
@@ -249,7 +254,7 @@ class Uploader:
                     return None
             else:
                 latency_s = loop.time() - now_s
-                self._patience.note_answer(latency_s)
+                self._patience.note_answer(latency_s, loop.time())
                 self._window.note_answer(latency_s, in_flight_bytes)
                 self._follow_window(now_s, record)
                 for each in record_batch.items:  # only an outage does not count

@@ -125,6 +125,7 @@ class _Gate:
     """
 
     def __init__(self, log: Log, window: CongestionWindow) -> None:
+        self.uploader = Uploader(log, window)
         self.clock = LogClock()
         self.hold_s = 0.0
         self.batch_bytes = ANY_ROOM
@@ -183,7 +184,7 @@ class _Gate:
             self._told_to_wait = False
             self._is_open = False
             return None
-        self._patience.note_answer(loop.time() - asked_s)
+        self._patience.note_answer(loop.time() - asked_s, loop.time())
         self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
         self._window.note_sequencer(loop.time() - asked_s, answer.writers)
         self.clock.note(answer.clock_ms, asked_s, loop.time())
@@ -253,8 +254,12 @@ class _Gate:
     async def lets_through(self, write: "_Write", wait: Wait) -> bool:
         """Wait until it may be stored and committed. False if it was held back too long."""
         if write.has_place:
-            return wait.left_s > 0 and asyncio.get_running_loop().time() < write.last_call_s
+            now_s = asyncio.get_running_loop().time()
+            return self._spare_s(write, wait) > 0 and now_s < write.last_call_s
         self.give_back_share(write)
+        if self.is_too_late(write, wait):
+            write.reason = self._reason_to_wait if self._told_to_wait else BEHIND
+            return False
         if self._is_open and self.knows_the_time and not self._lacks_room(write):
             write.has_share = self._share.try_acquire(len(write.record))
         if write.has_share:
@@ -263,6 +268,23 @@ class _Gate:
         if not may_pass and write.reason == BEHIND:
             self._hold_limit.note_refusal(asyncio.get_running_loop().time())
         return may_pass
+
+    def is_too_late(self, write: "_Write", wait: Wait) -> bool:
+        """Whether it would be held back if it went on, and could not then be refused in time."""
+        is_scarce = self._told_to_wait or self._share.limit_bytes != ANY_ROOM
+        return is_scarce and self._spare_s(write, wait) <= 0
+
+    def _spare_s(self, write: "_Write", wait: Wait) -> float:
+        """For a write that is held back: how long it may wait, and yet be refused in time.
+
+        That goes by the clock, from its call or the last outage. Time is kept back for the steps
+        that are still to come: storing it, a commit and a withdrawal.
+        """
+        since_s = max(write.waits_since_s, self._patience.outage_end_s, self.uploader.outage_end_s)
+        left_s = min(wait.left_s, since_s + MAX_WAIT_S - asyncio.get_running_loop().time())
+        request_s = self._patience.latency_s
+        steps_s = 2 * request_s + (0 if write.is_stored else request_s + _TURN_S)
+        return left_s - min(steps_s, MAX_WAIT_S - MAX_HELD_S)
 
     def _hold_back(self, write: "_Write", now_s: float, reason: str) -> None:
         held_s = self._hold_limit.held_s(now_s) if reason == BEHIND else MAX_HELD_S
@@ -280,7 +302,7 @@ class _Gate:
         if not write.has_share:
             now = asyncio.get_running_loop().time
             self._hold_back(write, since_s := now(), BEHIND)
-            too_late_s = since_s + wait.left_s - _TURN_S
+            too_late_s = since_s + self._spare_s(write, wait)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(min(write.refuse_at_s, too_late_s)):
                     await self._share.acquire(len(write.record))
@@ -309,10 +331,10 @@ class _Gate:
             wait.left_s = max(end_s - loop.time(), min(wait.left_s, MAX_HELD_S))
         return True
 
-    def calls_back(self, write: "_Write") -> bool:
+    def calls_back(self, write: "_Write", wait: Wait) -> bool:
         """Whether a write that was let through had better not be stored after all."""
         is_overdrawn = self._share.used_bytes > max(self._share.limit_bytes, len(write.record))
-        return is_overdrawn or self._holds_back(write)
+        return is_overdrawn or self._holds_back(write) or self.is_too_late(write, wait)
 
     def note_held(self, write: "_Write") -> None:
         """It was told to wait. If that was not for its size, being small is of no use to it."""
@@ -367,7 +389,7 @@ class _Gate:
             elif self._holds_back(write):
                 wait.left_s -= now_s - waiter.judged_s
                 self._hold_back(write, now_s, self._why_held(write))
-                if now_s >= write.refuse_at_s or wait.left_s <= 0:
+                if now_s >= write.refuse_at_s or self._spare_s(write, wait) <= 0:
                     may_pass.set_result(False)
             waiter.judged_s = now_s
 
@@ -421,6 +443,8 @@ class _Write:
     may_be_spared: bool = True  # from waiting with others, if it is small
     unrefused_ms: int = 0  # its identity was not withdrawn between its beginning and this time
     refuse_at_s: float = math.inf  # if it is still being held back
+    waits_since_s: float = math.inf  # for the workers, or for its turn to be stored
+    is_stored: bool = False
     has_share: bool = False  # of what its client may store
     has_place: bool = False  # in one of the sequencer's queues
     is_giant: bool = False  # so it is stored by itself, and others do not wait with it
@@ -439,9 +463,8 @@ class LogWriter:
     def __init__(self, log: Log, keeps_bookmarks: bool = False) -> None:
         """One that `keeps_bookmarks` may write under the names that have one, and no other may."""
         self._keeps_bookmarks = keeps_bookmarks
-        window = CongestionWindow()
-        self._gate = _Gate(log, window)
-        self._uploader = Uploader(log, window)
+        self._gate = _Gate(log, CongestionWindow())
+        self._uploader = self._gate.uploader
         self._cadence = Cadence()
         self._pending_bytes = 0
         self._turns = Turns()
@@ -547,7 +570,8 @@ class LogWriter:
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
         now = asyncio.get_running_loop().time
-        wait, inline_tries = Wait(is_held=lambda: self._gate.calls_back(write)), _INLINE_TRIES
+        wait: Wait = Wait(is_held=lambda: self._gate.calls_back(write, wait))
+        write.waits_since_s, inline_tries = now(), _INLINE_TRIES
         while await self._gate.lets_through(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
             is_inline = not stored and inline_tries > 0 and self._goes_inline(write)
@@ -557,8 +581,11 @@ class LogWriter:
             except Overloaded as refusal:
                 write.reason = str(refusal)
                 break
+            write.is_stored = stored is not None
             if stored is None and wait.left_s <= 0:
                 break
+            if not write.has_place and self._gate.is_too_late(write, wait):
+                continue  # to be refused
             if not ((stored or is_inline) and self._gate.knows_the_time):
                 continue  # held back, or storing took long
             claim = self._claim(write, stored[1] if stored else 0)
@@ -618,12 +645,12 @@ class LogWriter:
         self._gate.give_back_share(write)
         write.is_giant, write.reason = True, _GIANTS_AHEAD
         write.refuse_at_s, wait.left_s = math.inf, MAX_WAIT_S
-        await asyncio.sleep(min(pause_s, write.last_call_s - asyncio.get_running_loop().time()))
+        await _pause(write, pause_s)
 
     async def _pause_for_tables(self, write: _Write, pause_s: float) -> None:
         self._gate.give_back_share(write)
         write.reason = _SWITCHING
-        await asyncio.sleep(min(pause_s, write.last_call_s - asyncio.get_running_loop().time()))
+        await _pause(write, pause_s)
 
     def _claim(self, write: _Write, slot: int) -> Claim:
         write.began_ms = max(write.began_ms, self._gate.clock.earliest_ms(write.began_s))
@@ -664,6 +691,13 @@ class LogWriter:
                 "whether it was applied before; it has not been applied now"
             )
         write.identity = None
+
+
+async def _pause(write: _Write, pause_s: float) -> None:
+    """For something other than the workers' pace, so its wait for that begins again."""
+    now = asyncio.get_running_loop().time
+    await asyncio.sleep(min(pause_s, write.last_call_s - now()))
+    write.waits_since_s = now()
 
 
 def _refusal(outcome: Outcome, record: bytes) -> Error | None:
