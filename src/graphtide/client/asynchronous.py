@@ -30,7 +30,7 @@ from graphtide.client.target import Target, resolve
 from graphtide.log import connection
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
-from graphtide.log.writer import LogWriter
+from graphtide.log.writer import LogWriter, turn_away
 from graphtide.metadata.description import Description, bind, read_description
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import (
@@ -200,11 +200,21 @@ class AsyncClient(
         return Backlog(self._session.write_bytes, self._session.follower.reads)
 
     if not TYPE_CHECKING:  # which would lose the methods' types
-        write = _raising_when_awaited(Methods.write)
         advance_clock = _raising_when_awaited(Methods.advance_clock)
         _check_and_read = _raising_when_awaited(Methods.read)
         edges = _raising_when_awaited(Methods.edges)
         features = _raising_when_awaited(Methods.features)
+
+        @_raising_when_awaited
+        @functools.wraps(Methods.write)
+        def write(self, updates, **options):
+            """In a flood, copying writes only to refuse them would starve those that are saved."""
+            session = self._session
+            is_unnamed = options.get("writer") is None and options.get("sequence") is None
+            is_own = asyncio._get_running_loop() is session.loop and not self._closed
+            if is_unnamed and is_own and (reason := session.writer.why_swamped):
+                return turn_away(reason, seconds(options.get("timeout")))
+            return Methods.write(self, updates, **options)
 
         @functools.wraps(Methods.read)
         def read(self, ids, *, timeout=None, **others):

@@ -164,6 +164,10 @@ class Uploader:
         """Of the shards, as in `AdaptiveTimeout`."""
         return self._patience.outage_end_s
 
+    @property
+    def is_oversubscribed(self) -> bool:
+        return self._budget.is_oversubscribed
+
     async def store(
         self, batch: bytes, hold_s: float = 0.0, wait: Wait | None = None, is_alone: bool = False
     ) -> tuple[Location, int] | None:

@@ -19,6 +19,7 @@ import operator
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NoReturn
 
 from graphtide.log.clock import LogClock
 from graphtide.log.connection import AdaptiveTimeout, Log, NoAnswer
@@ -73,6 +74,7 @@ TOO_MANY_NAMES = (
     "writes, or make room with `graphtide writers forget`"
 )
 
+_LOG_BEHIND = "the cluster is behind"
 _ALREADY_REFUSED = "another attempt of this write was refused; none was applied: try later"
 _GIANTS_AHEAD = (
     f"batches that reach over {GIANT_ARCS:,} arcs are accepted one at a time, as the workers "
@@ -89,6 +91,7 @@ _INLINE_TRIES = 3  # unanswered. A slow log must not be sent a record for each b
 _ANNOUNCED_INTERVAL_S = 0.1
 _FRAMING_BYTES = 6  # the most that a record batch adds to its only batch
 _TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
+_KEPT_S = 1.5  # at most, for a commit and a withdrawal, while there is no sign that one is held
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
 logger = logging.getLogger(__name__)
@@ -143,9 +146,8 @@ class _Gate:
         self._told_to_wait = False
         self._waiters: dict[_Waiter, asyncio.Future[bool]] = {}  # whether each may pass
         self._enquirer: asyncio.Task[None] | None = None
-        self._silences = 0
         self._patience = AdaptiveTimeout(PATIENCE_S)
-        self._hold_limit = HoldLimit()
+        self.hold_limit = HoldLimit()
 
     @property
     def room(self) -> int:
@@ -160,6 +162,15 @@ class _Gate:
         """Whether the log's clock was heard lately enough to name a session after it."""
         latest_ms = self.clock.latest_ms(asyncio.get_running_loop().time())
         return latest_ms - self.clock.heard_ms < SESSION_MS / 4
+
+    @property
+    def why_swamped(self) -> str:
+        """Empty, unless a write has lately waited in vain and a new one would queue behind many."""
+        if self.hold_limit.held_s(asyncio.get_running_loop().time()) == MAX_HELD_S:
+            return ""
+        if self._share.is_oversubscribed:
+            return BEHIND
+        return _LOG_BEHIND if self.uploader.is_oversubscribed else ""
 
     @property
     def _has_an_answer(self) -> bool:
@@ -179,7 +190,6 @@ class _Gate:
         except NoAnswer as error:
             logger.debug("the sequencer is silent: %s", error)
             self._patience.note_silence(asked_s)
-            self._silences += 1
             self._window.note_sequencer(loop.time() - asked_s)
             self._told_to_wait = False
             self._is_open = False
@@ -258,36 +268,41 @@ class _Gate:
             return self._spare_s(write, wait) > 0 and now_s < write.last_call_s
         self.give_back_share(write)
         if self.is_too_late(write, wait):
-            write.reason = self._reason_to_wait if self._told_to_wait else BEHIND
+            if self._is_scarce:
+                write.reason = self._reason_to_wait if self._told_to_wait else BEHIND
             return False
         if self._is_open and self.knows_the_time and not self._lacks_room(write):
             write.has_share = self._share.try_acquire(len(write.record))
         if write.has_share:
             return True
-        may_pass = await self._opens(write, wait) and await self._gets_share(write, wait)
-        if not may_pass and write.reason == BEHIND:
-            self._hold_limit.note_refusal(asyncio.get_running_loop().time())
-        return may_pass
+        if not (await self._opens(write, wait) and await self._gets_share(write, wait)):
+            return False
+        wait.left_s = min(wait.left_s, max(self._left_s(write), MAX_HELD_S))  # slow answers count
+        return True
 
     def is_too_late(self, write: "_Write", wait: Wait) -> bool:
-        """Whether it would be held back if it went on, and could not then be refused in time."""
-        is_scarce = self._told_to_wait or self._share.limit_bytes != ANY_ROOM
-        return is_scarce and self._spare_s(write, wait) <= 0
+        """Whether it could not be refused in time, if it went on and were then held back."""
+        if self._is_scarce:
+            return self._spare_s(write, wait) <= 0
+        return not write.is_stored and wait.left_s <= min(2 * self._patience.latency_s, _KEPT_S)
+
+    @property
+    def _is_scarce(self) -> bool:
+        return self._told_to_wait or self._share.limit_bytes != ANY_ROOM
+
+    def _left_s(self, write: "_Write") -> float:
+        """Of its wait, by the clock: from its call, or from the end of the last outage."""
+        since_s = max(write.waits_since_s, self._patience.outage_end_s, self.uploader.outage_end_s)
+        return since_s + MAX_WAIT_S - asyncio.get_running_loop().time()
 
     def _spare_s(self, write: "_Write", wait: Wait) -> float:
-        """For a write that is held back: how long it may wait, and yet be refused in time.
-
-        That goes by the clock, from its call or the last outage. Time is kept back for the steps
-        that are still to come: storing it, a commit and a withdrawal.
-        """
-        since_s = max(write.waits_since_s, self._patience.outage_end_s, self.uploader.outage_end_s)
-        left_s = min(wait.left_s, since_s + MAX_WAIT_S - asyncio.get_running_loop().time())
-        request_s = self._patience.latency_s
+        """Beyond the steps that are still to come: storing it, a commit and a withdrawal."""
+        left_s, request_s = min(wait.left_s, self._left_s(write)), self._patience.latency_s
         steps_s = 2 * request_s + (0 if write.is_stored else request_s + _TURN_S)
         return left_s - min(steps_s, MAX_WAIT_S - MAX_HELD_S)
 
     def _hold_back(self, write: "_Write", now_s: float, reason: str) -> None:
-        held_s = self._hold_limit.held_s(now_s) if reason == BEHIND else MAX_HELD_S
+        held_s = self.hold_limit.held_s(now_s) if reason == BEHIND else MAX_HELD_S
         write.reason = reason
         write.refuse_at_s = min(write.refuse_at_s, write.last_call_s, now_s + held_s)
 
@@ -314,7 +329,6 @@ class _Gate:
         loop = asyncio.get_running_loop()
         if not self.knows_the_time:
             self._is_open = False
-        silences, end_s = self._silences, loop.time() + wait.left_s
         while self._stops(write):
             waiter = _Waiter(write, wait, loop.time())
             self._waiters[waiter] = may_pass = loop.create_future()
@@ -327,8 +341,6 @@ class _Gate:
                 del self._waiters[waiter]
                 if not (self._waiters or self._has_an_answer):
                     self._enquirer.cancel()
-        if self._silences == silences:  # an outage must refuse nothing, but a slow answer may
-            wait.left_s = max(end_s - loop.time(), min(wait.left_s, MAX_HELD_S))
         return True
 
     def calls_back(self, write: "_Write", wait: Wait) -> bool:
@@ -450,7 +462,7 @@ class _Write:
     is_giant: bool = False  # so it is stored by itself, and others do not wait with it
     may_be_applied: bool = False  # by this call
     has_met_a_refusal: bool = False  # of another call, which may have ended before this one began
-    reason: str = "the cluster is behind"  # if it is refused
+    reason: str = _LOG_BEHIND  # if it is refused
 
     @cached_property
     def additions(self) -> int:
@@ -483,6 +495,11 @@ class LogWriter:
     def last_batch_bytes(self) -> int:
         """Likewise, the most that a batch should have."""
         return self._gate.batch_bytes
+
+    @property
+    def why_swamped(self) -> str:
+        """If there is a reason, an unnamed write is not worth encoding: see `turn_away`."""
+        return self._gate.why_swamped
 
     async def write(
         self,
@@ -633,6 +650,8 @@ class LogWriter:
                 if write.has_met_a_refusal:
                     return await self._refuse(write, Overloaded(_ALREADY_REFUSED))
                 write.has_met_a_refusal = True  # this answer's clock dates the next claim better
+        if write.reason in (BEHIND, _LOG_BEHIND):
+            self._gate.hold_limit.note_refusal(now())
         return await self._refuse(write)
 
     def _goes_inline(self, write: _Write) -> bool:
@@ -667,7 +686,7 @@ class LogWriter:
                 return outcome.position
             if outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, write.identity)
-        raise error or Overloaded(f"{write.reason}; the write was not applied: try later")
+        raise error or _overloaded(write.reason)
 
     def _new_identity(self) -> Identity:
         if not self._gate.knows_the_time:
@@ -698,6 +717,16 @@ async def _pause(write: _Write, pause_s: float) -> None:
     now = asyncio.get_running_loop().time
     await asyncio.sleep(min(pause_s, write.last_call_s - now()))
     write.waits_since_s = now()
+
+
+async def turn_away(reason: str, timeout_s: float) -> NoReturn:
+    """It takes as long as other refusals in a flood, since callers may repeat it at once."""
+    await asyncio.sleep(min(BRIEFLY_HELD_S, timeout_s))
+    raise _overloaded(reason)
+
+
+def _overloaded(reason: str) -> Overloaded:
+    return Overloaded(f"{reason}; the write was not applied: try later")
 
 
 def _refusal(outcome: Outcome, record: bytes) -> Error | None:

@@ -11,7 +11,12 @@ class ByteBudget:
         self.limit_bytes = limit_bytes
         self._queue = asyncio.Lock()
         self._released = asyncio.Event()
-        self._waiting = 0
+        self._waiting = self._awaited_bytes = 0
+
+    @property
+    def is_oversubscribed(self) -> bool:
+        """Whether more is waiting than it holds."""
+        return self._awaited_bytes > self.limit_bytes
 
     def try_acquire(self, size_bytes: int) -> bool:
         """Take room, if that needs no wait."""
@@ -23,6 +28,7 @@ class ByteBudget:
     async def acquire(self, size_bytes: int) -> None:
         """Wait for room, and take it."""
         self._waiting += 1
+        self._awaited_bytes += size_bytes
         try:
             async with self._queue:
                 while not self._fits(size_bytes):
@@ -31,6 +37,7 @@ class ByteBudget:
                 self.used_bytes += size_bytes
         finally:
             self._waiting -= 1
+            self._awaited_bytes -= size_bytes
 
     def _fits(self, size_bytes: int) -> bool:
         return not self.used_bytes or self.used_bytes + size_bytes <= self.limit_bytes
