@@ -256,6 +256,17 @@ async def test_writes_in_flight_are_bounded_and_the_backlog_is_counted(cluster, 
         assert client.backlog == Backlog()
 
 
+@on_loop
+async def test_a_swamped_client_refuses_unnamed_writes_without_copying_them(cluster, monkeypatch):
+    async with graphtide.connect_async(cluster.folder) as client:
+        position = await client.remove_vertices([1], writer="swamped", sequence=1)
+        monkeypatch.setattr(LogWriter, "why_swamped", "a flood")
+        assert await client.remove_vertices([1], writer="swamped", sequence=1) == position
+        monkeypatch.setattr("graphtide.client.methods.check", None)
+        with pytest.raises(graphtide.Overloaded, match="a flood; the write was not applied"):
+            await client.remove_vertices([1])
+
+
 def test_a_write_that_a_server_keeps_refusing_says_why(cluster, monkeypatch):
     monkeypatch.setattr("graphtide.log.sequencer_client.subject_for", lambda _: "forbidden")
     with (

@@ -1,17 +1,20 @@
 """Writes that the sequencer makes wait, on a clock that jumps. The tests play the sequencer."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 
 import pytest
 
 from graphtide.log import writer as writer_module
+from graphtide.log.connection import NoAnswer
+from graphtide.log.flow_control import LEAST_BYTES
 from graphtide.log.messages import Claim, Commit, Outcome, SequencerAnswer, Verdict, Withdraw
 from graphtide.log.record_batches import MAX_WAIT_S
 from graphtide.log.writer import MAX_HELD_S, LogWriter
 from graphtide.protocol.errors import Overloaded
 from tests.log.crowd import JumpingLoop
-from tests.log.test_congestion import SlowingLog
+from tests.log.test_congestion import SilentAtFirst, SlowingLog
 
 DONE, WITHDRAWN = Outcome(Verdict.DONE, 1), Outcome(Verdict.WITHDRAWN)
 PACED, GIANT = Outcome(Verdict.PACED, pause_ms=100), Outcome(Verdict.GIANT, pause_ms=400)
@@ -31,9 +34,17 @@ def now_s() -> float:
 
 @pytest.fixture
 def run(monkeypatch):
-    def run(judge: Callable[[Claim], Outcome], scenario: Awaitable[None]) -> CountingLoop:
-        async def ask(_log, request, _timeout_s) -> SequencerAnswer:
-            await asyncio.sleep(0.01)
+    def run(
+        judge: Callable[[Claim], Outcome],
+        scenario: Awaitable[None],
+        latency_s: float = 0.01,
+        is_silent: Callable[[], bool] = bool,
+    ) -> CountingLoop:
+        async def ask(_log, request, timeout_s) -> SequencerAnswer:
+            if is_silent():
+                await asyncio.sleep(timeout_s)
+                raise NoAnswer
+            await asyncio.sleep(latency_s)
             outcomes = [judge(Claim(0, None))] if not isinstance(request, Commit | Withdraw) else []
             if isinstance(request, Commit):
                 outcomes = list(map(judge, request.claims))
@@ -83,6 +94,64 @@ def test_a_slow_append_counts_towards_a_paced_writes_wait(run):
         assert await refusal_after_s(LogWriter(log)) < MAX_WAIT_S + 0.2
 
     run(lambda _: PACED, scenario())
+
+
+@pytest.mark.parametrize("latency_s", [0.3, 0.5, 0.6])
+def test_a_paced_write_keeps_time_back_for_its_withdrawal(run, latency_s):
+    async def scenario():
+        assert 4 < await refusal_after_s(LogWriter(SlowingLog())) < MAX_WAIT_S + 0.1
+
+    run(lambda _: PACED, scenario(), latency_s)
+
+
+def test_requests_that_go_unanswered_now_and_then_count_towards_its_wait(run):
+    async def scenario():
+        assert await refusal_after_s(LogWriter(SlowingLog())) < MAX_WAIT_S + 1.5  # to withdraw it
+
+    run(lambda _: PACED, scenario(), is_silent=lambda: now_s() % 1.5 < 1)
+
+
+def test_they_also_shorten_the_wait_for_a_turn_to_be_stored(run):
+    async def scenario():
+        (log := SlowingLog()).latency_s = 0.4
+        writer = LogWriter(log)
+        writes = (writer.write(bytes(LEAST_BYTES), None, None, 60) for _ in range(30))
+        assert Overloaded in map(type, await asyncio.gather(*writes, return_exceptions=True))
+        assert now_s() < MAX_WAIT_S + 0.5
+
+    run(lambda _: DONE, scenario(), is_silent=lambda: now_s() < 1.2)
+
+
+@pytest.mark.parametrize("is_of_shards", [False, True])
+def test_an_outage_takes_nothing_from_a_writes_wait(run, is_of_shards):
+    async def scenario():
+        writer = LogWriter(SilentAtFirst(10 * is_of_shards))
+        assert await writer.write(b"batch", None, None, 120) == 1
+
+    def is_silent() -> bool:
+        return not is_of_shards and 0.005 < now_s() < 10
+
+    run(lambda _: PACED if now_s() < 14 else DONE, scenario(), is_silent=is_silent)
+
+
+def test_a_writer_is_swamped_only_after_a_wait_in_vain_and_while_its_queue_is_long(run):
+    async def scenario():
+        (log := SlowingLog()).latency_s = 0.4
+        writer, swamped_s = LogWriter(log), []
+
+        async def flood():
+            while now_s() < 6:
+                with contextlib.suppress(Overloaded):
+                    await writer.write(bytes(LEAST_BYTES), None, None, 60)
+
+        flooding = asyncio.gather(*(flood() for _ in range(30)))
+        while not flooding.done():
+            swamped_s += [now_s()] * bool(writer.why_swamped)
+            await asyncio.sleep(0.1)
+        assert 4.5 < min(swamped_s) < 5.5
+        assert not writer.why_swamped
+
+    run(lambda _: DONE, scenario())
 
 
 @pytest.mark.parametrize("is_own", [False, True])

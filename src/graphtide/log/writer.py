@@ -91,7 +91,7 @@ _INLINE_TRIES = 3  # unanswered. A slow log must not be sent a record for each b
 _ANNOUNCED_INTERVAL_S = 0.1
 _FRAMING_BYTES = 6  # the most that a record batch adds to its only batch
 _TURN_S = 1.0  # a paced write with less of its wait left would be stored only to be withdrawn
-_KEPT_S = 1.5  # at most, for a commit and a withdrawal, while there is no sign that one is held
+_MOST_KEPT_S = 1.25
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
 logger = logging.getLogger(__name__)
@@ -284,7 +284,7 @@ class _Gate:
         """Whether it could not be refused in time, if it went on and were then held back."""
         if self._is_scarce:
             return self._spare_s(write, wait) <= 0
-        return not write.is_stored and wait.left_s <= min(2 * self._patience.latency_s, _KEPT_S)
+        return not write.is_stored and wait.left_s <= self._kept_s
 
     @property
     def _is_scarce(self) -> bool:
@@ -297,9 +297,13 @@ class _Gate:
 
     def _spare_s(self, write: "_Write", wait: Wait) -> float:
         """Beyond the steps that are still to come: storing it, a commit and a withdrawal."""
-        left_s, request_s = min(wait.left_s, self._left_s(write)), self._patience.latency_s
-        steps_s = 2 * request_s + (0 if write.is_stored else request_s + _TURN_S)
-        return left_s - min(steps_s, MAX_WAIT_S - MAX_HELD_S)
+        left_s = min(wait.left_s, self._left_s(write)) - self._kept_s
+        return left_s if write.is_stored else left_s - _TURN_S - self._kept_s / 2
+
+    @property
+    def _kept_s(self) -> float:
+        """For a commit and a withdrawal. With more, a very slow log would save nothing."""
+        return min(2 * self._patience.latency_s, _MOST_KEPT_S)
 
     def _hold_back(self, write: "_Write", now_s: float, reason: str) -> None:
         held_s = self.hold_limit.held_s(now_s) if reason == BEHIND else MAX_HELD_S
@@ -601,8 +605,6 @@ class LogWriter:
             write.is_stored = stored is not None
             if stored is None and wait.left_s <= 0:
                 break
-            if not write.has_place and self._gate.is_too_late(write, wait):
-                continue  # to be refused
             if not ((stored or is_inline) and self._gate.knows_the_time):
                 continue  # held back, or storing took long
             claim = self._claim(write, stored[1] if stored else 0)

@@ -352,3 +352,13 @@ def test_writers_may_have_enough_on_its_way_to_keep_up_the_pace(cut_s, least_s, 
     for now_s in (0.0, cut_s):
         pacer.note_workers({0: Applied(0)}, 0, now_s, has_giant=False)
     assert least_s < pacer.stored_bytes / pacer.bytes_per_s < most_s
+
+
+@pytest.mark.parametrize(("cut_s", "keeps_place"), [(0.1, False), (0.8, True)])
+def test_a_place_outlasts_the_two_cuts_in_which_its_writer_can_ask_again(cut_s, keeps_place):
+    pacer, claim = WritePacer(), Claim(0, Identity(WRITER, 0))
+    pacer.note_workers({0: Applied(0, 0.0)}, 10**7, 0.0, False)
+    assert pacer.pause_s(claim, Location(0, 1, 0, 10**6), 1) > 0
+    for cut in range(1, 1 + round(1.6 / cut_s)):
+        pacer.note_workers({0: Applied(0, 0.0)}, 10**7, cut * cut_s, False)
+    assert bool(pacer._places) == keeps_place

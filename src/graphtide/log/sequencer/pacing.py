@@ -160,13 +160,14 @@ class WritePacer:
         self, applied: Mapping[int, Applied], size_bytes: int, now_s: float, has_giant: bool
     ) -> None:
         """Each whole replica has applied so much of the log's `size_bytes`."""
+        elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
+        life_s = max(_PLACE_LIFE_S, _CUTS_FOR_A_WRITE * elapsed_s)
         self._places = {
             key: each
             for key, each in self._places.items()
-            if now_s - each.asked_s < _PLACE_LIFE_S and each.claim.identity not in self._withdrawn
+            if now_s - each.asked_s < life_s and each.claim.identity not in self._withdrawn
         }
         self._withdrawn.clear()
-        elapsed_s, self._noted_s, self._size_bytes = now_s - self._noted_s, now_s, size_bytes
         self._cut_s = min(elapsed_s, QUEUE_S)
         for number, replica in self._replicas.items():
             replica.applied = replica.applied if number in applied else None
