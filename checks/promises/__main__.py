@@ -66,7 +66,9 @@ def judge(record: Record) -> int:
 
 def summarise(record: Record) -> None:
     faults = [episode for episode in record.episodes if episode.fault != "calm"]
-    commands = Counter(note.kind for note in record.notes if note.kind not in ("fault", "healthy", "amiss"))
+    commands = Counter(
+        note.kind for note in record.notes if note.kind not in ("fault", "healthy", "amiss")
+    )
     stale = sum(int(read.stale.sum()) for read in record.answered)
     rows = sum(len(read.stale) for read in record.answered)
     failed = len(record.reads) - len(record.answered)

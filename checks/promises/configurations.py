@@ -19,6 +19,7 @@ class Configuration:
     has_feed: bool = False
     candidates: int = 0  # models that are rolled out, of which every other one is promoted
     followers: int = 0  # of each of two giants
+    sampling_period_s: float = 2  # between the moments at which readers keep rows whole
     vertices: int = 50_000
     edges: int = 400_000
 
@@ -34,6 +35,7 @@ CONFIGURATIONS = {
         has_text_ids=True,
         has_feed=True,
         candidates=6,
+        sampling_period_s=1,
     ),
     "shards": Configuration(
         "gat",

@@ -131,6 +131,13 @@ class Record:
     def answered(self) -> list[Read]:
         return [read for read in self.reads if read.rows]
 
+    @cached_property
+    def _positions(self) -> np.ndarray:
+        return np.array([position for position, _ in self.saved])
+
+    def batches_up_to(self, positions: np.ndarray) -> np.ndarray:
+        return self._positions.searchsorted(positions, "right")
+
     def highest_before(self, times: object) -> np.ndarray:
         """The highest position that any client had been given by then."""
         highest = np.maximum.accumulate([0, *(write.position for write in self.acknowledged)])

@@ -14,7 +14,7 @@ from checks.promises.workload import Batch, Workload
 
 
 class Question(NamedTuple):
-    position: int
+    batches: int  # how many of the saved ones count
     model: str
     vertices: np.ndarray
 
@@ -30,10 +30,11 @@ class Ending(NamedTuple):
 
 def answers(record: Record, questions: list[Question]) -> list[np.ndarray]:
     """Each process replays every batch, and answers its share of the questions."""
-    order = sorted(range(len(questions)), key=lambda index: questions[index].position)
-    processes = min(len(os.sched_getaffinity(0)), 8, 1 + len(order) // 500)
+    order = sorted(range(len(questions)), key=lambda index: questions[index].batches)
+    processes = min(len(os.sched_getaffinity(0)), 12, 1 + len(order) // 100)
     shares = [order[first::processes] for first in range(processes)]
     common = record.workload, record.saved, record.weights
+    os.environ["MALLOC_TOP_PAD_"] = str(1 << 29)  # or each array is mapped afresh
     with multiprocessing.get_context("spawn").Pool(processes) as pool:
         rows = pool.starmap(_answer, [(*common, [questions[i] for i in each]) for each in shares])
     by_index = {
@@ -43,7 +44,7 @@ def answers(record: Record, questions: list[Question]) -> list[np.ndarray]:
 
 
 def ending(record: Record) -> Ending:
-    (graph,) = _replay(record.workload, record.saved, [record.saved[-1][0]])
+    (graph,) = _replay(record.workload, record.saved, [len(record.saved)])
     everyone = np.arange(record.workload.count)
     senders, starts = graph.senders(everyone)
     arcs = np.stack([senders, everyone.repeat(np.diff(starts))])
@@ -51,13 +52,13 @@ def ending(record: Record) -> Ending:
 
 
 def _replay(
-    workload: Workload, saved: list[tuple[int, Batch]], positions: list[int]
+    workload: Workload, saved: list[tuple[int, Batch]], counts: list[int]
 ) -> Iterator[Graph]:
     graph, applied = Graph(workload), 0
-    for position in positions:
-        while applied < len(saved) and saved[applied][0] <= position:
-            graph.apply(workload.columns(saved[applied][1]))
-            applied += 1
+    for count in counts:
+        for _, batch in saved[applied:count]:
+            graph.apply(workload.columns(batch))
+        applied = count
         yield graph
 
 
@@ -65,7 +66,7 @@ def _answer(
     workload: Workload, saved: list[tuple[int, Batch]], weights: dict, questions: list[Question]
 ) -> list[np.ndarray]:
     layer = _gat if workload.configuration.architecture == "gat" else _sage
-    graphs = _replay(workload, saved, [each.position for each in questions])
+    graphs = _replay(workload, saved, [each.batches for each in questions])
     return [
         _embed(graph, layer, weights[question.model], question.vertices)
         for graph, question in zip(graphs, questions, strict=True)

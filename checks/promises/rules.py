@@ -111,24 +111,27 @@ def same_graph(case: Case) -> Iterator[str]:
 
 def exact(case: Case) -> Iterator[str]:
     """Every row that was kept whole, of reads and of the feed."""
-    record, questions, given = case.record, [], []
+    record, given = case.record, defaultdict(list)
     sources = [(describe(read), read.rows) for read in record.answered]
     sources += [(f"the feed at {change.ended:.3f}", change.rows) for change in record.changes]
     for source, rows in sources:
-        positions = rows.positions[: len(rows.embeddings)]
-        for position in np.unique(positions).tolist():
-            places = np.flatnonzero(positions == position)
-            questions.append(
-                reference.Question(position, rows.model, rows.vertices[places].astype(np.int64))
+        counts = record.batches_up_to(rows.positions[: len(rows.embeddings)])
+        for count in np.unique(counts).tolist():
+            places = np.flatnonzero(counts == count)
+            given[count, rows.model].append(
+                (source, rows.vertices[places], rows.embeddings[places])
             )
-            given.append((source, rows.embeddings[places]))
-    wanted = reference.answers(record, questions)
-    for question, (source, found), right in zip(questions, given, wanted, strict=True):
-        errors = np.abs(found - right).max(axis=1)
-        case.counts["exact"] += len(errors)
-        case.largest_error = max(case.largest_error, errors.max())
-        if len(wrong := question.vertices[~(errors <= TOLERANCE)]):
-            yield f"{source}: {wrong[:5]} at {question.position}, by {errors.max():.2g}"
+    questions = [
+        reference.Question(*key, np.unique(np.concatenate([each[1] for each in some])).astype(int))
+        for key, some in given.items()
+    ]
+    for question, right in zip(questions, reference.answers(record, questions), strict=True):
+        for source, vertices, found in given[question.batches, question.model]:
+            errors = np.abs(found - right[question.vertices.searchsorted(vertices)]).max(axis=1)
+            case.counts["exact"] += len(errors)
+            case.largest_error = max(case.largest_error, errors.max())
+            if len(wrong := vertices[~(errors <= TOLERANCE)]):
+                yield f"{source}: {wrong[:5]} after {question.batches} batches, by {errors.max():.2g}"
 
 
 def exact_at_the_end(case: Case) -> Iterator[str]:
@@ -178,11 +181,8 @@ def same_bits(case: Case) -> Iterator[str]:
     record, by_model = case.record, defaultdict(list[Rows])
     for each in [*record.answered, *record.changes]:
         by_model[each.rows.model].append(each.rows)
-    positions = np.array([position for position, _ in record.saved])
     for model, some in by_model.items():
-        keys = np.concatenate(
-            [positions.searchsorted(r.positions, "right") << 32 | r.vertices for r in some]
-        )
+        keys = np.concatenate([record.batches_up_to(r.positions) << 32 | r.vertices for r in some])
         digests = np.concatenate([rows.digests for rows in some])[order := keys.argsort()]
         is_repeat = np.diff(keys := keys[order]) == 0
         case.counts["same_bits"] += int(is_repeat.sum())

@@ -10,7 +10,8 @@ from checks.promises.clients.context import Context
 from checks.promises.record import Change, Held, Read, rows_of
 
 MOVED_BY = 0.01
-KEPT_ROWS = 100  # of one answer
+KEPT_ROWS = 200  # of one answer
+SAMPLING_S = 0.1
 
 
 class Reader:
@@ -40,16 +41,20 @@ class Reader:
             await asyncio.sleep(0.05)
             return
         ended = time.monotonic()
-        some = slice(200)  # which is all, but for the crowd's
+        some = slice(KEPT_ROWS)  # which is all, but for the crowd's
         parts = vertices[some], result.positions[some], result.embeddings[some], result.model
         rows = rows_of(*parts, self._kept(ended, ended - began))
         context.note(Read(*call, ended, timeout_s, rows, result.stale[some].copy()))
 
     def _kept(self, now: float, took_s: float) -> int:
-        """Of two reads a second, and more of those that something held up."""
-        if now - self._kept_at < (0.1 if took_s > 0.5 and self._name != "crowd" else 0.5):
+        """All readers keep rows at the same moments, since the judge's work is for each position.
+
+        They also keep some reads that were held up, as those that meet a fault are.
+        """
+        if took_s > 1 and now - self._kept_at > 1 and self._name != "crowd":
+            self._kept_at = now
+        elif now % self._context.configuration.sampling_period_s > SAMPLING_S:
             return 0
-        self._kept_at = now
         return KEPT_ROWS
 
 
