@@ -147,7 +147,8 @@ def _senders(vertices, arcs, ranks, latest, receivers):
         arc = vertices[receiver, HEAD]
         for place in range(len(some)):
             some[place] = arcs[arc ^ 1, RECEIVER]
-            keys[place] = arcs[arc, TIME] * len(ranks) + ranks[some[place]]  # kinds send the same
+            if latest:  # ties of kind need no order, since kinds send the same
+                keys[place] = arcs[arc, TIME] * len(ranks) + ranks[some[place]]
             arc = arcs[arc, NEXT]
         if 0 < latest < len(some):
             is_late = keys >= np.partition(keys, len(keys) - latest)[-latest]

@@ -131,7 +131,7 @@ def exact(case: Case) -> Iterator[str]:
             case.counts["exact"] += len(errors)
             case.largest_error = max(case.largest_error, errors.max())
             if len(wrong := vertices[~(errors <= TOLERANCE)]):
-                yield f"{source}: {wrong[:5]} after {question.batches} batches, by {errors.max():.2g}"
+                yield f"{source}: {wrong[:5]} at batch {question.batches}, by {errors.max():.2g}"
 
 
 def exact_at_the_end(case: Case) -> Iterator[str]:
