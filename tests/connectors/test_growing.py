@@ -54,7 +54,7 @@ def test_a_line_that_is_being_written_is_left_for_later(
         assert "a program is still writing it" in ingest(rig, path)
         assert targets(rig, src) == [5]
         file.write(rest)
-    assert "Ingested 1 rows, after 1" in ingest(rig, path)
+    assert "Ingested 1 row, after 1" in ingest(rig, path)
     assert targets(rig, src) == [5, 12]
 
 
@@ -71,7 +71,7 @@ def test_half_an_id_from_another_machine_removes_no_other_vertex(
     rig.client.add_edges([src := next(VERTICES), whole := 10 * src + 2], [1, 1])
     path = append(tmp_path / "0.csv", f"op,src\nremove_vertex,{src}")
     assert "not on a local disk" in as_admin(rig, path)
-    assert "Ingested 1 rows" in as_admin(rig, append(path, "2"), "--finished")
+    assert "Ingested 1 row," in as_admin(rig, append(path, "2"), "--finished")
     assert (targets(rig, src), targets(rig, whole)) == ([1], [])
 
 
@@ -90,7 +90,7 @@ def test_a_pipe_that_can_be_resumed_leaves_it_too(rig: Rig) -> None:
     text, words = b"src,dst\nV,5\nV,12".replace(b"V", b"%d" % (src := next(VERTICES))), ["-"]
     words += ["--writer", "cut"]
     assert "may have been cut off" in ingest(rig, *words, given=text[:-1])
-    assert "Ingested 1 rows, after 1" in ingest(rig, *words, "--finished", given=text)
+    assert "Ingested 1 row, after 1" in ingest(rig, *words, "--finished", given=text)
     assert targets(rig, src) == [5, 12]
 
 

@@ -113,7 +113,7 @@ def test_a_file_survives_being_killed_again_and_again(rig: Rig, tmp_path: Path) 
     with applying_once(rig, updates):
         for _ in range(KILLS):
             kill_an_ingest(rig, choices, path)
-        counts = re.search(r"Ingested (\S+) rows, after (\S+) from", ingest(rig, path))
+        counts = re.search(r"Ingested (\S+) rows?, after (\S+) from", ingest(rig, path))
         assert sum(int(count.replace(",", "")) for count in counts.groups()) == 20_000
 
 

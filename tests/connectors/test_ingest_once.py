@@ -352,8 +352,8 @@ def test_a_file_that_was_begun_needs_no_word_on_its_columns(rig: Rig, tmp_path: 
     src = next(VERTICES)
     path = append(tmp_path / "0.csv", f"src,dst,status\n{src},1,new\n")
     assert "--ignore status " in as_admin(rig, path)
-    assert "Ingested 1 rows" in as_admin(rig, path, "--ignore", "status")
-    assert "Ingested 1 rows" in as_admin(rig, append(path, f"{src},2,new\n"))
+    assert "Ingested 1 row," in as_admin(rig, path, "--ignore", "status")
+    assert "Ingested 1 row," in as_admin(rig, append(path, f"{src},2,new\n"))
     assert "may mark a row as deleted" in as_admin(rig, append(path, f"{src},1,deleted\n"))
     assert targets(rig, src) == [1, 2]
 

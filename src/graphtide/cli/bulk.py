@@ -244,7 +244,8 @@ def _ingest_files(
     with progress_bar("connecting", PLAIN_PROGRESS_S) as report, bounded_memory():
         tally = asyncio.run(run(report))
     earlier = f", after {tally.earlier_rows:,} from before" if tally.earlier_rows else ""
-    typer.echo(f"Ingested {tally.rows:,} rows{earlier}, up to position {tally.position}.")
+    rows = "1 row" if tally.rows == 1 else f"{tally.rows:,} rows"
+    typer.echo(f"Ingested {rows}{earlier}, up to position {tally.position}.")
 
 
 def dump(

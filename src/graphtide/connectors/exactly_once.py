@@ -154,11 +154,6 @@ class BookmarkedWriter:
         self._overtaken = f"another process is ingesting {source} too"
         self._bookmark = b""
 
-    @property
-    def bookmark(self) -> bytes:
-        """As it was last read or moved."""
-        return self._bookmark
-
     async def read_bookmark(self) -> bytes:
         """Empty if nothing has been sent under this name."""
         self._bookmark = await read_bookmark(self._sender.log, self._name)
@@ -188,11 +183,6 @@ class BookmarkedWriter:
             if await read_bookmark(self._sender.log, self._name) != self._bookmark:
                 raise Overtaken(self._overtaken) from error
             raise
-
-    async def send(self, bookmark: bytes, sequence: int, record: bytes) -> None:
-        """Write the next batch, which `bookmark` names. Raises `Overtaken`."""
-        await self.move(bookmark)
-        await self.repeat(sequence, record)
 
     async def move(self, bookmark: bytes) -> None:
         """Raises `Overtaken`."""

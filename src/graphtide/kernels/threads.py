@@ -152,19 +152,13 @@ class Pool:
         return [first, *(other.result() for other in others)]
 
     def submit(self, task: Task[T]) -> Future[T]:
-        """Queue a task. With one core it runs only in `result` or `run_next`."""
+        """Queue a task. With one core it runs only in `run_next`."""
         future: Future[T] = Future()
         self._queue.append((task, future))
         if self._crew:
             self._crew.give_a_ticket()
             self._muster(1)
         return future
-
-    def result(self, future: Future[T]) -> T:
-        """Wait for a submitted task, and meanwhile run any that no helper has begun."""
-        while not future.done() and self.run_next():
-            pass
-        return future.result()
 
     def abandon(self) -> None:
         """Cancel the tasks that have not begun, and wait for those that have."""

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Sequence
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
-from graphtide.log.nats.client.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, NatsStream
+from graphtide.log.nats.client.streams import COPIES, REGISTRY, SHARDS, STREAMS, NatsStream
 from graphtide.log.nats.client.streams import StreamHealth as StreamHealth
 from graphtide.log.nats.server.presence import inquire
 from graphtide.log.nats.server.raft import caught_up_nodes
@@ -16,7 +16,7 @@ from graphtide.protocol.access import Access, Address
 # The streams, by the names that `stream_health` gives them.
 STREAM_NAMES = tuple(stream.name for stream in STREAMS)
 SHARD_NAMES = tuple(shard.name for shard in SHARDS)
-ORDER_NAME, REGISTRY_NAME = ORDER.name, REGISTRY.name
+REGISTRY_NAME = REGISTRY.name
 
 _CATCH_UP_S = 0.2
 

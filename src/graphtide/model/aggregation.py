@@ -179,7 +179,7 @@ class AggregationPlan:
         receivers: Sequence[int],
         widths: Sequence[int],
     ) -> None:
-        self._widths, self._types = widths, max(receivers, default=0) + 1
+        self._types = max(receivers, default=0) + 1
         self._leaders: list[tuple[Aggregate | Attend, int, int]] = []  # with type and relation
         numbers = {
             place: self._relation_for(operations[place], receivers[place])

@@ -24,11 +24,6 @@ def empty_attributes(count: int, width: int) -> Float32s:
     return np.empty((count, width), np.float32) if width else NO_ATTRIBUTES
 
 
-def select_attributes(attributes: Float32s, which: Bools | Int64s) -> Float32s:
-    """Those of some of the arcs."""
-    return attributes[which] if attributes.shape[1] else attributes
-
-
 class Arcs(NamedTuple):
     """Copies of arcs into vertices, negative where they are removed.
 
