@@ -46,7 +46,7 @@ def test_closing_lets_an_advance_end_with_an_unknown_outcome(rig):
     client = graphtide.connect(rig.folder, timeout=PATIENCE_S)
     with without_log(rig), ThreadPoolExecutor() as pool:
         advancing = pool.submit(client.advance_clock, np.datetime64("1981-01-01"), timeout=3)
-        eventually(lambda: client._client._session.writer._gate._silences)
+        eventually(lambda: client._client._session.writer._gate._patience._silent_since_s)
         client.close()
         error = pickle.loads(pickle.dumps(advancing.exception()))
     assert isinstance(error, graphtide.OutcomeUnknown) and isinstance(error, graphtide.Unavailable)
