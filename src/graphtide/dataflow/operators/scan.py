@@ -55,10 +55,14 @@ from graphtide.kernels.lanes import (
     first_lanes,
     load_at,
     load_words,
+    number_at,
     prefetch,
+    prefetch_near,
     prefetch_row,
+    put_at,
     size_of,
     splat,
+    stack_space,
     store,
     store_at,
 )
@@ -70,6 +74,7 @@ from graphtide.protocol.arrays import Bytes, Float64s, Floats, Int64s
 
 _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
 WRITTEN_AT_ONCE = 12
+_WORD = np.int64(0)  # as an example of the type
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
@@ -224,20 +229,44 @@ def _short_list(lists: Adjacency, vertex: int) -> int:
 
 
 @inline
+def _prefetch_slot(versions: Versions, inbox: Inbox, i: int) -> None:
+    prefetch_near(address_of(versions.slots, inbox.entries[np.uint64(i)] >> NUMBER_SHIFT))
+
+
+@inline
 def _locate_published(
-    aggregation: Aggregation, versions: Versions, scratch: Scratch, span: range
-) -> bool:
-    """Set the addresses of these entries' published rows, and say whether any was different."""
-    inbox, moved = scratch.inbox, False
-    for i in span:
-        prefetch(versions.slots, inbox.entries[np.uint64(i + RUN)] >> NUMBER_SHIFT)
+    aggregation: Aggregation, versions: Versions, scratch: Scratch, member: int
+) -> int:
+    """Set each `published_address` of its entries. Returns their `_sum_of_slots` at that time.
+
+    It has no branch on a slot, since a wrong guess would wait for that one's fetch alone.
+    """
+    inbox, total, stride = scratch.inbox, 0, versions.rows.strides[0]
+    first = address_of(versions.rows, 0)
+    to_log = address_of(versions.undo, -1) - first
+    for i in entries_of(aggregation, scratch, range(member, member + 1)):
+        _prefetch_slot(versions, inbox, i + RUN)
         entry = inbox.entries[np.uint64(i)]
-        address = published_address(versions, entry >> NUMBER_SHIFT)
+        vertex = entry >> NUMBER_SHIFT
+        slot = versions.slots[np.uint64(vertex)] + 0  # as an int64
+        is_logged = -slot >> 63
+        address = first + (to_log & is_logged) + (slot | vertex & ~is_logged) * stride
         address += aggregation.offset_of[tag_of(entry)] if aggregation.has_offsets else 0
-        moved |= address != inbox.rows[np.uint64(i)]
-        inbox.rows[np.uint64(i)] = address
-    fence()
-    return moved
+        inbox.rows[np.uint64(i)], total = address, total + slot
+        fence()
+    return total
+
+
+@inline
+def _sum_of_slots(
+    aggregation: Aggregation, versions: Versions, scratch: Scratch, member: int
+) -> int:
+    """It grows whenever one of its senders' rows moves, since a slot only ever changes from 0."""
+    total = 0
+    for i in entries_of(aggregation, scratch, range(member, member + 1)):
+        total += versions.slots[np.uint64(scratch.inbox.entries[np.uint64(i)] >> NUMBER_SHIFT)]
+        fence()  # or LLVM would use gathers
+    return total
 
 
 @inline
@@ -339,17 +368,31 @@ def _stage_lists(
         prefetch_bytes(address_of(versions.rows, vertex), own_bytes)
     collect_lists(aggregation, lists, count, scratch)
     span = entries_of(aggregation, scratch, range(count))
+    located, slot_sums = 0, stack_space()  # by member
     if as_published and has_undo(versions):
         for i in range(min(RUN, span.stop)):
-            prefetch(versions.slots, scratch.inbox.entries[i] >> NUMBER_SHIFT)
-        _locate_published(aggregation, versions, scratch, span)
+            _prefetch_slot(versions, scratch.inbox, i)
     else:
         locate(aggregation, versions.rows, scratch, span)
-    prefetch_first(aggregation, scratch, span)
+        for member in range(count):
+            put_at(slot_sums, member, _WORD)
+        located = count
     for member in range(count):
+        # No further ahead than rows are fetched, so that the slots are still near afterwards.
+        fetched = scratch.ends[np.uint64((member + 1) * aggregation.relations)] + RUN
+        while (
+            located < count and scratch.ends[np.uint64(located * aggregation.relations)] < fetched
+        ):
+            put_at(slot_sums, located, _locate_published(aggregation, versions, scratch, located))
+            located += 1
+        if member == 0:
+            prefetch_first(aggregation, scratch, span)
         later = vertices[np.uint64(min(member + _OWN_ROWS_AHEAD, count - 1))]
         prefetch_bytes(address_of(versions.rows, later), own_bytes)
-        own = address_of(versions.rows, vertices[member])
+        own, slots = (
+            address_of(versions.rows, vertices[member]),
+            number_at(slot_sums, member, _WORD),
+        )
         if as_published and has_undo(versions):
             own = published_address(versions, vertices[member])
         while True:
@@ -361,9 +404,9 @@ def _stage_lists(
             if not (as_published and has_undo(versions)):
                 break
             read, own = own, published_address(versions, vertices[member])
-            span = entries_of(aggregation, scratch, range(member, member + 1))
-            if not _locate_published(aggregation, versions, scratch, span) and own == read:
+            if own == read and _sum_of_slots(aggregation, versions, scratch, member) == slots:
                 break
+            slots = _locate_published(aggregation, versions, scratch, member)
 
 
 @inline
