@@ -15,8 +15,9 @@ from numba.extending import intrinsic
 
 from graphtide.kernels.lanes import LANES
 
-_FEATURES = config.CPU_FEATURES or binding.get_host_cpu_features().flatten()
-_MOST_TOTALS = 6 * LANES if "+avx512f" in _FEATURES else 3 * LANES
+HAS_AVX512 = "+avx512f" in (config.CPU_FEATURES or binding.get_host_cpu_features().flatten())
+
+_MOST_TOTALS = 6 * LANES if HAS_AVX512 else 3 * LANES
 _INT32, _INT64, _FLOAT64 = ir.IntType(32), ir.IntType(64), ir.DoubleType()
 _intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
 

@@ -129,7 +129,8 @@ def _collect_group(
 ) -> tuple[int, int, int, int]:
     """Fill the buffer from these halves of segments, beginning at a cell of the first.
 
-    A member is a block, or a part of a crowded one.
+    A member is a block, or a part of a crowded one. With one relation, all become one member,
+    so that no run of messages ends with its block.
     Returns how many members there are, their copies, and the half and the cell to go on with.
     """
     aggregation, lists = inputs.weights.aggregation, inputs.lists
@@ -144,6 +145,10 @@ def _collect_group(
             members += 1
         is_done = cells.stop == length_of(block)
         half, first_cell = half + is_done, 0 if is_done else cells.stop
+    if aggregation.relations == 1:
+        for member in range(1, members):
+            scratch.copies[0] += scratch.copies[member]
+        scratch.ends[1], members = scratch.ends[members], min(members, 1)
     return members, copies, half, first_cell
 
 

@@ -31,7 +31,6 @@ from graphtide.dataflow.operators.aggregators.logits import (
     find_plain,
     head_of,
     logit_of,
-    plain_value_of,
     prefetch_values,
     self_loop,
     value_of,
@@ -46,6 +45,7 @@ from graphtide.dataflow.operators.aggregators.messages import (
     tag_of,
     touch,
 )
+from graphtide.dataflow.operators.aggregators.terms import SECOND_ROUNDER, sum_digits
 from graphtide.graph.adjacency.entries import COPY_BITS
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.functions import exp
@@ -55,6 +55,7 @@ from graphtide.kernels.lanes import (
     STACK_NUMBERS,
     Lanes,
     add_lanes,
+    address_of,
     bits_of,
     count_bits,
     first_lanes,
@@ -85,14 +86,12 @@ from graphtide.protocol.arrays import Int64s
 _BASE = 2.0**WORD_BITS
 _BIN = math.log(_BASE)
 _MIDDLE_WEIGHT = math.sqrt(_BASE) * (1 - 2.0**-20)  # so no rounded term reaches `_BASE`
-_SECOND_ROUNDER = ROUNDER / _BASE  # a whole number, so it can be added to `ROUNDER`
-_ROUNDER_BITS = tuple(np.array([ROUNDER, _SECOND_ROUNDER]).view(np.int64).tolist())
+_ROUNDER_BITS = tuple(np.array([ROUNDER, SECOND_ROUNDER]).view(np.int64).tolist())
 _HALF_BITS = 31  # a low half can be multiplied by 2^32 copies
 _HALF_MASK = (1 << _HALF_BITS) - 1
 _WORD = 2 * LANES  # cells, for `LANES` columns
 _TOP, _IN_TOP, _WEIGHTS = range(3)  # in a header. The top is a float64's bits
 _Sums = tuple[Lanes, Lanes, Lanes]  # of the first three digits
-_FLOAT64, _PACKED, _ANY = range(3)  # the forms of a value
 _NO_LOGIT = -1e300
 _ARCS_AT_ONCE = RUN // 2  # so the rows that were prefetched last are not needed next
 _HEADS_AT_ONCE = (STACK_NUMBERS - LANES) // _ARCS_AT_ONCE  # they share exponentials
@@ -209,14 +208,16 @@ def _add_to_weights(state: Int64s, row: int, cell: int, total: int, copies: int)
 
 @inline
 def _bins_at(run: _Run, at: int) -> Lanes:
+    if len(run.arcs) - at >= LANES:
+        return load_at(run.bins, at, 0.0)
     return where(first_lanes(len(run.arcs) - at), load_at(run.bins, at, 0.0), splat(_NO_LOGIT))
 
 
 @inline
 def _first_digits(values: Lanes, weights: Lanes) -> tuple[Lanes, Lanes]:
-    """Of their exact product, in the low bits of `ROUNDER` and of `_SECOND_ROUNDER`."""
+    """Of their exact product, in the low bits of `ROUNDER` and of `SECOND_ROUNDER`."""
     first = multiply_add(values, weights, splat(ROUNDER))
-    return first, multiply_add(values, weights, splat(ROUNDER + _SECOND_ROUNDER) - first)
+    return first, multiply_add(values, weights, splat(ROUNDER + SECOND_ROUNDER) - first)
 
 
 @inline
@@ -234,17 +235,14 @@ def _weight_digits(run: _Run, chosen: int) -> tuple[int, int]:
 
 @inline
 def _term(
-    functions: Functions, head: Head, run: _Run, chosen: int, column: int, form: int
+    functions: Functions, head: Head, run: _Run, chosen: int, column: int
 ) -> tuple[Lanes, Lanes]:
     """The values and the weight of the first of the arcs whose bits are set."""
     i = trailing_zeros(chosen)
     message = message_at(run.inbox, run.arcs.start + i)
-    is_packed = functions.value_step != 0 if form == _ANY else form == _PACKED
+    is_packed = functions.value_step != 0
     prefetch_values(head, run.inbox, run.arcs.start + i + run.ahead, column, is_packed)
-    if form == _ANY:
-        values = value_of(functions, head, message, column, ATTRIBUTE)
-    else:
-        values = plain_value_of(head, message.row, column, form == _PACKED)
+    values = value_of(functions, head, message, column, ATTRIBUTE)
     return values, splat(number_at(run.factors, i, 0.0))
 
 
@@ -252,39 +250,33 @@ def _term(
 def _after_first_digits(values: Lanes, weights: Lanes, first: Lanes, second: Lanes) -> Lanes:
     """What is left of the product, in units of its third digit."""
     rest = multiply_add(values, weights, splat(ROUNDER) - first)
-    return (rest - (second - splat(_SECOND_ROUNDER))) * splat(_BASE * _BASE)
-
-
-@inline
-def _add_terms(
-    functions: Functions, head: Head, run: _Run, chosen: int, column: int, form: int, sums: _Sums
-) -> _Sums:
-    """The innermost loop, which is compiled apart for each form. A plain one has no third digit."""
-    firsts, seconds, thirds = sums
-    while chosen:
-        values, weight = _term(functions, head, run, chosen, column, form)
-        first, second = _first_digits(values, weight)
-        firsts, seconds = firsts + bits_of(first), seconds + bits_of(second)
-        if form == _ANY and functions.first_moment.length > 2:
-            rest = _after_first_digits(values, weight, first, second)
-            thirds = thirds + bits_of(rest + splat(ROUNDER))
-        chosen &= chosen - 1
-    return firsts, seconds, thirds
+    return (rest - (second - splat(SECOND_ROUNDER))) * splat(_BASE * _BASE)
 
 
 @inline
 def _sum_first_digits(
     functions: Functions, head: Head, run: _Run, chosen: int, column: int
 ) -> _Sums:
-    """The sums begin with minus all their terms' rounders, and wrap."""
-    count = -count_bits(chosen)
-    whole = splat(count * _ROUNDER_BITS[0])
-    sums = whole, splat(count * _ROUNDER_BITS[1]), whole
+    """The sums begin with minus all their terms' rounders, and wrap. Plain terms have no third."""
+    rows, at = address_of(run.inbox.rows, run.arcs.start), head.first_value + column
+    lists, plain = (rows, rows + 8 * run.ahead, run.factors), chosen & run.plain
     if functions.value_step:
-        sums = _add_terms(functions, head, run, chosen & run.plain, column, _PACKED, sums)
+        firsts, seconds = sum_digits(lists, 8 * head.values + 4 * at, plain, np.int32(0))
     else:
-        sums = _add_terms(functions, head, run, chosen & run.plain, column, _FLOAT64, sums)
-    return _add_terms(functions, head, run, chosen & ~run.plain, column, _ANY, sums)
+        firsts, seconds = sum_digits(lists, 8 * head.values + 8 * at, plain, 0.0)
+    count = -count_bits(chosen)
+    thirds = splat(count * _ROUNDER_BITS[0])
+    firsts, seconds = firsts + thirds, seconds + splat(count * _ROUNDER_BITS[1])
+    chosen &= ~plain
+    while chosen:
+        values, weight = _term(functions, head, run, chosen, column)
+        first, second = _first_digits(values, weight)
+        firsts, seconds = firsts + bits_of(first), seconds + bits_of(second)
+        if functions.first_moment.length > 2:
+            rest = _after_first_digits(values, weight, first, second)
+            thirds = thirds + bits_of(rest + splat(ROUNDER))
+        chosen &= chosen - 1
+    return firsts, seconds, thirds
 
 
 @inline
@@ -293,7 +285,7 @@ def _sum_further_digit(
 ) -> Lanes:
     total = splat(0)
     while chosen:
-        values, weight = _term(functions, head, run, chosen, column, _ANY)
+        values, weight = _term(functions, head, run, chosen, column)
         rest = _after_first_digits(values, weight, *_first_digits(values, weight))
         for _ in range(2, digit):
             rest = (rest - rounded(rest)) * splat(_BASE)
@@ -342,7 +334,9 @@ def _add_head(
     for depth in range(words):
         chosen = 0
         for at in range(0, count, LANES):
-            chosen |= lane_bits(splat(top) - _bins_at(run, at) == splat(np.float64(depth))) << at
+            depths = splat(top) - load_at(run.bins, at, 0.0)
+            chosen |= lane_bits(depths == splat(np.float64(depth))) << at
+        chosen &= (1 << count) - 1
         if chosen == 0:
             continue
         state[row, cell + _IN_TOP] += 0 if depth else run.copies * count_bits(chosen)

@@ -33,7 +33,7 @@ from graphtide.kernels.lanes import (
     where,
 )
 from graphtide.model.aggregation import Function, Functions, Offset
-from graphtide.model.packing import in_scales, scale_of, unpacked
+from graphtide.model.packing import scale_of, unpacked
 
 _VALUE, _KEY, _QUERY, _START, _TAIL = map(int, Offset)
 
@@ -84,13 +84,6 @@ def value_of(
 
 
 @inline
-def plain_value_of(head: Head, row: int, column: int, is_packed: bool) -> Lanes:
-    """The same with no tail and no attributes, and before the row's scale."""
-    at, values = head.first_value + column, row + 8 * head.values
-    return in_scales(values, at) if is_packed else load_at(values, at, 0.0)
-
-
-@inline
 def prefetch_values(head: Head, inbox: Inbox, i: int, column: int, is_packed: bool) -> None:
     """Start fetching some columns of a message's head."""
     at, values = head.first_value + column, inbox.rows[np.uint64(i)] + 8 * head.values
@@ -101,14 +94,18 @@ def prefetch_values(head: Head, inbox: Inbox, i: int, column: int, is_packed: bo
 
 @inline
 def find_plain(functions: Functions, head: Head, inbox: Inbox, arcs: range, scales: int) -> int:
-    """A bit for each message that `plain_value_of` will do for.
+    """A bit for each message whose value has no tail and no attributes, and needs two digits.
 
     It writes their scales to an address, and 1 for the others, whose tails it starts fetching.
     """
     width, step = functions.heads * functions.value_width, functions.value_step
     may_be_plain = not functions.has_edge_values and functions.first_moment.length == 2
-    others = 0
-    for i in arcs:
+    others, are_plain = 0, may_be_plain and step != 0
+    for i in range(arcs.start, arcs.stop * are_plain):  # as they usually are, with no branch
+        scale = scale_of(inbox.rows[np.uint64(i)] + 8 * head.values, width)
+        put_at(scales, i - arcs.start, scale)
+        are_plain &= scale <= step
+    for i in range(arcs.start, arcs.stop * (not are_plain)):
         row = inbox.rows[np.uint64(i)]
         scale = scale_of(row + 8 * head.values, width) if step else 0.0
         put_at(scales, i - arcs.start, scale if may_be_plain and step and scale <= step else 1.0)
