@@ -91,11 +91,11 @@ def take_slot(versions: Versions, thread: int) -> int:
 @inline
 def differs(versions: Versions, vertex: int, source: Floats, row: int) -> bool:
     """Whether the vertex's row has other bits than `source[row]`."""
-    found = False
     for column in range(0, source.shape[1], LANES):
         new, old = load(source, row, column), load(versions.rows, vertex, column)
-        found |= any_lane(bits_of(new) != bits_of(old))
-    return found
+        if any_lane(bits_of(new) != bits_of(old)):
+            return True
+    return False
 
 
 @inline

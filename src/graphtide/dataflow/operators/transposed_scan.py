@@ -43,11 +43,12 @@ from graphtide.kernels.lanes import (
     BIAS,
     CACHE_LINE_BYTES,
     LANES,
+    Lanes,
     address_of,
     aligned_zeros,
     any_lane,
     load,
-    prefetch_at,
+    prefetch_near,
     size_of,
     splat,
     store,
@@ -68,6 +69,7 @@ _STRIP_BYTES = 8 * LANES
 _SENDER_BYTES = 13  # among all senders, and in its group
 _HALF_BITS = 32
 _HUBS_AT_ONCE = 64
+_ITEMS_UNCHECKED = 512  # whose terms add up to `LARGEST_SUM` at most
 _FIRST, _STOP, _COUNT, _SENDERS = range(4)  # the columns of a group
 _WHOLE = -1  # in place of a limb
 _ITEMS, _GROUPS = 0, 8  # counters
@@ -83,7 +85,7 @@ class _Listing(NamedTuple):
 class _Strips(NamedTuple):
     """Each task's sums. Before one overflows its word, its high half is moved apart."""
 
-    low: Int64s  # [tasks, slots * relations, LANES]
+    low: Int64s  # [tasks, slots * relations, LANES], plus `largest`
     high: Int64s
     have_high: Bools  # by task
     terms: Int64s  # [threads, `LISTS_AT_ONCE`, LANES]: working space
@@ -238,16 +240,32 @@ def _list_items(
 
 @inline
 def _add_items(items: Int32s, terms: Int64s, strips: _Strips, task: int) -> None:
-    low, high, largest = strips.low[task], strips.high[task], strips.largest
-    for item in items:
-        row, place = item >> _PLACE_BITS, item & LISTS_AT_ONCE - 1
-        total = load(low, 0, row * LANES) + load(terms, 0, place * LANES)
-        if any_lane((total + splat(largest)) & splat(-2 * largest) != splat(0)):
-            if not strips.have_high[task]:
-                high[:], strips.have_high[task] = 0, True
-            store(high, row, 0, load(high, row, 0) + (total >> splat(_HALF_BITS)))
-            total = total & splat((1 << _HALF_BITS) - 1)
-        store(low, 0, row * LANES, total)
+    low = strips.low[task]
+    for first in range(0, len(items), _ITEMS_UNCHECKED):
+        some, union = items[first : first + _ITEMS_UNCHECKED], splat(0)
+        for item in some:
+            row, place = item >> _PLACE_BITS, item & LISTS_AT_ONCE - 1
+            total = load(low, 0, row * LANES) + load(terms, 0, place * LANES)
+            store(low, 0, row * LANES, total)
+            union = union | total
+        for item in some[: len(some) * _is_too_large(strips, union)]:
+            if _is_too_large(strips, load(low, item >> _PLACE_BITS, 0)):
+                _move_high_half(strips, task, item >> _PLACE_BITS)
+
+
+@inline
+def _is_too_large(strips: _Strips, low: Lanes) -> bool:
+    return any_lane(low & splat(-2 * strips.largest) != splat(0))  # type: ignore[no-any-return]
+
+
+@inline
+def _move_high_half(strips: _Strips, task: int, row: int) -> None:
+    low, high, largest = strips.low[task], strips.high[task], splat(strips.largest)
+    if not strips.have_high[task]:
+        high[:], strips.have_high[task] = 0, True
+    total = load(low, row, 0) - largest
+    store(high, row, 0, load(high, row, 0) + (total >> splat(_HALF_BITS)))
+    store(low, row, 0, (total & splat((1 << _HALF_BITS) - 1)) + largest)
 
 
 @inline
@@ -267,7 +285,7 @@ def _find_terms(
     size, union = size_of(aggregation.identity), splat(0)
     for place in range(max(group[_COUNT], later[_COUNT])):
         for line in range(0, LANES * size, CACHE_LINE_BYTES):
-            prefetch_at(address_of(rows, later[_SENDERS + place]) + column * size + line)
+            prefetch_near(address_of(rows, later[_SENDERS + place]) + column * size + line)
         if place < group[_COUNT]:
             message = ArcMessage(address_of(rows, group[_SENDERS + place]), 0, 0)
             if limb == _WHOLE:
@@ -295,7 +313,7 @@ def _add_strips(
     for tasks in claims(work):
         part, strip = divmod(tasks.start, count)
         task = (part * aggregation.limbs + limb) * count + strip
-        strips.low[task] = 0
+        strips.low[task] = strips.largest
         for number in range(part * len(groups) // parts, (part + 1) * len(groups) // parts):
             if strips.are_whole[number, strip]:
                 continue
@@ -333,7 +351,8 @@ def _join(
                 for relation in range(relations):
                     row = slot * relations + relation
                     cell = (relation * count + task % count) * LANES
-                    sums.add_copies(state, slot, cell, load(strips.low[task], row, 0), 1)
+                    low = load(strips.low[task], row, 0) - splat(strips.largest)
+                    sums.add_copies(state, slot, cell, low, 1)
                     if strips.have_high[task]:
                         sums.add_high_halves(state, slot, cell, load(strips.high[task], row, 0))
         for slot in slots[some.start : some.stop]:

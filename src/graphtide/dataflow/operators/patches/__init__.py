@@ -132,9 +132,11 @@ class Patches:
         every = Arcs.join(NO_ARCS, *(each._replace(attributes=NO_ARCS.attributes) for each in arcs))
         order = np.sort(every.vertices << NUMBER_SHIFT | np.arange(len(every.vertices)))
         images = self._images.array, self._image_of, self._sizes.array
-        window = WindowDiff(self._senders.members, *images, every, order)
+        window = WindowDiff(self._senders.members, *images, np.inf, every, order)
         given, are_left = self._given(inputs, folding), np.zeros(len(vertices), np.bool_)
         pool.share(count, GROUP, _find_images, *given, window)
+        if not self._split:
+            window = window._replace(largest_size=float(window.sizes[:count].max(initial=0)))
         arguments = (*given, self._scratch, vertices, outputs, window, are_left)
         patched = sum(pool.share(len(vertices), _VERTICES_AT_ONCE, _patch, *arguments))
         self._senders.numbers(pool, clear=True)

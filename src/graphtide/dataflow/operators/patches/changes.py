@@ -50,6 +50,7 @@ from graphtide.protocol.arrays import Float32s, Float64s, Floats, Int32s, Int64s
 
 SIZE, ERROR = 0, 1  # columns of `Kept.bounds`
 IMAGES_AHEAD = 16
+LARGEST_SUM = 1 << 60  # that is kept in a word, and all that one patch adds to it
 
 _PLACE_MASK = (1 << NUMBER_SHIFT) - 1
 _CELLS_AT_ONCE, _CELLS_PREFETCHED = 63, 256
@@ -71,6 +72,7 @@ class WindowDiff(NamedTuple):
     images: Float64s  # by slot of the undo log
     image_of: Int32s  # [tags]: a column of those
     sizes: Float64s  # of what each image was made of
+    largest_size: float  # or infinity, if a rough bound on their sum will not do
     arcs: Arcs
     order: Int64s  # of the arcs: a vertex, and below it a place
 
@@ -83,7 +85,7 @@ class Space(NamedTuple):
     finished: Int64s  # the vertices in `rest`
     outputs: Floats  # of those
     arcs: Int64s  # [GROUP, 2]: where each member's begin and end in the window's order
-    sizes: Float64s  # [GROUP * relations]: of the images, each times its copies
+    sizes: Float64s  # [GROUP * relations]: at least those of the images, each times its copies
     reached: Int64s  # the members that any change reaches
     products: Int64s  # [GROUP]: each member's row of the scratch's outputs, or -1
     figures: Float64s  # [GROUP, 4]: of those
@@ -168,19 +170,20 @@ def _locate_images(
 ) -> None:
     """Of the entries in the inbox. Each fetch needs the one before, so each has a pass over all."""
     inbox, slots = scratch.inbox, inputs.versions.slots
-    sizes = inbox.attributes.view(np.float64)  # which no layer with patches has
     for i in range(scratch.ends[spans]):
         inbox.rows[i] = slots[np.uint64(inbox.entries[i] >> NUMBER_SHIFT)] - 1
-    for i in range(scratch.ends[spans]):
-        slot, entry = inbox.rows[i], inbox.entries[i]
-        inbox.rows[i] = address_of(window.images, slot) + 8 * window.image_of[tag_of(entry)]
-        prefetch_near(inbox.rows[i])
-        sizes[i] = (entry & MAX_COPIES) * window.sizes[np.uint64(slot)]
     for span in range(spans):
-        size = 0.0
-        for i in range(scratch.ends[span], scratch.ends[span + 1]):
-            size += sizes[np.uint64(i)]
+        size = scratch.copies[span] * window.largest_size
+        if not size < LARGEST_SUM / 2:
+            size = 0.0
+            for i in range(scratch.ends[span], scratch.ends[span + 1]):
+                copies = inbox.entries[np.uint64(i)] & MAX_COPIES
+                size += copies * window.sizes[np.uint64(inbox.rows[np.uint64(i)])]
         space.sizes[span] = size
+    for i in range(scratch.ends[spans]):
+        image = address_of(window.images, inbox.rows[i])
+        inbox.rows[i] = image + 8 * window.image_of[tag_of(inbox.entries[i])]
+        prefetch_near(inbox.rows[i])
 
 
 @kernel

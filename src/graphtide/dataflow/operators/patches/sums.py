@@ -9,6 +9,7 @@ import numpy as np
 
 from graphtide.dataflow.operators import aggregators, scan
 from graphtide.dataflow.operators.patches.changes import (
+    LARGEST_SUM,
     SIZE,
     Kept,
     Space,
@@ -39,7 +40,6 @@ from graphtide.kernels.lanes import (
 from graphtide.model.aggregation import LIMB, Aggregation
 
 _LIMB_BITS = 32
-_LARGEST = 1 << 60  # of a sum that is kept, and of all that one patch adds to it
 _MOST_TERMS = 1 << 21  # so that a lower limb has under 53 bits
 _WORD = np.int64(0)  # as an example of the type
 
@@ -83,7 +83,7 @@ def fold_one(
         for column in range(0, width, LANES):
             cell = relation * aggregation.limbs * width + column
             total = load(totals.sums, 0, cell + below * width)
-            excess = excess | _excess(total, _LARGEST >> (_LIMB_BITS + 1) * below)
+            excess = excess | _excess(total, LARGEST_SUM >> (_LIMB_BITS + 1) * below)
             excess = excess | load(totals.carries, 0, cell + below * width)
             if below:
                 total = (total << splat(_LIMB_BITS)) + load(totals.sums, 0, cell)
@@ -127,8 +127,8 @@ def patch_one(
                 total = total + load_at(inbox.rows[i], column, _WORD) * more
             store_at(state, relation * width + column, total)
             store(space.totals.sums, 0, relation * width + column, total)
-            excess = excess | _excess(total, _LARGEST)
+            excess = excess | _excess(total, LARGEST_SUM)
         space.totals.counts[0, relation], added = scratch.copies[span], added + space.sizes[span]
         is_short &= scratch.copies[span] < _MOST_TERMS
     aggregators.finish(space.one_limb, space.totals, 0, 0, 0, space.rest.staged, into)
-    return is_short and added < _LARGEST and not any_lane(excess != splat(0))
+    return is_short and added < LARGEST_SUM and not any_lane(excess != splat(0))
