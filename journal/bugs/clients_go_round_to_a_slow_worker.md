@@ -20,3 +20,6 @@ We infer that it was making detours: with one replica fewer, the others were mor
 **Test.** The last four in `tests/client/test_relays.py`, and the last in `test_overload.py`. All failed before, but for the one with a silent link, which guards what must still work.
 
 **Cost.** If every relay is paused, or its links lose all packets, reads go round after about 1.2 s instead of 0.5. A lone relay whose links are only thin is no longer gone round.
+
+**On one machine,** 12 clients read from four replicas of four workers through four relays, as a crowd. Each second, six workers drawn at random were stopped for 0.7 s.
+In 40 s the clients made 136 links to workers before the fix, and none after it. That is one run of each. No read failed in either.
