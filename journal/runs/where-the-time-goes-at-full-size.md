@@ -121,3 +121,50 @@ Loading took 432 s. The load used 8.5 cores, and was up to 23 s late, so the lat
 
 The refolds took 408 ms of a mean window of 1,378, and the deltas' queues 333. The worker used only 15.2 of its 21 cores, while its threads waited for a core for 22% of their time.
 Admission swung between 0 and 2.6M updates a second, and the lag reached 19 s. While it computed its first window, `status` called the worker hung.
+
+## `steady`, after that round
+
+One run, at `2b7093a4`, of `graphtide-lab bench steady --rig large --load-cores 6 --seconds 180`, with seed 2894229950, on the same Zen 5. The worker had 23 threads, on 26 cores that it shared with the log. **It does not hold.**
+It took 966,000 updates a second, against 677,000, with two more cores and a longer run. So the stream would take **2.1 times the limit** of the first run, which was for 21 threads. The yardstick was not run again.
+All 40,060 rows that were checked were right, and no stale row was unmarked. Loading took 171 s until rows were fresh, and the worker's memory peaked at 107 GiB.
+
+| single requests, from when they were due | typical | slowest 1% |
+|---|---|---|
+| acknowledgement | 0.63 s | 2.5 s |
+| from sending until visible | 1.8 s | 3.7 s |
+| read | 22 ms | 839 ms |
+
+96.8% of reads had no stale row, and 42,567 were refused. A celebrity put the worker 3.1 s behind. The load used 5.7 of its 6 cores, and sent its slowest 1% of reads 831 ms late, so the reads' tail is its own.
+
+Seconds 30 to 180 had 178 windows, of about 820,000 updates. With its chores the median took 821 ms, and the slowest 1% took 1.4 s. The host stole 8 s of CPU.
+
+| phase | half done, ms | 90% done | last done | in kernels | of which waiting for a core | waking | behind one thread | out of work |
+|---|---|---|---|---|---|---|---|---|
+| rest | 24.9 | 24.9 | 24.9 | 0% | 0% | 0% | 100% | 0% |
+| route | 21.1 | 22.0 | 24.4 | 21% | 8% | 6% | 67% | 7% |
+| apply | 85.5 | 92.2 | 102.8 | 62% | 20% | 4% | 24% | 9% |
+| layer 1 | 61.9 | 66.3 | 78.4 | 62% | 32% | 12% | 12% | 14% |
+| layer 2 | 454.4 | 462.7 | 483.3 | 90% | 29% | 4% | 4% | 3% |
+| publish | 19.6 | 21.3 | 24.5 | 58% | 26% | 8% | 22% | 11% |
+| audit | 21.1 | 23.7 | 26.1 | 23% | 10% | 6% | 55% | 16% |
+| statistics | 4.7 | 4.7 | 4.9 | 0% | 1% | 0% | 98% | 2% |
+| snapshot | 64.1 | 70.8 | 77.2 | 75% | 22% | 3% | 9% | 13% |
+| all | 757.3 | 788.6 | 846.4 | 75% | 25% | 4% | 15% | 6% |
+
+| the dearest kernels | half done, ms | 90% done | last done | in kernels |
+|---|---|---|---|---|
+| refolding the first layer's rows (`recompute`) | 245 | 246 | 247 | 99% |
+| finding the last layer's deltas (`queue_pushes`) | 80 | 82 | 86 | 93% |
+| applying them (`apply_queued`) | 65 | 68 | 74 | 89% |
+| packing the snapshot (`_pack_stretches`) | 54 | 59 | 63 | 89% |
+| changing lists (`_change`) | 42 | 47 | 50 | 89% |
+| the last layer's outputs (`write_published_rows`) | 21 | 21 | 23 | 89% |
+| freeing old lists (`_settle`) | 10 | 11 | 12 | 81% |
+| appraising the last layer's nominees (`_appraise`) | 10 | 10 | 11 | 88% |
+
+1. **The dataflow got under 13 cores.** Reads, the log and the rest of the worker took about 7, and 5 were idle. Its threads waited for a core for a quarter of their time.
+2. **15% of thread time is behind one thread,** from a fifth. The tail is 7%. An audit takes about 60 ms, in two windows of five.
+3. **The worker was near its limit on memory.** So each window waited about 25 ms for a measurement, which is the "rest". And a cache shrank in about ten windows' routing, which took 6 ms of the mean.
+4. **A save never ended.** Packing a step took 2 to 5 ms while it wrote no edges, and then mostly 40 to 110. That led to [a defect of the rig](../a-large-window.md#a-second-pass), which the runs above presumably had too.
+
+**What stands in the way:** the refolds and the last layer's deltas take 407 ms for 820,000 updates, and 1.5M a second would leave 547 for everything. The other 439 ms are spread over some hundred calls and the gaps between them.
