@@ -59,6 +59,7 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import Batch, decode, encode, most_updates
 
+_Index = list[tuple[Any, ...]]  # of each staged row: its number, LSN and digest
 _Letter = tuple[str, str, bytes]  # a table's name, the reason and the record
 _Staged = tuple[bytes, list[_Letter], int, int]  # a batch, and a lane with its rows' checksums
 
@@ -104,8 +105,7 @@ class FirstCopy:
             self._require_beside()
             self._admit(has_edges=False)  # or a copy that fails would count as a source of edges
             self._claim()
-            self._make()
-            self._apply(self._index())
+            self._apply(self._make())
             return
         self._admit(self._has_edges)  # for a slot that an earlier release began
         self._progress.begin([self._stream.writer])
@@ -149,7 +149,7 @@ class FirstCopy:
         self._stream.flush(even_if_empty=True)
         self._stream.wait()
 
-    def _make(self) -> None:
+    def _make(self) -> _Index:
         """The slot, with its copy staged."""
         room = self._destination.submit(self._destination.sender.room()).result()
         most = min(SMALL_BATCH_ROWS, max(_LEAST_STAGED_ROWS, room // _STAGED_IN_THE_ROOM))
@@ -166,21 +166,22 @@ class FirstCopy:
             self._table.execute("ALTER TABLE {} ALTER batch SET STORAGE EXTERNAL")  # uncompressed
         logger.info("copying the tables")
         try:
-            self._stage(most, *self._slot.create())
+            index = self._stage(most, *self._slot.create())
             self._admit(self._has_edges)
         except (BadRecord, NotAdmitted):  # no reason to keep the server's log meanwhile
             self._slot.drop()
             self._table.drop()
             raise
+        return index
 
-    def _stage(self, most: int, lsn: int, snapshot: str) -> None:
+    def _stage(self, most: int, lsn: int, snapshot: str) -> _Index:
         """All or nothing, in batches of up to `most` updates."""
         with reading(self._database, tables := self._catalogue.tables, snapshot):
             self._table.execute("SET LOCAL synchronous_commit = on")
             shape = self._catalogue.shape()
             if found := self._database.execute(_REWRITTEN, [list(shape.parts)]).fetchone():
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
-            index: list[tuple[Any, ...]] = []
+            index: _Index = []
             with (
                 closing(self._connect()) as reader,
                 reading(reader, tables, snapshot),
@@ -197,10 +198,9 @@ class FirstCopy:
                 self._insert(index, lsn, BatchBuilder(self._destination.schema).take((0, 0)), [])
         remember(self._stream, copy=_digest(index), shape=shape.checksums(), rows=rows)
         remember(self._stream, held_state=ALL_HELD)
+        return index
 
-    def _insert(
-        self, index: list[tuple[Any, ...]], lsn: int, batch: bytes, letters: list[_Letter]
-    ) -> None:
+    def _insert(self, index: _Index, lsn: int, batch: bytes, letters: list[_Letter]) -> None:
         contents = [(lsn, batch), (None, msgspec.msgpack.encode(letters))]
         for mark, content in contents[: 1 + bool(letters)]:
             self._table.execute("INSERT INTO {} VALUES (%s, %s, %b)", len(index), mark, content)
@@ -238,7 +238,7 @@ class FirstCopy:
             return [(table.name, reason, record)]
         return []
 
-    def _apply(self, index: list[tuple[Any, ...]]) -> None:
+    def _apply(self, index: _Index) -> None:
         """Those batches that are not yet applied, and then drop them all."""
         stream = self._stream
         if stream.bookmarked > stream.applied:  # an earlier release's batch
@@ -286,7 +286,7 @@ class FirstCopy:
                 "Follow a new slot into an empty cluster"
             )
 
-    def _index(self) -> list[tuple[Any, ...]]:
+    def _index(self) -> _Index:
         return self._table.execute("SELECT number, lsn, sha256(batch) FROM {} ORDER BY number")
 
 
@@ -298,5 +298,5 @@ def converted(out: BatchBuilder, block: TextColumns) -> tuple[list[Batch], int]:
     return batches, sum(sum(rows.checksums(entries)) for entries, rows in groups)
 
 
-def _digest(index: list[tuple[Any, ...]]) -> int:
+def _digest(index: _Index) -> int:
     return int.from_bytes(sha256(repr(index).encode()).digest()[:8])
