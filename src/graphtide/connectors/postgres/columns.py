@@ -39,12 +39,9 @@ T = TypeVar("T")
 
 FEW_ROWS = 64  # are judged one by one sooner than divided again
 _PARTS = 16
-_CONVERTING = 2  # threads. More would only wait for the interpreter lock
 _BLOCK_BYTES = 32_000_000  # a filter may test large values, and Arrow parses at most 2 GB at once
 _UNUSUAL = "a cell has an unusual form"
 _TIME_ZONES = {"timestamptz_out": "UTC", "timestamp_out": None, "date_out": None}
-
-_encode = msgspec.msgpack.encode
 
 
 class TextColumns:
@@ -94,22 +91,13 @@ class TextColumns:
         return groups
 
     def checksums(self, entries: list[MappingEntry]) -> list[int]:
-        """As `MappedTable.checksum`, for rows that just these entries admit.
-
-        Arrow joins each row's MessagePack, so that a row costs Python only one object.
-        """
+        """As `MappedTable.checksum`, for rows that just these entries admit."""
         keys, names = self.table.sorted_columns
-        numbers, left_out = np.ascontiguousarray(self._floats(names)), self.table.left_out(entries)
-        size, count = 4 * numbers.shape[1], len(keys) + 1 + len(left_out)
-        parts = [_encode([None] * count)[:-count]]
-        for cells in (self.cells[name].view(pa.binary()) for name in keys):
-            sizes = pc.binary_length(cells).dictionary_encode(null_encoding="encode")
-            headers = pa.array(map(_header, sizes.dictionary.to_pylist()), pa.binary())
-            parts += headers.take(sizes.indices), cells
-        packed = pa.Array.from_buffers(pa.binary(size), len(self), [None, pa.py_buffer(numbers)])
-        parts += _header(size), packed.cast(pa.binary()), b"".join(map(_encode, left_out))
-        rows = np.asarray(pc.binary_join_element_wise(*parts, b"", null_handling="replace"))
-        return list(map(xxhash.xxh3_64_intdigest, rows.tolist(), repeat(self.table.oid)))
+        numbers = self._floats(names)
+        packed = numbers.view(f"V{4 * numbers.shape[1]}").ravel().tolist() if names else repeat(b"")
+        columns = *map(self._bytes, keys), packed, *map(repeat, self.table.left_out(entries))
+        encoded = map(msgspec.msgpack.Encoder().encode, zip(*columns, strict=False))
+        return list(map(xxhash.xxh3_64_intdigest, encoded, repeat(self.table.oid)))
 
     def batch(self, entry: MappingEntry, schema: Schema) -> Batch:
         """As `RowMapper.change`, for new rows that it admits."""
@@ -192,11 +180,6 @@ class TextColumns:
         return numbers.reshape(len(self), -1)
 
 
-def _header(size: int | None) -> bytes:
-    """What MessagePack puts before so many bytes, or in place of a null."""
-    return _encode(None if size is None else bytes(size))[: -size if size else None]
-
-
 def read_columns(
     database: Database,
     table: MappedTable,
@@ -204,18 +187,18 @@ def read_columns(
     markers: list[str],
     convert: Callable[[TextColumns], T],
 ) -> Generator[T, None, None]:
-    """What `convert` makes of so many rows at a time, in threads, while the next arrive.
+    """What `convert` makes of so many rows at a time, in a thread, while the next arrive.
 
     Use it within `reading`, and close it before the connection is used again.
     """
     names, converting = [*table.mapper.columns, *markers], deque[Future[T]]()
     statement = sql.SQL("COPY ({}) TO STDOUT CSV").format(select(table, names))
-    with database.cursor().copy(statement), ThreadPoolExecutor(_CONVERTING) as pool:
+    with database.cursor().copy(statement), ThreadPoolExecutor(1) as pool:
         for text in _receive(database.pgconn, count):
             converting.append(
                 pool.submit(lambda text: convert(TextColumns(table, _parse(names, text))), text)
             )
-            if len(converting) > _CONVERTING:
+            if len(converting) > 1:
                 yield converting.popleft().result()
     yield from (each.result() for each in converting)
 
