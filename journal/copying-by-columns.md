@@ -37,6 +37,11 @@ Single runs of 2M rows, under the profiler.
 
 - **More threads.** With one thread that converts, staging without its inserts took 1.0 to 1.2 µs for integers and 1.6 for UUIDs. With three it took 1.2 to 1.3 and 1.7 to 2.3. Too much holds the interpreter lock.
 - **Arrays of `real` as hexadecimal bits,** in the commit "Copy arrays of real as their bits". At width 128 it gave 28,700 rows a second against 28,600. At 16 it gave 176,000, on four times as many rows as the 122,000 above. Rows with a NaN also got another checksum.
+- **Checksums joined in Arrow, and two threads that convert,** in the commit "Join the first copy's checksummed rows in Arrow". Checksums are half of the conversion, and this took them from 0.75 µs a row to 0.53. In a script that only staged, 1M UUID edges then took 1.35 to 1.9 s in place of 1.5 to 2.1. In the connector, 1.5M took 3.0 to 3.2 s against 2.8 to 3.3, and three whole copies were slower in each turn: 167,000 to 187,000 rows a second against 184,000 to 229,000. We did not find why the two differ.
+- **Parsing on a thread of its own,** and **a shorter switch interval,** gained nothing in that script. With no conversion it took 0.5 to 0.7 s, so conversion is the limit.
+- **Keeping freed memory** cut the page faults of staging from 87,000 to 11,000, but its time only from 3.05 s to 2.97 on average, which is within the noise.
+
+One part of that commit stays. The process that has staged a copy no longer has the server hash all of it again, which took 0.11 µs a row. Each batch is still checked as it is fetched.
 
 ## What stands in the way
 

@@ -121,6 +121,24 @@ async def test_named_vertices_come_though_windows_leave_no_time_to_spare():
 
 
 @on_loop
+async def test_pages_do_not_shrink_to_their_fixed_cost_when_time_is_short(monkeypatch):
+    scene, sizes = Scene(), []
+    page, _ = scene.worker.page(SMALL, 1000)
+
+    def make_page(request, most_cells):
+        sizes.append(most_cells)
+        clock.monotonic.return_value += 0.01 + most_cells / page_requests.FIRST_CELLS_PER_S
+        return page, most_cells
+
+    monkeypatch.setattr(page_requests, "time", clock := Mock(monotonic=Mock(return_value=1.0)))
+    monkeypatch.setattr(scene.worker, "page", make_page)
+    for _ in range(30):
+        scene.ask(SMALL)
+        scene.chores.work_until(0)
+    assert sizes[-1] > sizes[0] / 2
+
+
+@on_loop
 async def test_no_request_follows_one_that_was_put_off(monkeypatch):
     scene = Scene()
     with monkeypatch.context() as patch:
