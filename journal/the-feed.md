@@ -54,3 +54,45 @@ Sinks, in rows of width 128 a second, from one run of `micro.feed sinks`:
 We did not profile the gaps. Valkey also runs a script and keeps the set of ids. PostgreSQL writes each row twice, first to a temporary table. Kafka waits for each 4 MiB.
 
 ## Bursts of pages
+
+[The first runs on the standard rig](runs/after-the-second-round-of-tuning.md#the-feeds-sweep) swept 106,000 vertices a second. One named vertex took 4.5 s, and two runs of three refused writes and served stale rows.
+
+### The refusals
+
+At a quarter of that size, the first write stalled the worker for 3.7 s, before the feed had begun. It was compiling a kernel of the patches, which the warm-up never ran: its first window took both of its batches. That run also refused 715 writes, and was above the scaled load.
+With the kernels compiled and at the scaled load, the same code refused nothing, with the feed. The stall needs a cold cache of kernels, so it fits the rig's first run. **We did not find the cause in its third run,** in which the host took 4.5 s of CPU.
+
+A sweep evicts nothing that reads or windows have cached. It has its own reader, with no memo, and its reads count as no use.
+
+### The named vertices
+
+75,000 updates name about 140,000 vertices a second, so they are over half of the rows. Four things held them up.
+
+| cause | mend |
+|---|---|
+| A consumer asked for another page only once it had taken one. So a window was followed by four pages, and then by the consumer's pace for as long as the chores lasted. | Each reply is followed by a request at once, up to 64 MiB. The consumer works on during the next window. |
+| After a window, only waiting requests were answered, in half of the chores' time. A snapshot, or a log that was ahead, left no later turn. | While named vertices are left, the worker waits for the next request. They get all of that time, or half beside a snapshot or a dump. |
+| A page was cut to the time that was left, down to 5 ms. Its fixed cost then counted against its cells, so pages shrank just when time was short. | Every page may take 30 ms. What it overruns is not taken from a snapshot. |
+| A slow consumer had four pages of the sweep before each named vertex. | It has as many as it takes in 0.5 s, and at least one. |
+
+The worker also sent a page in copies of 64 KiB, and now sends it whole.
+
+These are single runs of 30 s, on 2 shares at 19,000 updates a second, with pages of 1 MiB. The worker's two threads shared three cores with the log, and the machine's load was 40 to 100. No answers were checked, and **no change was timed alone.**
+
+| | swept a second | all rows a second | latest named vertex, s | the event loop's whole CPU for a row, µs |
+|---|---|---|---|---|
+| before | 20,000 | 53,000 | 1.12 | 3.4 |
+| after, with a snapshot in the run | 36,000 | 69,000 | 0.94 | 2.6 |
+| after, earlier and on a quieter machine | 83,000 | 116,000 | 1.02 | 1.5 |
+
+### What a row costs
+
+| at width 128, on a Zen 5 | µs |
+|---|---|
+| choosing it, on the dataflow's thread alone: swept, named | 0.05, 0.18 |
+| the whole chore's CPU, two thirds of it in the fold | 3.1 to 3.9 |
+| the fold's limit, counted: 20 rows of 8 lines at 3.5 ns, and 32,768 multiply-adds at 60 in a nanosecond | 1.1 |
+| the consumer's comparison: unmoved, moved, moved and scattered, new | 0.18, 0.24, 0.41, 0.74 |
+
+The target needs about 420,000 rows a second with the named ones, which is 1.3 to 1.6 cores. Chores get at most half of the time, so their threads must keep three cores busy.
+The fold is that of reads. Folding beside the next window would lift the half, and mend [the wait of named vertices when no time is spare](bugs/named_vertices_wait_for_spare_time.md).

@@ -108,6 +108,18 @@ async def test_a_stuck_consumer_with_named_vertices_leaves_a_snapshot_half(monke
     assert 0 < sum(call.args[0] for call in wait.call_args_list) <= 30
 
 
+@on_loop
+async def test_a_page_that_overruns_does_not_take_a_snapshots_time(monkeypatch):
+    (scene := Scene()).ask(SMALL)
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr("graphtide.node.worker.chores.time", clock)
+    monkeypatch.setattr(Chores, "is_busy", True)
+    scene.chores.pages.answer_until = lambda *_: clock.monotonic.configure_mock(return_value=3.0)
+    scene.chores._save_if_asked = save = Mock()
+    scene.chores.work_until(2.0)
+    save.assert_called_once_with(4.0)
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/named_vertices_wait_for_spare_time.md")
 @on_loop
 async def test_named_vertices_come_though_windows_leave_no_time_to_spare():

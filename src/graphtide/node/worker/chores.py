@@ -51,6 +51,8 @@ class Chores:
             self._on_phase("feed")
             half_s = (time.monotonic() + deadline_s) / 2
             self.pages.answer_until(half_s, half_s if self.is_busy else deadline_s)
+            if self.is_busy:  # the last page may have run into the other half
+                deadline_s += max(0.0, time.monotonic() - half_s)
         # A snapshot leaves a dump half of the time.
         self._save_if_asked((time.monotonic() + deadline_s) / 2 if self._dumping else deadline_s)
         self._dump_if_agreed(deadline_s)
