@@ -42,6 +42,7 @@ Single runs of 2M rows, under the profiler.
 - **Keeping freed memory** cut the page faults of staging from 87,000 to 11,000, but its time only from 3.05 s to 2.97 on average, which is within the noise.
 
 One part of that commit stays. The process that has staged a copy no longer has the server hash all of it again, which took 0.11 µs a row. Each batch is still checked as it is fetched.
+The test of kills and a zombie then timed out once, in a resumed copy, which this does not change. The machine's load was over 100, and kernels were being compiled. It passed in a second run.
 
 ## What stands in the way
 
