@@ -65,16 +65,13 @@ def judge(record: Record) -> int:
 
 
 def summarise(record: Record) -> None:
-    faults = [episode for episode in record.episodes if episode.fault != "calm"]
-    commands = Counter(
-        note.kind for note in record.notes if note.kind not in ("fault", "healthy", "amiss")
-    )
+    done = Counter(note.kind for note in record.notes if note.kind != "amiss")
+    kinds = Counter(note.text.split()[0] for note in record.notes if note.kind == "fault")
     stale = sum(int(read.stale.sum()) for read in record.answered)
     rows = sum(len(read.stale) for read in record.answered)
     failed = len(record.reads) - len(record.answered)
     print(record.workload.plan)
-    in_bursts = sum(each.is_in_burst for each in faults)
-    print(f"Faults: {len(faults)}, {in_bursts} in bursts. {dict(commands)}")
+    print(f"Done: {dict(done)}. Faults: {dict(kinds)}")
     print(f"Calls to write: {dict(Counter(write.outcome for write in record.writes))}")
     print(f"Saved batches: {dict(Counter(batch.writer for _, batch in record.saved))}")
     print(f"Reads: {len(record.reads):,}, of which {failed:,} failed.")

@@ -12,42 +12,49 @@ from checks.promises.fleet import LOGS, Fleet, GaveUp, replicas
 PROGRAMS = {"sequencer": "node.sequencer", "store": "node.store", "proxy": "node.proxy"}
 PROGRAMS |= {"server": "nats-server", "worker": "node.worker"}
 
+Card = tuple[str, str]  # a method of `Faults`, and its target
+_OF_A_NODE = "kill", "pause", "cut", "wipe", "restart", "mute", "rewind"
+OF_THE_LOG = [(kind, target) for kind in _OF_A_NODE for target in ("leader", "sequencer")]
+OF_THE_LOG += [("crash", program) for program in ("sequencer", "store", "server", "proxy")]
+OF_THE_LOG += [("hang", program) for program in ("sequencer", "store", "server")]
+OF_THE_LOG += [("part", "leader")]
+OF_OTHERS = [(kind, "worker") for kind in (*_OF_A_NODE, "strand", "crash")]
+OF_OTHERS += [(kind, role) for kind in ("kill", "pause", "cut") for role in ("gateway", "relay")]
+OF_SEVERAL = [("maroon", "sequencer"), ("kill", "everything"), ("kill", "log+worker")]
+OF_SEVERAL += [("wipe", "workers"), ("nothing", "log")]
+
 
 class Faults:
     def __init__(self, fleet: Fleet, seed: int) -> None:
         self._fleet, self._machines, self._random = fleet, fleet.machines, random.Random(seed)
 
-    def deck(self) -> Iterator[tuple[str, str, bool]]:
-        """Every kind, with its target and whether it falls in a burst, before any comes again."""
-        whole = "kill", "pause", "cut", "wipe", "restart"
-        cards = [(kind, target) for kind in whole for target in ("worker", "leader", "sequencer")]
-        cards += [(kind, target) for kind in ("mute", "rewind") for target in ("worker", "log")]
-        cards += [(kind, "gateway") for kind in ("kill", "pause", "cut")]
-        cards += [(kind, "relay") for kind in ("kill", "pause", "cut") if self._fleet.relays]
-        cards += [("crash", program) for program in PROGRAMS]
-        cards += [("hang", program) for program in ("sequencer", "store", "server")]
-        cards += [("maroon", "sequencer"), ("part", "leader"), ("strand", "worker")]
-        cards += [("kill", "workers"), ("wipe", "workers"), ("kill", "everything")]
-        cards += [("kill", "log+worker"), ("nothing", "log")]
-        while True:
+    def deck(self, cards: list[Card], is_endless: bool = True) -> Iterator[tuple[str, str, bool]]:
+        """The cards shuffled, once or again and again, and whether each fault falls in a burst."""
+        for _ in itertools.count() if is_endless else [0]:
             for kind, target in self._random.sample(cards, len(cards)):
-                yield kind, target, kind == "nothing" or self._random.random() < 0.35
+                if target != "relay" or self._fleet.relays:
+                    yield kind, target, kind == "nothing" or self._random.random() < 0.35
 
-    def inflict(self, kind: str, target: str, status: dict) -> list[str]:
-        self._status, self._seconds = status, self._random.choice([0.5, 3, 3, 6, 9])
+    def inflict(self, kind: str, target: str) -> None:
+        self._status, self._seconds = (
+            self._fleet.last_status,
+            self._random.choice([0.5, 3, 3, 6, 9]),
+        )
         nodes = self._nodes(target)
+        self._fleet.note("fault", f"{kind} {target}: {' '.join(nodes)}")
         if kind in ("crash", "hang"):
             getattr(self, kind)(*nodes, PROGRAMS[target])
         else:
             getattr(self, kind)(*nodes)
-        return nodes
 
     def _nodes(self, target: str) -> list[str]:
         fleet, choose = self._fleet, self._random.choice
         if target == "log+worker":
             return self._nodes("leader") + self._nodes("worker")
         if target == "worker":
-            return [choose(sorted(itertools.chain(*replicas(self._status).values())))]
+            return [
+                choose(sorted(itertools.chain(*replicas(self._status).values())) or fleet.workers)
+            ]
         if target in ("leader", "sequencer", "server"):
             role = "sequencer" if target == "sequencer" else "order"
             leaders = [node["name"] for node in self._status["nodes"] if role in node["leads"]]
@@ -64,8 +71,8 @@ class Faults:
         self._start_later(*nodes)
 
     def restart(self, node: str) -> None:
-        self._fleet.running[node].terminate()
-        self._fleet.running[node].wait(90)
+        (process := self._fleet.running.pop(node)).terminate()
+        process.wait(90)
         self._start_later(node)
 
     def wipe(self, *nodes: str) -> None:
@@ -125,8 +132,12 @@ class Faults:
         self.cut(node, *replica, *self._fleet.relays[:1], "clients-1")
 
     def _signal(self, node: str, number: int, program: str) -> None:
-        if not self._machines.signal(node, number, program):
-            raise GaveUp(f"{node} has no process {program!r}")
+        """A node that has just started may not have the program yet."""
+        deadline = time.monotonic() + 60
+        while not self._machines.signal(node, number, program):
+            if time.monotonic() > deadline:
+                raise GaveUp(f"{node} has no process {program!r}")
+            time.sleep(0.2)
 
     def _links_from(self, nodes: object) -> list[tuple[str, str]]:
         return [

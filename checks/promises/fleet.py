@@ -36,6 +36,7 @@ class Fleet:
         self.nodes = [*LOGS, *self.workers, *self.relays, "gateway-0"]
         self.machines = Machines([*self.nodes, "clients-0", "clients-1"])
         self.running: dict[str, subprocess.Popen] = {}
+        self.last_status: dict = {}
         addresses = self.machines.addresses
         os.environ["GRAPHTIDE_TOKEN"] = self.command("token", "--tls").strip()
         os.environ["GRAPHTIDE_LOG"] = ",".join(addresses[name] for name in LOGS)
@@ -48,7 +49,7 @@ class Fleet:
         (folder / "access").write_text(json.dumps(self.access))
 
     def note(self, kind: str, text: str = "") -> None:
-        print(time.strftime("%T"), kind, text, flush=True)
+        print(time.strftime("%T"), f"({time.monotonic():.0f})", kind, text, flush=True)
         self.record(Note(kind, text, time.monotonic()))
 
     def disk(self, node: str) -> Path:
@@ -63,13 +64,14 @@ class Fleet:
         self.running[node] = self.machines.start(node, command, self.folder / f"{node}.log")
 
     def kill(self, *nodes: str) -> None:
+        processes = [self.running.pop(node) for node in nodes]
         for number in signal.SIGSTOP, signal.SIGKILL:  # so that none sees another die
             for node in nodes:
                 self.machines.signal(node, number)
         while sum(self.machines.signal(node, signal.SIGKILL) for node in nodes):
             time.sleep(0.05)
-        for node in nodes:
-            self.running[node].wait()
+        for process in processes:
+            process.wait()
 
     def command(self, *words: object, exits: tuple[int, ...] = (0,)) -> str:
         """From the router, which is never cut off."""
@@ -84,22 +86,23 @@ class Fleet:
 
     def status(self) -> dict:
         status = json.loads(self.command("status", "--json", exits=(0, 1)))
+        self.last_status = status
         for worker in filter(None, (node["worker"] for node in status["nodes"])):
             counts = worker | worker["counters"]
             for name in filter(counts.__getitem__, _SELF_CHECKS):
                 self.note("problem", f"{worker['node']} has {counts[name]} {name}")
         return status
 
-    def wait_until_healthy(self) -> dict:
+    def wait_until_healthy(self, *, only_the_log: bool = False) -> dict:
         deadline, said = time.monotonic() + PATIENCE_S, None
         while True:
-            for node, process in self.running.items():
-                if process.poll() is not None:
+            for node, process in list(self.running.items()):
+                if process.poll() is not None and self.running.get(node) is process:
                     self.note("problem", f"{node} ended by itself, with {process.returncode}")
                     self.start(node)
             status = self.status()
             is_joining = "of the candidate" in (status["amiss"] or "")  # so faults go on
-            if (is_joining or not status["amiss"]) and status["log_has_copies"]:
+            if (only_the_log or is_joining or not status["amiss"]) and status["log_has_copies"]:
                 return status
             if said != (said := status["amiss"]):
                 self.record(Note("amiss", str(said), time.monotonic()))

@@ -1,12 +1,14 @@
 """One run, as its operator sees it: start, a calm, faults and rollouts, and a last look."""
 
 import json
+import math
 import pickle
 import signal
 import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -15,7 +17,7 @@ import pyarrow.parquet as pq
 import graphtide
 from checks.promises import models
 from checks.promises.configurations import Plan
-from checks.promises.faults import Faults
+from checks.promises.faults import OF_OTHERS, OF_SEVERAL, OF_THE_LOG, Card, Faults
 from checks.promises.fleet import PATIENCE_S, Fleet, GaveUp, replicas
 from checks.promises.record import Episode, Held, Read, matrix, rows_of
 from checks.promises.workload import Workload
@@ -71,30 +73,53 @@ class Run:
         fleet.record(Episode("calm", False, began, time.monotonic(), time.monotonic()))
 
     def _inflict_faults(self) -> None:
-        fleet, faults = self._fleet, Faults(self._fleet, self._plan.seed)
-        deadline, status = time.monotonic() + self._plan.seconds, fleet.wait_until_healthy()
-        (rollouts := threading.Thread(target=self._roll_out_models)).start()
-        try:
-            for kind, target, is_in_burst in faults.deck():
-                if time.monotonic() > deadline:
-                    break
-                self._tell("burst", "yes" * is_in_burst)
-                time.sleep(2 * is_in_burst)
+        """One at a time; then the log's and the others' overlap; then each of several nodes."""
+        seed, seconds = self._plan.seed, self._plan.seconds
+        self._fleet.wait_until_healthy()
+        with ThreadPoolExecutor() as threads:
+            rollouts = threads.submit(self._roll_out_models)
+            try:
+                self._in_turn(seed, 0.5 * seconds, OF_OTHERS + OF_THE_LOG)
                 began = time.monotonic()
-                fleet.note("fault", f"{kind} {target}{' in a burst' * is_in_burst}")
-                nodes, over = faults.inflict(kind, target, status), time.monotonic()
-                self._tell("burst", "")
-                status = fleet.wait_until_healthy()
+                others = threads.submit(self._without_waiting, seed + 1000, 0.35 * seconds)
+                self._in_turn(seed + 2000, 0.35 * seconds, OF_THE_LOG, is_overlapped=True)
+                others.result()
+                over = time.monotonic()
+                self._fleet.wait_until_healthy()
+                self._fleet.record(Episode("overlapping", True, began, over, time.monotonic()))
+                self._in_turn(seed + 3000, math.inf, OF_SEVERAL)
+            finally:
+                self._is_over.set()
+            rollouts.result()
+
+    def _in_turn(
+        self, seed: int, seconds: float, cards: list[Card], is_overlapped: bool = False
+    ) -> None:
+        fleet, faults, deadline = self._fleet, Faults(self._fleet, seed), time.monotonic() + seconds
+        for kind, target, is_in_burst in faults.deck(cards, is_endless=seconds < math.inf):
+            if time.monotonic() > deadline:
+                return
+            self._tell("burst", "yes" * is_in_burst)
+            if is_in_burst:
+                fleet.note("burst")
+            time.sleep(2 * is_in_burst)
+            began = time.monotonic()
+            faults.inflict(kind, target)
+            over = time.monotonic()
+            self._tell("burst", "")
+            fleet.wait_until_healthy(only_the_log=is_overlapped)
+            if not is_overlapped:
                 fleet.record(
                     Episode(f"{kind} {target}", is_in_burst, began, over, time.monotonic())
                 )
-                fleet.note(
-                    "healthy", f"{time.monotonic() - over:.1f} s after that of {' '.join(nodes)}"
-                )
                 time.sleep(1)
-        finally:
-            self._is_over.set()
-            rollouts.join()
+
+    def _without_waiting(self, seed: int, seconds: float) -> None:
+        faults, deadline = Faults(self._fleet, seed), time.monotonic() + seconds
+        for kind, target, _ in faults.deck(OF_OTHERS):
+            if self._is_over.wait(6) or time.monotonic() > deadline:
+                return
+            faults.inflict(kind, target)
 
     def _roll_out_models(self) -> None:
         """Each is read for a while, and then promoted or retired."""

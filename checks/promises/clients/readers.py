@@ -25,6 +25,8 @@ class Reader:
     async def read(self) -> None:
         context, timeout_s = self._context, 5.0
         model = context.told("candidate") if self._name == "candidate" else None
+        if model == "":  # it has just been withdrawn
+            return
         at_least = context.last_position if context.random.random() < 0.1 else 0
         vertices, began = context.workload.to_read(context.random, self._size), time.monotonic()
         call = self._name, model, at_least, began
