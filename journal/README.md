@@ -222,6 +222,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 **Measuring and checking**
 
+- [one-job-for-the-worker.md](one-job-for-the-worker.md): the worker's view and memory as classes of their own, why files and streams resume differently, and a search for dead code
 - [packages-and-names.md](packages-and-names.md): moving modules by a script, and a class's name that was stored data
 - [a-newcomers-path.md](a-newcomers-path.md): following the README on a clean machine, and making its mistakes
 - [baseline.md](baseline.md): the first version's commit and figures
@@ -241,6 +242,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [what-faults-found.md](what-faults-found.md): the bugs that fault runs found
 - [soak.md](soak.md): an hour with a fault every minute, and whether the machine or the engine slowed
 - [a-quick-test-run.md](a-quick-test-run.md): which tests `make test` runs, and its times
+- [sharing-cores-among-tests.md](sharing-cores-among-tests.md): a shorter run of all tests, and a join that the test's Kafka broker loses
 - [testing-the-tests.md](testing-the-tests.md): planted bugs, and tests that were too weak
 - [tests-that-fail-now-and-then.md](tests-that-fail-now-and-then.md): the causes of rare failures, in the system and in its tests
 - [a-poisoned-cache.md](a-poisoned-cache.md): a test's constant in a real cluster's kernel, and freezing what kernels read
