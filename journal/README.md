@@ -46,6 +46,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [multiply-when-read.md](multiply-when-read.md): the last layer of wide models: published aggregates, differences, and the order of fetches
 - [finding-pages-together.md](finding-pages-together.md): wide models tuned again: why prefetches waited, whole terms, and GCN's last weights
 - [reads-of-wide-models.md](reads-of-wide-models.md): why their p99 was high: threads that help with a read, and CPUs of their own
+- [dense-windows.md](dense-windows.md): GCN and GAT at any rate, and what reads pay while a window runs
 - [transposed-scan.md](transposed-scan.md): scanning all hubs from their senders' side
 - [holding-writes.md](holding-writes.md): holding small writes back in `serve`
 - [the-table-of-interfaces.md](the-table-of-interfaces.md): the table of interfaces

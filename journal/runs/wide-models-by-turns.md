@@ -156,4 +156,4 @@ The new build's third runs were checked, with 121 rows each. None was wrong, and
 | `gat-64` | 60k | 11,716; 11,266; 12,037 | 4,684; 4,258; 4,701 | **0.40** | 0.43 | 0.33 | 891; 1,232 |
 
 **The [gains on the Zen 5](../finding-pages-together.md) do not show here, except perhaps for attention.** With 32 busy cores the memory's bandwidth is the likely limit, and a better order of fetches does not help that.
-The reads of SAGE and GCN are dearer than in the earlier table. The load differs, and the build before this round was not run beside these, so **we cannot rule out that they became slower on this processor.**
+The reads of SAGE and GCN are dearer than in the earlier table. The load differs, and the build before this round was not run beside these, so **we cannot rule out that they became slower on this processor.** [A later comparison](../dense-windows.md#did-reads-become-dearer-without-avx-512), on a Zen 5, found no clear loss.
