@@ -24,6 +24,7 @@ FIRST_POLL_S = 0.01  # after a mark, and `POLL_S_PER_WORKER` more. Later ones ar
 POLL_S_PER_WORKER = 0.001
 POLL_GROWTH = 1.2
 STRIPE_S = 0.1  # for which a stripe should hold up the slowest worker
+WORTH_WIDENING = 0.9  # of the stripes: with fewer, the audit begins again
 FEWEST_VERTICES = 500  # in a stripe, for each core
 
 logger = logging.getLogger(__name__)
@@ -75,18 +76,21 @@ async def verify(
 ) -> Verification:
     """Audit every stripe in turn. Raises `Unavailable` if a report is missing for `timeout_s`.
 
-    A trial with the narrowest stripe shows how many there must be. Each worker's reports are added
-    up, and so are those of several positions.
+    Trials show how many there must be. A narrow stripe's time is mostly fixed, so they go on with
+    ever wider ones. Each worker's reports are added up, and so are those of several positions.
     """
     statuses = await gather_status(log, None, POLL_S)
     most = max((each.counters.vertices / each.cores for each in statuses), default=0)
-    narrowest = min(1 + int(most / FEWEST_VERTICES), ROUTINE_STRIPES - 1)
-    whole = await _audit_patiently(log, Mark(0, narrowest), timeout_s)
-    if narrowest == 1:
-        return whole
-    took_s = _longest_auditing_s(statuses, await gather_status(log, len(statuses), POLL_S))
-    stripes = max(1, math.ceil(narrowest * min(1, took_s / STRIPE_S)))
-    for stripe in range(stripes):
+    stripes = min(1 + int(most / FEWEST_VERTICES), ROUTINE_STRIPES - 1)
+    whole = await _audit_patiently(log, Mark(0, stripes), timeout_s)
+    while stripes > 1:
+        before, statuses = statuses, await gather_status(log, len(statuses), POLL_S)
+        share = _longest_auditing_s(before, statuses) / STRIPE_S
+        if (enough := max(1, math.ceil(stripes * min(1, share)))) > WORTH_WIDENING * stripes:
+            break
+        stripes = enough
+        whole = whole.followed_by(await _audit_patiently(log, Mark(0, stripes), timeout_s))
+    for stripe in range(1, stripes):
         report(stripe / stripes)
         whole = whole.followed_by(await _audit_patiently(log, Mark(stripe, stripes), timeout_s))
     return whole

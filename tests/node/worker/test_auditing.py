@@ -90,11 +90,17 @@ def test_a_wrong_aggregator_or_mirror_is_a_finding() -> None:
 
 
 @pytest.mark.parametrize(
-    ("vertices", "vertex_s", "stripes"),
-    [(100, 1e-3, 1), (99_999, 4.99e-6, 5), (99_999, 4.99e-5, 50), (10**8, 1e-5, 255)],
+    ("vertices", "vertex_s", "fixed_s", "stripes", "trials"),
+    [
+        (100, 1e-3, 0, 1, 0),
+        (99_999, 4.99e-6, 0, 5, 1),
+        (99_999, 4.99e-5, 0, 50, 1),
+        (10**8, 1e-5, 0, 255, 0),
+        (10**6, 1e-6, 0.03, 17, 4),
+    ],
 )
 def test_verify_has_as_many_stripes_as_their_time_calls_for(
-    monkeypatch, vertices, vertex_s, stripes
+    monkeypatch, vertices, vertex_s, fixed_s, stripes, trials
 ) -> None:
     status, marks = WorkerStatus(node="w", pid=1, incarnation="a"), []
     status.counters.vertices = vertices
@@ -105,11 +111,11 @@ def test_verify_has_as_many_stripes_as_their_time_calls_for(
 
     async def audit(_, mark, __):
         marks.append((mark.stripe, mark.stripes))
-        spent.wall_s += vertices * vertex_s / mark.stripes
+        spent.wall_s += fixed_s + vertices * vertex_s / mark.stripes
         return Verification(len(marks), {Assignment(0, 0): report(0, mirrors=len(marks) == 1)})
 
     monkeypatch.setattr(verifying, "gather_status", gather)
     monkeypatch.setattr(verifying, "_audit", audit)
     assert asyncio.run(verifying.verify(Mock(), 60)).findings  # those of the trial count
     assert marks[-stripes:] == [(stripe, stripes) for stripe in range(stripes)]
-    assert len(marks) == stripes + (vertices > 100)
+    assert len(marks) == stripes + trials
