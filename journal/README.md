@@ -57,7 +57,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [room-at-the-measured-price.md](room-at-the-measured-price.md): a nearly full copy takes a stream of additions that has been cheap
 - [shrinking-caches.md](shrinking-caches.md): caches give up their least useful entries at the memory's limit
 - [the-large-rig-holds.md](the-large-rig-holds.md): towards a large rig that holds
-- [a-large-window.md](a-large-window.md): lean rankings, more shards, and two designs for deltas that lost
+- [a-large-window.md](a-large-window.md): lean rankings, more shards, designs for deltas that lost, and the rig's second arena
 
 **A thousand small machines**
 

@@ -94,3 +94,40 @@ We first dropped a scanned hub's deltas only after fetching their rows. That mad
 3. **Memory.** Nothing was freed. Half an hour of the stream brings about 48M vertices and 9 GiB, projected from [an earlier run](runs/second-full-size.md). The caches would have to give way.
    The second array of heads (2.2 GiB) and the features' slots in the undo log (1.1) are what could go, and every reader uses them.
 4. A ninth of all thread time is still behind one thread. Joining a window's batches and adding its new vertices are the largest parts.
+
+## A second pass
+
+[The run at full size](runs/where-the-time-goes-at-full-size.md#steady-after-that-round) took 966,000 updates a second. This pass went through its timeline, call by call and gap by gap.
+**It found a defect of the rig and some small gains. No whole window was measurably shorter,** and the refolds and the deltas are as they were.
+
+**The rig's worker had two arenas.** A step of a save took 2 to 5 ms until it began to write edges, and then mostly 40 to 110, while the system's time rose by 0.7 cores. At 150 shares in one process it did not.
+The product's worker asks glibc for one arena, which keeps freed memory. The rig's worker first imports the lab, and so Arrow, whose thread had made a second by then. In a small run, the dataflow's thread was on that one.
+There an array of 190 MB, which is a step's working space, took 98 page faults each time, and on the first arena none. The gauge of memory also overlooks what is free in such an arena, so the caches may have shrunk for nothing.
+The rig now sets `MALLOC_ARENA_MAX`. That this explains the slow steps is an inference, and any gain from it is the rig's and not the engine's.
+
+Variants took turns window by window in one process, at 110 or 150 shares, on four cores of the busy Zen 5. Figures are medians. The scripts and the losing variants are in `52171bed`.
+
+| change | what was timed | before | after |
+|---|---|---|---|
+| Changing lists [finds the pages](finding-pages-together.md) of 64 arcs together | CPU of `_change`: ns a record; then ms a window, in two other processes | 375; 62, 69 | 269; 46, 59 |
+| So does freeing old lists | CPU of `_settle`, likewise | 66; 12.0 | 59; 10.3 |
+| So does adding ids to the index | ms for 18,000 new ids among 30M | 0.93 | 0.81 |
+| A cache with little room appraises the longest nominees first, and the others only if too few of those repay. It admits the same ones | ms for 65,536 nominees | 4.7 | 1.9 |
+| An audit gathers its columns on all threads | ms outside the pool's calls, in an audit of 64,000 vertices, in two processes | 15 | 9, and 3 more in calls |
+| A window with millions of arcs sifts them on all threads | Not timed. On one thread it took 50 ms for 1.4M arcs | | |
+
+The last run of `_change` gained no wall time. Together these are about 30 ms of the full-size window's 846, projected.
+
+Whole runs of `graphtide-lab windows --rig large --shares 128`, with an audit after each window, had the same bits and digests. One before took 212 ms and 816 of CPU. Two after took 229 and 216, and 853 and 805 of CPU.
+"After" has other changes of that day too. At 8 shares and with `sage-128-latest`, two runs of each also had the same bits, and runs of the same code differed by up to a third.
+
+| what failed | without | with |
+|---|---|---|
+| Finding the pages of 32 deltas together. ns a delta | 31.5 | 32.6, 30.9 |
+| Touching a group's lists before fetching them; and its own rows too. ns a gather in `recompute` | 16.6 | 16.7; 16.3 |
+| The same in `queue_pushes`; and fetching its pairs too. ns a delta | 38.3 | 38.7; 37.1 |
+| Finding a cached vertex's slot without checking its number, if a whole chain of buckets has one match. ns a delta | 34.4 | 35.6 |
+| A cache's index 40% full, and not 75%. Likewise, in two turns. It would cost 6 bytes a slot | 33.3, 35.8 | 31.5, 35.0 |
+
+Samples put about 60% of `recompute` on the prefetches of neighbours' rows, even at 150 shares. So only fewer gathers would shorten it, and that takes memory for the first layer's cache.
+Joining a window's batches (6 ms at full size), the statistics (5) and the wait for a measurement of memory (25) are unchanged.
