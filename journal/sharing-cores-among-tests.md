@@ -18,14 +18,14 @@ That file took about two thirds of the main stage, and was the last to end. Abou
 
 | change | gain in seconds |
 |---|---|
-| CI no longer runs `make test`, whose tests are all in `make test-all` | 191 |
+| CI does not run `make test`, whose tests are all in `make test-all`. **Taken back.** | 191 |
 | PostgreSQL 15 and 18 run apart, and long files begin first | 100 to 200 |
 | A process for each core. A file takes one core if it only computes, and otherwise two, by locks | 130 to 160 |
 | The run `alone` imports only files with that mark: 2 s to collect, against 24 | 22 |
 
 Fourteen of the 27 tests marked `alone` took 674 s in one lane of 4 cores, and their longest file 231 s. We guess 1,300 s for all, so four lanes cannot be much quicker than they were.
 
-No more clusters run at once than before. The price of the first change is that CI would not notice a test that hangs only under `--quick`. `test_skipping.py` still tests that selection.
+No more clusters run at once than before. We took the first change back, since CI must run the command that newcomers run, and would not have noticed a test that hangs only under `--quick`.
 
 | option | why not |
 |---|---|
