@@ -63,5 +63,6 @@ That is the code for AVX2 on a Zen 5, and says nothing of a Zen 3's memory.
 
 ## What stands in the way
 
+- At `80cdcc8e`, before these changes, with tripled weights and for 20 s on a Zen 3, `gat-64` met the limits at 8,000 updates a second. **`gcn-64` missed them even at 2,000:** 5,989 reads failed and 2,434 were stale. A gain of 5% is unlikely to mend that.
 - A GCN's window moves about 3 KB for each vertex, 27M images and 20M terms of 512 bytes, and its reads 13M rows. Only narrower rows would help much, and [those cannot be proved exact](patching-hidden-layers.md#what-the-prototypes-do-and-why-it-was-not-built).
-- On the standard rig the worker is kept to 8 of the 10 CPUs, and fills them. The log needs only about one of its two at these rates. Lending the other to the dataflow might give 15%. That is projected: it takes the whole rig to see what it costs acknowledgements.
+- On the standard rig the worker is kept to 8 of the 10 CPUs, and fills them. The log and the other nodes need 1 to 1.4 of their two at these rates. Lending the rest to the dataflow might give 10 to 15%. That is projected: it takes the whole rig to see what it costs acknowledgements.
