@@ -116,7 +116,7 @@ Variants took turns window by window in one process, at 110 or 150 shares, on fo
 | An audit gathers its columns on all threads | ms outside the pool's calls, in an audit of 64,000 vertices, in two processes | 15 | 9, and 3 more in calls |
 | A window with millions of arcs sifts them on all threads | Not timed. On one thread it took 50 ms for 1.4M arcs | | |
 
-The last run of `_change` gained no wall time. Together these are about 30 ms of the full-size window's 846, projected.
+The last run of `_change` gained no wall time. Together these are 20 to 30 ms of the full-size window's 846, projected.
 
 Whole runs of `graphtide-lab windows --rig large --shares 128`, with an audit after each window, had the same bits and digests. One before took 212 ms and 816 of CPU. Two after took 229 and 216, and 853 and 805 of CPU.
 "After" has other changes of that day too. At 8 shares and with `sage-128-latest`, two runs of each also had the same bits, and runs of the same code differed by up to a third.
