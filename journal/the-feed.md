@@ -85,6 +85,8 @@ These are single runs of 30 s, on 2 shares at 19,000 updates a second, with page
 | after, with a snapshot in the run | 36,000 | 69,000 | 0.94 | 2.6 |
 | after, earlier and on a quieter machine | 83,000 | 116,000 | 1.02 | 1.5 |
 
+One run of `micro.feed sweep --model sage-128 --shares 1 --cores 2 --rate 19k --seconds 30` had whole pages and the oracle. It met every limit and swept 125,000 vertices a second. The latest of 98 named vertices took 0.71 s. **The standard rig has not run since.**
+
 ### What a row costs
 
 | at width 128, on a Zen 5 | µs |
