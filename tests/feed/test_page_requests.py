@@ -146,7 +146,7 @@ async def test_pages_do_not_shrink_to_their_fixed_cost_when_time_is_short(monkey
     monkeypatch.setattr(scene.worker, "page", make_page)
     for _ in range(30):
         scene.ask(SMALL)
-        scene.chores.work_until(0)
+        scene.chores.pages.answer_until(0)
     assert sizes[-1] > sizes[0] / 2
 
 
