@@ -64,4 +64,37 @@ is refused after 5 s of rests, like those that are queued behind it.
 ## Slow refusals, at `e9eb6338`
 
 In four runs of the test, the slowest refusal took 8.3, 8.1, 6.8 and 5.9 s, where its limit is 7. Earlier builds of 0.10.0 took 4.1 to 6.0 s on idle cores, so this may be a regression. We did not find the cause, and a run of `d4c60629` beside these did not finish.
-**That limit was a hard assertion, and is now part of the expected failure.** Its value and the workload are unchanged, but it no longer guards against worse, and nobody else has checked that change. Make it an assertion again once the cause is mended.
+For a while that limit was made part of the expected failure, which was wrong. It is an assertion again, as it was. **It can still fail.**
+
+**Where the seconds went.** We traced each step of each write. Nearly all are in the client. The clients' event loop stalls for 1 to 2 s while 1,200 callers copy their writes, and any request then takes 1 to 2 s.
+
+- The 5 s were added up from pieces. A wait in which any request went unanswered was left out, as if for an outage.
+- A write could begin to be stored at the very end of them. Its append, commit and withdrawal then came on top. About 100 of 700 appends were withdrawn.
+
+**Fourth fix.** All runs were on a busy machine, whose load varied much, so they do not rank the rows. Each row includes those above it.
+
+| | slowest refusal, s | the flood saved, % | clients' CPU, s |
+|---|---|---|---|
+| before | 6.4, 9.1 | 76, 62 | 6.6 to 7.6 |
+| Time is kept back for the steps that are still to come, by the sequencer's latency | 6.4, 7.2 | 46, 49 | 6.7 to 7.7 |
+| The wait goes by the clock. Only 1.5 s of requests that all go unanswered are an outage (`5a52d9de`) | 5.5, 5.4 | 70, 84 | 6.9 to 7.0 |
+| In a flood, unnamed writes behind a full share are refused before they are copied | 7.6, 6.4 | 81, 106 | 4.7 to 5.7 |
+| The queue for the log also goes by the clock, and also turns writes away (`86976389`) | 5.7, 3.8, 3.8, 5.4 | 33, 145, 95, 89 | 4.3 to 4.9 |
+| **Less time is kept back, and whatever was stored is committed once (`99847805`)** | 5.3, 5.7, 5.5, 3.7 | 87, 83, 52, 56 | 4.7 to 5.1 |
+| the same, untraced, beside the next row and changing sides | 5.3, **7.3**, 6.4, 5.8, 5.7 | 74, 64, 108, 76, 84 | |
+| before, untraced | 5.8, 5.9, **8.1**, 5.2, 5.9 | 79, 128, 52, 121, 100 | |
+
+**So side by side no gain is shown, and less may be saved.** The run of 7.3 s was not traced. On a clock that jumps the gain is plain: with a sequencer that is silent for two thirds of the time, a refusal took 26.9 s, and now 5.8.
+
+**Why less is kept back.** We tried the model of `tests/log/test_many_writes.py` with the client's handling of late answers, 4 and 20 clients, and one seed. With up to 3 s kept back and syncs of 0.8 s, 20 clients saved nothing.
+Each writer asked once and withdrew, so newcomers always queued behind places that nobody would use. A place also expired in 1 s, before its writer could ask again. It now lasts three cuts.
+
+| syncs, and load | saved before, % | now | slowest refusal before, s | now |
+|---|---|---|---|---|
+| 0.4 s, 50% | 39, 44 | 37, 42 | 8.4, 7.6 | 5.9, 6.5 |
+| 0.4 s, 130% | 53, 72 | 52, 76 | 7.9, 8.7 | 5.4, 8.6 |
+| 0.8 s, 50% | 23, 27 | 20, 31; and 2, 0 with places of 1 s | 13.6, 24.1 | 8.2, 9.4 |
+| 1.2 s, 50% | 3, 17 | 10, 24 | 17.7, 20.6 | 14.5, 18.1 |
+
+**What is left.** A write that is stored late, before its client has heard of any pacing, still needs a commit and a withdrawal, each as slow as the client's stalls.
+A commit could say that it is the last, so that the sequencer withdraws it in the same step. Leaving the withdrawal out is not safe, since two sequencers may hear one commit.
