@@ -168,3 +168,20 @@ Seconds 30 to 180 had 178 windows, of about 820,000 updates. With its chores the
 4. **A save never ended.** Packing a step took 2 to 5 ms while it wrote no edges, and then mostly 40 to 110. That led to [a defect of the rig](../a-large-window.md#a-second-pass), which the runs above presumably had too.
 
 **What stands in the way:** the refolds and the last layer's deltas take 407 ms for 820,000 updates, and 1.5M a second would leave 547 for everything. The other 439 ms are spread over some hundred calls and the gaps between them.
+
+## `steady`, on the release's engine
+
+One run, at `5d39f1e6`, with the same command and machine, an hour later, and seed 1272107729. **It does not hold, and took far less: 572,000 updates a second.** 94.9% of answered reads had no stale row, and 140,673 failed.
+All 40,036 rows that were checked were right. The celebrity's lag was 5.2 s, and loading took 227 s. The load filled its six cores and its reads were up to 22 s late, so the latencies say nothing.
+
+We first feared a regression, since the arena, the writer and the read's lookups had all changed. But the host was busier: it stole 53 s of CPU against 8.
+Kernels that had not changed were dearer for each update, and so were loading and the load's own processes. The seed also dealt ten giants, against four.
+
+To tell, we ran both builds at once, on 16 cores each: `bench steady --rig large --shares 200 --rate 900k --load-cores 4 --seconds 45 --seed 77`. All 90,135 rows that were checked in each were right.
+
+| | saved/s | fresh reads | read p99, ms | median window, ms | loading, s |
+|---|---|---|---|---|---|
+| `2b7093a4` | 633,000 | 95.1% | 26 | 702 | 79 |
+| `5d39f1e6` | 634,000 | 94.0% | 68 | 681 | 83 |
+
+So that pair shows neither a loss nor a gain in the rate, and the two full runs give the range that this machine does. It is one pair, at a fifth of the size, and does not explain the reads' p99. `flash-sale` has not run at full size since `d4c60629`.
