@@ -322,7 +322,7 @@ def test_a_client_that_is_new_or_was_idle_does_not_take_its_server_for_slow(quie
 @pytest.mark.xfail(
     reason="journal/bugs/busy_worker_gets_its_relays_stretch_refused.md",
     raises=Unavailable,
-    strict=False,  # the queue may have shrunk in between
+    strict=True,
 )
 @on_loop
 async def test_a_busy_worker_gets_no_read_of_another_behind_its_relay_refused(monkeypatch):
@@ -330,9 +330,12 @@ async def test_a_busy_worker_gets_no_read_of_another_behind_its_relay_refused(mo
     monkeypatch.setattr("graphtide.client.read.relayed.RelayedRoute._patience_s", 600)
     async with fake_cluster(2, relays=1) as cluster:
         cluster[0, 1].seconds_per_id = 0.05 / MAX_IDS
-        _, admitted = await flood(cluster, ids_of(1, 2, MAX_IDS))
+        admitted = []
         try:
-            await cluster.read(ids_of(0, 2, 5))
+            for _ in range(20):  # in one, the queue may have shrunk in between
+                cluster.counters.refused_reads = 0
+                admitted += (await flood(cluster, ids_of(1, 2, MAX_IDS)))[1]
+                await cluster.read(ids_of(0, 2, 5))
         finally:
             cluster[0, 1].seconds_per_id = 0
             await asyncio.gather(*admitted)

@@ -120,6 +120,30 @@ def test_replicas_agree_though_they_displace_different_vertices():
         assert replica.digests() == one.digests()
 
 
+@pytest.mark.parametrize("is_sliced", [False, True])
+def test_the_quiet_has_ended_whenever_a_new_name_gets_its_vertex(is_sliced, monkeypatch):
+    """Routing names them, before the window itself would end it."""
+    lone, add_named, were_quiet = Lone(), Partition._add_named, []
+
+    def is_quiet():
+        with lone.worker.publication.visit() as base:
+            return base.graph.is_quiet
+
+    def add_and_note(graph, ids):
+        were_quiet.append(is_quiet())
+        return add_named(graph, ids)
+
+    if is_sliced:
+        monkeypatch.setattr(large_batches, "SLICE_BYTES", 0)
+        lone.worker.budget = Budget(size_bytes=0)
+    lone.write(Op.ADD_EDGE, ["ann"], ["bob"])
+    monkeypatch.setattr(Partition, "_add_named", add_and_note)
+    for target in "cy", "bob":
+        lone.write(Op.ADD_EDGE, ["ann"], [target])
+        assert is_quiet()
+    assert were_quiet == [False]
+
+
 def test_a_snapshot_that_begins_after_a_removal_does_not_hold_the_id():
     lone = Lone()
     lone.write(Op.ADD_EDGE, ["ann@example.org", "bob@example.org"], ["sku-17", "sku-17"])

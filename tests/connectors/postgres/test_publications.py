@@ -75,6 +75,19 @@ def test_an_owner_cures_a_migration_that_no_guard_has_seen(shop: Shop) -> None:
     shop.run(WRITES)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.ObjectNotInPrerequisiteState,
+    reason="journal/bugs/postgres_publication_blocks_the_applications_updates.md",
+)
+def test_a_migration_that_no_guard_sees_leaves_the_tables_writable(shop: Shop) -> None:
+    shop.run(OWNER)
+    connector = shop.connectors.start(shop.as_role())
+    assert shop.catches_up(connector)
+    shop.kill(connector)
+    shop.run(f"{NO_IDENTITY} INSERT INTO users VALUES (3, v(8), x(8)); UPDATE north SET x = x(9)")
+
+
 def test_a_role_that_cannot_cure_it_stops_and_gives_the_statement(shop: Shop) -> None:
     shop.run(ROLE + GENERATED.format("STORED"))
     with pytest.raises(psycopg.errors.InvalidColumnReference):

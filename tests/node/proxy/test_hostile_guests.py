@@ -171,7 +171,9 @@ def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogClus
 
 FROM_ITS_OWN_MACHINE = pytest.param(
     inner_host("127.0.0.1"),
-    marks=pytest.mark.xfail(reason="journal/bugs/strangers_exhaust_the_log_servers.md"),
+    marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/strangers_exhaust_the_log_servers.md"
+    ),
 )
 
 
@@ -184,6 +186,6 @@ def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path, host
         server.rlimit(psutil.RLIMIT_NOFILE, (limit, limit))
         for _ in range(200):
             strangers.enter_context(socket.create_connection((host, port), 60))
-        for _ in range(20):
+        for _ in range(100):
             time.sleep(0.05)
             assert server.num_fds() < limit
