@@ -21,7 +21,7 @@ class Sweep:
         monkeypatch.setattr(paging, "AHEAD_S", ahead_s)
         monkeypatch.setattr(paging, "newest_position", lambda _: asyncio.sleep(0, 0))
         self.made = self.open = self.most_open = self.taken = 0
-        self.last = 10**9
+        self.last, self.in_a_window = 10**9, asyncio.Lock()
         reader = Mock()
         reader.replica_set = Mock(
             replicas=(0,), workers=1, slices=Mock(ranges_in_partition=1), width=1
@@ -33,7 +33,8 @@ class Sweep:
     async def answer(self, question, replica):
         self.made, self.open = (number := self.made + 1), self.open + 1
         self.most_open = max(self.most_open, self.open)
-        await asyncio.sleep(0)
+        async with self.in_a_window:
+            await asyncio.sleep(0)
         self.open -= 1
         about = PageCursor(), number, NEVER, 0.0, number < self.last
         page = FeedPage(*about, NamedIds(NO_WORDS), np.zeros((0, 1), np.float32))
@@ -54,6 +55,9 @@ class Sweep:
 async def test_a_quick_consumer_gets_many_pages_between_two_windows(monkeypatch):
     sweep = Sweep(monkeypatch, ahead_s=600)
     assert await sweep.ahead_after(10) * MAX_PAGE_BYTES == 64 << 20
+    async with sweep.in_a_window:
+        await sweep.ahead_after((64 << 20) // MAX_PAGE_BYTES)
+    assert await sweep.ahead_after(0) * MAX_PAGE_BYTES == 64 << 20  # though it has not called since
     assert 1 < sweep.most_open <= 4
 
 

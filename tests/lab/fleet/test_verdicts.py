@@ -116,7 +116,10 @@ def test_a_full_run_needs_an_audit_and_a_snapshot_on_every_worker(tmp_path):
 
 @pytest.mark.parametrize(
     ("seconds", "audited", "saved", "lacking"),
-    [(180, 48, 0, 0), (180, 47, 0, 1), (600, 48, 0, 3), (600, 48, 3, 0), (900, 48, 23, 1)],
+    [
+        *((180, 48, 0, 0), (180, 47, 0, 1), (600, 48, 0, 3), (600, 48, 3, 0)),
+        *((900, 48, 23, 1), (900, 24, 24, 24)),
+    ],
 )
 def test_two_large_replicas_need_every_audit_and_the_snapshots_whose_turn_came(
     seconds, audited, saved, lacking

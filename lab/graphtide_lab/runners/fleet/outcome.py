@@ -113,9 +113,9 @@ def _lacking_chores(run: Summary) -> int:
     """
     partitions, seconds = run.scenario.workers, run.scenario.seconds
     saved = sum(bool(each.audits and each.snapshots) for each in run.workers)
-    if partitions <= FEW_WORKERS or seconds >= 1.5 * FLEET_INTERVAL_S:
-        return max(partitions - saved, 0)
     unaudited = max(partitions, len(run.workers)) - sum(bool(each.audits) for each in run.workers)
+    if partitions <= FEW_WORKERS or seconds >= 1.5 * FLEET_INTERVAL_S:
+        return max(unaudited, partitions - saved)
     return max(unaudited, partitions // TURNS * (seconds >= PUBLISHED_RUN_SECONDS) - saved)
 
 
