@@ -167,3 +167,53 @@ By medians, a restart takes 0.70 of the time and a load 0.56. So neither is show
 - The large fleet was started although a worker still took 0.107 to 0.116 of a core outside its dataflow, where the condition was 0.1. Its runs were judged before the lab's rule on audits and snapshots was tightened, and none held by the looser rule either.
 - Nobody independent has tried the compiled forwarder, or the admission of writes on real processes.
 - `Worker` is not yet divided, and `Ingester` and `Stream` still resume in two ways. `src/` has 115,000 lines, against a cap of 104,000.
+
+## Changed tests, since `2e0244a6`
+
+Read up to `f83ca13e` by somebody who had changed none of them. Nobody else has read what that reader added or mended. Those not named only follow a name, a signature or a message, or gained cases.
+
+| test | verdict |
+|---|---|
+| `e2e/test_many_writes.py` | `2b7093a4` had folded its 7 s into the expected failure. The file is now exactly as it was before. |
+| `test_kafka.py`: a named member | As strict. The members join in turn, with a case for each as the leader. The fault and all after it are unchanged. Two joins at one moment are no longer tried there. |
+| `snapshots/test_last_copies.py` | Stricter. It is no longer expected to fail, and has a copy that was cut short, and stores with a log. It waits until all stores disown their copies, where it waited for the files to go. |
+| `cluster/test_capacity.py`: the reserve | Another reference, on purpose: the 435 MiB of an idle machine now count. The band is still 15% of it. With 15% of the worker's part alone, two of its four cases would fail. |
+| `test_auditing.py`: stripes | As strict. The stripes are the same, and the number of trials is still exact. |
+| The relays' and the writer's tests | Only added to. `test_unknown_outcomes.py` waits on another field, for the same event. |
+| `feed/test_paging.py` | New, but all of it passed without the request that follows each reply, which was the point of the change. **Added.** |
+| `tests/scheduling.py` | Every test runs once. With `--setup-plan` and two processes, the two stages dealt out 7,525 and 27, which are exactly the 7,552 that a plain run collects. |
+| The large rig's `MALLOC_ARENA_MAX=1` | Fair: the product's worker sets the same before it starts a thread. But the rig can look faster than in earlier runs with no change in the engine. |
+
+We undid the changes behind the new tests of the stores, the writer, the pacer, relays, the feed, the cache, `verify`, `plan` and the scheduler, or planted a fault in them. Tests failed for each, but for the one above. We did not try the warm-up's test, or that of the pages' sizes.
+
+| restored by the reader before | verdict |
+|---|---|
+| The first copy's batches, the typed mapping, the stores' tokens, the largest vertex at full speed | Sound. The first is back at its old value, and the others only add. |
+| `exact`, with a candidate | Sound, and it has a planted error. |
+| A fleet's audits and snapshots | "Every audit" held only for over 16 workers and under 900 s. In other runs one of two replicas could have none. **Mended,** with a case. |
+
+### The changes to `src/` since `2b7093a4`
+
+We found no fault, and changed nothing there.
+
+| doubt | finding |
+|---|---|
+| `_stage_lists` adds up slots | Right, by reading. Only `_forget` lowers a slot. It runs after a publication or a withdrawal, which waits for all reads, and `has_undo` is false until it has ended. Addresses that are not yet located are only prefetched. |
+| `terms.py` without AVX-512 | **Now tested,** against exact fractions, in a process without it. `test_aggregators.py` also passed there, once. |
+| `columns.gather` checks no bounds | Every caller's places are the graph's own numbers, and none is a client's. With a check added, 69 tests of the dataflow and the feed never tripped it. |
+| The quiet, with text ids | Right. It ends before routing names a vertex, and such a window always goes on to apply its batches. **Now tested,** also with a batch that goes in slices. |
+| Damaged copies | Right, by reading. One is deleted only as garbage, or once its successor is synced. A passing `EIO` now disowns a sound copy until it is replaced or the store restarts. |
+| The held writes' clock | Every new refusal still withdraws the write's identity first, if it has one. |
+
+They do add timers and guesses: an outage is 1.5 s of silence, a client is swamped by the length of its queue, and the feed times its consumer and waits 30 ms for it. A wrong guess costs a refusal or time, and never an answer. In an overload, an outage shorter than that counts towards a write's 5 s.
+
+No switch was added. A search for six or more lines alike found seven pairs, alike only in shape: six of two properties, and one of settings.
+
+### Open bugs and their tests
+
+Every expected failure had its line in the known issues. The other way round:
+
+- Migrations without the event trigger had no failing test, and now have one. The line on compaction linked to a file that has none.
+- Four statements with no test are limits on speed, and have moved there.
+- Two expected failures were not strict. A busy worker behind a relay is now tried 20 times, and strangers at a log's inner port are watched for 5 s in place of 1. They failed in all of 13 and 6 runs.
+- **`e2e/test_many_writes.py` is still not strict,** since its 70% is often met. Its hard 7 s can also fail on a slow disk, as [its runs](bugs/many_writes_in_flight_slow_the_log.md) show.
