@@ -33,3 +33,4 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [The run for 1,000 machines, on 500](a-thousand-nodes.md) | Two replicas of 240 and four of 120: why none held, and where the time went. |
 | [The second run on a large fleet](a-fleet-that-holds.md) | What is the highest load that holds, once clients stay with their relays? |
 | [After the second round of tuning](after-the-second-round-of-tuning.md) | The standard rig by turns, the feed's sweep, and PostgreSQL's first copy. |
+| [The check of 0.10.0's promises](promises-of-0.10.0.md) | Whole copies with the feed and candidates, shards with relays, and giants, under a harness of its own. |
