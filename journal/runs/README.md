@@ -34,3 +34,4 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [The second run on a large fleet](a-fleet-that-holds.md) | What is the highest load that holds, once clients stay with their relays? |
 | [After the second round of tuning](after-the-second-round-of-tuning.md) | The standard rig by turns, the feed's sweep, and PostgreSQL's first copy. |
 | [The check of 0.10.0's promises](promises-of-0.10.0.md) | Whole copies with the feed and candidates, shards with relays, and giants, under a harness of its own. |
+| [Trying the last changes of 0.10.0](trying-the-last-changes-of-0.10.0.md) | Racing reads, floods of writes, relays, damaged snapshots and the feed, on real clusters. |
