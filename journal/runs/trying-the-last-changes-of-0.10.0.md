@@ -4,7 +4,7 @@ These are black-box trials, on real clusters, of the changes to reads, attention
 
 ## Reads that race with windows
 
-Four threads on two clients read up to 4,000 ids at a time. Batches of up to about 40,000 updates removed vertices, grew and emptied hubs' lists, and set up to 90% of the features. Most graphs had 6,000 vertices and about 40,000 edges.
+Four threads on two clients read up to 4,000 ids at a time. Batches of up to tens of thousands of updates removed vertices, grew and emptied hubs' lists, and set up to 90% of the features. Most graphs had 6,000 vertices and about 40,000 edges.
 Each row was compared with PyG in float64 at its position, and bit for bit with every other row of that vertex and position. On whole copies, some reads were `assuming` an unrelated edge.
 
 | model | widths | tripled weights, features at the limit | cluster | also with AVX2 only |
@@ -40,7 +40,7 @@ All 24,429 reads succeeded, and their 43M rows were exact. Rows were stale only 
 ## Damaged snapshots
 
 A whole copy's snapshot had four parts, and two shards' had three each. Copies were flipped, cut short, lengthened or deleted in one to three stores and in the worker's cache: while the cluster ran, while it was down, and as its workers were killed.
-In all 19 cases that left each part sound somewhere, or left the workers running, all 420,000 rows came back with the same bits, and three sound copies returned. In two of them, a part was sound only in the cache.
+In all 19 cases that left each part sound somewhere, or left the workers running, all 420,000 rows came back with the same bits, and three sound copies returned. In three of them, a part was sound only in the cache.
 
 - `status` never counted a copy that was not sound, except in one case that put the files' times back. There it counted all three until the stores next read them, a few seconds later.
 - With one part flipped in all three stores and no cache, the graph is lost, and the cluster rightly does not serve. But `up` says only that it gave up "waiting for copies of the snapshot of partition 0". The cause is in the worker's log. The manual now says so, and the message is unchanged.
