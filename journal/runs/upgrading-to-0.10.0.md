@@ -24,7 +24,7 @@ Each began with 3,000 vertices of each type and about 20,000 edges, and took bat
 - In the first two, repeats returned their first positions. An automatic writer of 0.9.0 stayed connected and got `OutcomeUnknown`. The new client repeated that batch and the one before, and each was applied once.
 - The second also restarted, refused 0.9.0's `up` by naming both formats, and had its old backup restored by the new release.
 - The first and the third failed at the first try: we had skipped `graphtide compile`, and `up` gave up after 300 s while the workers compiled. After `compile`, the first was run afresh, and the third went on in the same folder.
-- A model with an embedding table was upgraded without writes. The 50 rows that we read were right, and a write of `x` alone was accepted.
+- A model with an embedding table was upgraded without writes. The 50 rows that we read were right, also after a `rollout --graph` of a new export. A write of `x` alone was accepted.
 
 **`ingest`.** Twelve inputs of 6,000 rows were killed under 0.9.0 and resumed: Parquet, CSV, gzip, JSON lines, edge lists, a pipe, and files with unused columns. Each row was applied once.
 The one extra edge among 72,202 was ours: we read "correct the graph" as writing the grown line by hand, and `--accept-grown-line` then applied it too.
@@ -34,14 +34,14 @@ The one extra edge among 72,202 was ours: we read "correct the graph" as writing
 
 ## The steps
 
-The refusal appeared and the step cured it for: an unused column of a frame, `--finished`, a grown line, `--set` for a copy, undirected edges from a live stream, a growing file and before a pipe, `accept_old_slot`, `remove_vertex` without keys, and `sources forget`. The event trigger's command ran.
+The refusal appeared and the step cured it for: an unused column of a frame, `--finished`, a grown line, `--set` for a copy, undirected edges from a live stream, a growing file and before a pipe, `accept_old_slot`, `remove_vertex` without keys, `sources forget`, `tables=` after a rollout, and `--add-vertices`. The event trigger's command ran.
 With `--ignore '*'` and a column `kind`, the step cures a begun file, but **the refusal does not name the cause,** and suggests a new `--writer`.
 
-Not tried: `accept-clock`, `--removals`, the steps under *Models*, Kafka, Debezium, Feast, PostgreSQL 18, and a fleet of `graphtide node`.
+Not tried: `accept-clock`, `--removals`, the other steps under *Models*, Kafka, Debezium, Feast, PostgreSQL 18, and a fleet of `graphtide node`.
 
 ## The manual of 0.9.0
 
-Every runnable block of its README and docs ran without an error, and the commands and options in all its blocks exist. Five outputs differ: "1 row" for "1 rows" twice, two answers over HTTP that now have `source_lag`, and 108.2 GiB for 107.8 in `plan`.
+All 40 runnable blocks of its README and docs ran without an error, and the commands and options in all its blocks exist. Five outputs differ: "1 row" for "1 rows" twice, two answers over HTTP that now have `source_lag`, and 108.2 GiB for 107.8 in `plan`.
 With little training, its `movies.py` and `groceries.py` ran. Its `fraud.py` is refused, since it gives `replay` an unused column, and the refusal names the option.
 
 ## Installing
