@@ -4,6 +4,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 
 | | |
 |---|---|
+| [The figures of 0.10.0](the-figures-of-0.10.0.md) | The stand-in, the five models, the paired rig, faults and peers, and by turns with 0.9.0 and the first version. |
 | [One machine](one-machine.md) | The standard rig: rates, faults, wide models, PyG and Pathway, and what each release gained or lost. |
 | [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
 | [The second full-size run](second-full-size.md) | The large rig at four loads, with checked answers. None holds. |
