@@ -20,3 +20,6 @@ Of 28 machines of 8 cores, the least robbed run the log, and 16 the load. The lo
 | a machine is destroyed, and another cut off | No read fails. With three replicas left, a few are stale. Each replica is fresh again within 60 s. |
 | a celebrity | One chance in two that no read is marked. |
 | answers | Every checked row is right. |
+
+**Nothing held on those, so the machines were loaded again.** Eight replicas would need 16 load machines, and only ten were then losing under a core each. So it became five replicas of 64, on the 328 least robbed machines.
+Written while it loaded: the lowest step has no stale read, and one chance in two of a p99 under 100 ms. The faults mark no read.
