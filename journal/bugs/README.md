@@ -13,6 +13,7 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 - [On starved cores, a failed election can stop writes for more than 4 s (open, fixed in part)](failed_election_on_starved_cores.md).
 - [When all log disks are slow, elections fail again and again](known_k24_slow_disks_stop_elections.md).
 - [A sudden overload first stops all writes, for many seconds](an_overload_first_stops_all_writes.md).
+- [Clients went round their relays to a worker that was only slow (fixed, but for stale rows outside a crowd)](clients_go_round_to_a_slow_worker.md).
 - [Crowded hosts get writes refused that are not the cause (open)](crowded_hosts_get_writes_refused.md).
 - [In an overload, one dear update marks reads (open)](dear_update_in_an_overload_marks_reads.md).
 - [The feed's named vertices wait while windows leave no time to spare (open)](named_vertices_wait_for_spare_time.md).
@@ -164,7 +165,6 @@ Each file says how a bug showed, who found it, its cause, its fix, its test and 
 ## Fixed since `161f4f5b`
 
 - [Clients that went round slow relays kept nearly all reads failing](a_crowd_goes_round_its_relays.md).
-- [Clients went round their relays to a worker that was only slow](clients_go_round_to_a_slow_worker.md).
 - [Among a thousand writers on a slow log, some are starved](a_crowd_of_writers_starves_some.md).
 - [A connector's metrics needed no token](connectors_metrics_need_no_token.md).
 - [One flipped bit, a loss of power and a repeated `init` lost the whole graph](damaged_registry_lets_init_replace_the_cluster.md).

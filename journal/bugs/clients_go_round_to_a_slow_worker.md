@@ -1,4 +1,4 @@
-# Clients went round their relays to a worker that was only slow
+# Clients went round their relays to a worker that was only slow (fixed, but for stale rows outside a crowd)
 
 **How it showed.** On 500 machines the clients' machines filled up whenever some workers were slow or stale. Reads then left up to 35 s late.
 
@@ -13,7 +13,7 @@ We infer that it was making detours: with one replica fewer, the others were mor
 **Fix.**
 
 - A relay lists in its status the partitions that have a worker which it cannot reach, or which has been silent for a second. Missing rows take a detour only for those, or if the relay itself is silent.
-- In a crowd the same goes for stale rows. A small cluster still asks for a second opinion at once: a relay cannot tell so soon whether a replica is cut off, and the links cost little there.
+- In a crowd the same goes for stale rows. A small cluster still asks for a second opinion at once: a relay cannot tell so soon whether a replica is cut off. We thought that the links cost little there, but [320 workers with 30 relays](../runs/a-fleet-that-holds.md) count as small. That is open, and the case `no crowd` is a strict expected failure.
 - A relay passes on that a worker is busy only if over 1,024 of its own ids queue there, and no other replica stands in. That is the rule of a client that reads directly.
 - A relay no longer keeps to the pause of a worker that it only watches. One lagging worker of any replica doubled the pause for all its reads.
 

@@ -32,7 +32,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The large rig beside its limit, with each phase's long tail. |
 | [The figures of 0.1.0 to 0.4.0](figures-of-earlier-releases.md) | What the manual said of performance until 0.10.0. |
 | [The run for 1,000 machines, on 500](a-thousand-nodes.md) | Two replicas of 240 and four of 120: why none held, and where the time went. |
-| [The second run on a large fleet](a-fleet-that-holds.md) | What is the highest load that holds, once clients stay with their relays? |
+| [The second run on a large fleet](a-fleet-that-holds.md) | Four replicas of 112 held nothing. Five of 64 held for a minute, on chosen machines. |
 | [After the second round of tuning](after-the-second-round-of-tuning.md) | The standard rig by turns, the feed's sweep, and PostgreSQL's first copy. |
 | [The check of 0.10.0's promises](promises-of-0.10.0.md) | Whole copies with the feed and candidates, shards with relays, and giants, under a harness of its own. |
 | [Trying the last changes of 0.10.0](trying-the-last-changes-of-0.10.0.md) | Racing reads, floods of writes, relays, damaged snapshots and the feed, on real clusters. |

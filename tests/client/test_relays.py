@@ -397,12 +397,21 @@ async def test_clients_go_round_a_relay_whose_link_to_a_worker_has_fallen_silent
         assert 0 in cluster.readers[0]._route.direct._partitions
 
 
-@pytest.mark.parametrize("is_reached", [True, False], ids=["behind", "unreached"])
+OUTSIDE_A_CROWD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/clients_go_round_to_a_slow_worker.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_reached", "crowd"),
+    [(True, 0), (False, 0), pytest.param(True, 4096, marks=OUTSIDE_A_CROWD)],
+    ids=["behind", "unreached", "no crowd"],
+)
 @on_loop
 async def test_a_crowd_goes_round_for_a_stale_row_only_if_the_relay_cannot_reach_a_replica(
-    is_reached, monkeypatch
+    is_reached, crowd, monkeypatch
 ):
-    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", 0)
+    monkeypatch.setattr("graphtide.client.read.relayed.CROWD", crowd)
     monkeypatch.setattr("graphtide.client.read.relayed.SECOND_OPINION_S", 600)
     monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENCE_S", 600)  # on any machine
     async with fake_cluster(1, replicas=2, relays=1) as cluster:
