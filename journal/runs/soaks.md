@@ -121,3 +121,15 @@ The full hour has been run only with builds of 0.1.0. No answer was wrong in the
 - **Where machines are shared, plan for half of what holds on a quiet one.** An early build of 0.1.0 held 200,000 updates a second for ten minutes on the EPYC.
   On the Xeon it failed the soak at that rate three times of three, with stale reads. We halved the soak's rate after the first of those failures.
 - **Plan for more memory than a short run shows.** In the hour of 0.1.0 that held, a worker grew by a sixth [during its first recoveries](../memory-over-hours.md), and after that more slowly than the graph.
+
+## Whether a store's growth ends
+
+Three real stores took a snapshot of 28 MB over and over, from a script, with their folders in memory. Every second one was read back. The figures are each store's anonymous memory, in MiB.
+
+| after so many snapshots | 1 | 16 | 128 | 428 | 1,468 |
+|---|---|---|---|---|---|
+| `5d39f1e6` | 55 to 56 | 76 to 86 | 113 to 141 | 167 to 184 | 191 to 215 |
+| with one arena | 54 to 55 | 63 | 78 to 80 | 80 to 86, at 422 | |
+
+So it was still creeping after 1,468, as we suspected: each connection has a thread, and each of glibc's arenas keeps a part or two. A store now has one arena, as a worker does, and keeps only as much as it has had in use at once. Its memory did not change after the 228th snapshot.
+No test shows this, since it takes gigabytes of snapshots. The soak does.

@@ -27,6 +27,7 @@ from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer
 from graphtide.node.store.status import STATUS_SUBJECT, StoreStatus
 from graphtide.node.store.upkeep import Superseded, Upkeep, scrub
+from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.access import host_and_port
 from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
@@ -39,6 +40,7 @@ logger = logging.getLogger(__name__)
 
 def main() -> None:
     config = read_config(StoreConfig)
+    keep_freed_memory()  # or each thread's arena would keep parts of its own
     log_as_json(config.node, "store")
     run(config)
 
