@@ -217,3 +217,27 @@ Every expected failure had its line in the known issues. The other way round:
 - Four statements with no test are limits on speed, and have moved there.
 - Two expected failures were not strict. A busy worker behind a relay is now tried 20 times, and strangers at a log's inner port are watched for 5 s in place of 1. They failed in all of 13 and 6 runs.
 - **`e2e/test_many_writes.py` is still not strict,** since its 70% is often met. Its hard 7 s can also fail on a slow disk, as [its runs](bugs/many_writes_in_flight_slow_the_log.md) show.
+
+## The release
+
+### Runs of all tests
+
+The first, at `87d60484`, ran beside the outside check at loads of 200 to 280. We stopped it after a tenth of the tests. One had failed: the nearly full worker's, which waits for a room that follows the stream's rate. It failed once before at such a load. We lost its traceback, and changed nothing.
+
+The second, `.ci/run` at `acf0dd1e` in a fresh clone, **passed:** 4,180 quick tests in 160 s, then 7,497 with 29 expected failures in 1,265 s, and 27 on quiet cores in 297 s. With installing it took 31.8 minutes, against our aim of 30. Old releases were being upgraded on four to six cores for most of the main stage.
+`e2e/test_many_writes.py` met both of its limits there. Since then `src/` has gained one call, which gives a store one arena.
+
+### Reproductions
+
+The 15 scripts of wrong answers, of production and from outside all passed at `b47ccf7a`.
+
+### Doubts
+
+- **`e2e/test_many_writes.py` has little margin,** and can fail CI on a slow disk. The next step is to let a write's last commit also withdraw it.
+- The chaos scenario `two-models` broke `candidate_harms_nothing` again, with seed 674280 on four cores that were over 90% busy. Four to seven seconds after a candidate's worker was killed or wiped, 7 writes were refused and 12 reads marked. That is when it starts again, on the same cores, which we take for the cause. No rule of safety was broken.
+- The writer gained two more rules of thumb, and the feed one. They were meant to mend causes, but they are guesses by timing.
+- On the standard rig the stand-in is no faster than in 0.9.0: both held 1.2M for a minute, with the same CPU.
+- No rule of the lab judges the reads that fail when a worker is killed during giants.
+- A file that 0.9.0 began with `--ignore '*'` and a column `kind` gets a misleading refusal. That and the fleets' unhidden faults are known issues with no expected failure.
+- Going round a paused relay should now take about 1.2 s, where it took 0.5. That is from reading.
+- `Ingester` and `Stream` still resume in two ways. `src/` has 115,652 lines against a cap of 104,000, and four searches found only 20 that were dead.
