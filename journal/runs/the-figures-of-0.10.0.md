@@ -97,3 +97,36 @@ The first version, `e8385df`, began each of those three rounds, with `graphtide 
 | 600,000 | 0 | 940 | 18 | 1,959 / 3,511 | 131,991 | **no** |
 
 The restart of machine C was made again, side by side with 0.9.0, once. Reads were fresh after 7.7 s, against 9.6 s, and `up` took 33.1 s, against 54.9 s. Each gave the same bits as before its restart.
+
+## Machine E: the five models
+
+`9bde13f1` has the same engine as `87d60484`. For 0.9.0, its own exporter made one file of `GraphSAGE(128, 128, 2)` with tripled weights. It ran beside the new build, and they changed sides in the second round. Each one's rate followed from how its last run went.
+
+| commit | workload and options | offered | s | saved | refused | ack p99 | read p99 | visible p50 / max | stale, failed reads | beside | stolen, s | holds |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `9bde13f1` | `steady --model sage-128 --tripled` | 140,000 | 60 | 137,778 | 381 | 2,338 | 11 | 2,315 / 3,897 | 3,340, 0 | a rig | 15 | **no** |
+| `61a93650` | `steady --model sage-128.safetensors` | 40,000 | 60 | 40,000 | 0 | 674 | 14 | 856 / 2,815 | 15,338, 0 | a rig | 17 | **no** |
+| `9bde13f1` | `steady --model sage-128 --tripled` | 110,000 | 60 | 110,000 | 0 | 139 | 10 | 610 / 1,227 | 0, 0 | a rig | 1 | yes |
+| `61a93650` | `steady --model sage-128.safetensors` | 20,000 | 60 | 20,000 | 0 | 108 | 11 | 510 / 1,830 | 0, 0 | a rig | 2 | unchecked |
+| `9bde13f1` | `steady --model sage-128 --tripled` | 130,000 | 60 | 130,000 | 0 | 1,602 | 11 | 752 / 3,209 | 1,782, 0 | a rig | 0 | **no** |
+| `61a93650` | `steady --model sage-128.safetensors` | 35,000 | 60 | 35,197 | 0 | 110 | 12 | 654 / 1,715 | 0, 0 | a rig | 0 | unchecked |
+| `9bde13f1` | `flash-sale --model sage-128 --tripled` | 110,000 | 60 | 110,000 | 0 | 131 | 12 | 688 / 1,489 | 0, 0 | a rig | 37 | yes |
+| `9bde13f1` | `steady --model gat-64 --tripled` | 12,000 | 60 | 11,999 | 0 | 155 | 10 | 847 / 2,001 | 0, 0 | a rig | 37 | unchecked |
+| `9bde13f1` | `steady --model gcn-64 --tripled --cores 10 --cpus 0-9` | 2,000 | 60 | 2,002 | 0 | 92 | 13 | 1,024 / 1,661 | 0, 0 | a rig | 6 | yes |
+| `9bde13f1` | `flash-sale --model gat-64 --tripled` | 12,000 | 60 | 12,001 | 0 | 92 | 10 | 831 / 1,465 | 0, 0 | a rig | 6 | unchecked |
+| `9bde13f1` | `steady --model sage-128-latest --tripled` | 260,000 | 60 | 260,000 | 0 | 353 | 11 | 790 / 2,099 | 0, 0 | a rig | 0 | **no** |
+| `9bde13f1` | `steady --model gat-128-latest --tripled` | 150,000 | 60 | 150,000 | 0 | 814 | 10 | 856 / 2,758 | 0, 0 | a rig | 0 | **no** |
+| `9bde13f1` | `flash-sale --model sage-128-latest --tripled` | 200,000 | 60 | 200,000 | 0 | 123 | 10 | 581 / 1,292 | 0, 0 | a rig | 3 | yes |
+| `9bde13f1` | `flash-sale --model gat-128-latest --tripled` | 115,000 | 60 | 115,198 | 0 | 127 | 10 | 575 / 1,501 | 0, 0 | a rig | 3 | yes |
+| `9bde13f1` | `steady --model gat-128-latest --tripled` | 115,000 | 60 | 115,201 | 0 | 111 | 8 | 481 / 965 | 0, 0 | nothing | 0 | yes |
+| `9bde13f1` | `steady --model sage-128-latest --tripled` | 180,000 | 600 | 158,987 | 28,017 | 2,507 | 232 | 1,571 / 7,384 | 66,550, 17,351 | an oracle | 8 | **no** |
+
+**We ran ten oracles at once, which was a mistake.** Two were killed, probably for want of memory, and three ran out of time. So the answers of `gat-64` and of 0.9.0 were not checked. *Unchecked* means that a run met every other condition.
+
+**The ten-minute run of `sage-128-latest` failed, and we do not know why.** It had those oracles beside it, and was over 2 s behind in 371 of its seconds, from the 33rd on. They are the likely cause, since 260,000 stayed fresh for 60 s. But a decline with time is not ruled out, and there was no time to repeat it.
+
+- `sage-128` at 130,000 had all its slow seconds within the first 19, after a cold start. On machine B that rate held for 20 s.
+- `gcn-64` held 2,000 with the worker on all ten CPUs, and failed reads on machine B with the default eight. The commits also differ.
+
+No checked row of Graphtide's was wrong in any run on this page, no stale row lacked its mark, and no position went backwards.
+The yardsticks of the wide models need AVX-512, and were not run. Nor were the models with untripled weights. After these runs, `efb4764e` changed how a store allocates memory.
