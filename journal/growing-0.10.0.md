@@ -225,11 +225,13 @@ Every expected failure had its line in the known issues. The other way round:
 The first, at `87d60484`, ran beside the outside check at loads of 200 to 280. We stopped it after a tenth of the tests. One had failed: the nearly full worker's, which waits for a room that follows the stream's rate. It failed once before at such a load. We lost its traceback, and changed nothing.
 
 The second, `.ci/run` at `acf0dd1e` in a fresh clone, **passed:** 4,180 quick tests in 160 s, then 7,497 with 29 expected failures in 1,265 s, and 27 on quiet cores in 297 s. With installing it took 31.8 minutes, against our aim of 30. Old releases were being upgraded on four to six cores for most of the main stage.
-`e2e/test_many_writes.py` met both of its limits there. Since then `src/` has gained one call, which gives a store one arena.
+`e2e/test_many_writes.py` met both of its limits there. Since then `src/` has gained one call, which gives a store one arena. The snapshots' tests, the outside check and the soak ran after that.
 
 ### Reproductions
 
 The 15 scripts of wrong answers, of production and from outside all passed at `b47ccf7a`.
+The three of overload passed on the last code, beside the soak. At 93% of its memory a worker saved 83% as much as at 56%, where it used to save a fifth. In a flood of reads it saved all 20,000 updates a second and marked nothing.
+That last script was undecided at its first try, since one `status` took over 8 s in its control, while tests and four upgrades were starting. We did not find out why.
 
 ### Doubts
 

@@ -47,7 +47,10 @@ With `--ignore '*'` and a column `kind`, the step cures a begun file, but **the 
 
 `identity=` cured its refusal too. A cluster with a category in `x` refused `x` alone after a rollout, and took it after a restore, as the step says.
 
-Not tried: `accept-clock`, `--removals`, the other steps under *Models*, Kafka, Debezium, Feast, PostgreSQL 18, and a fleet of `graphtide node`.
+So did `accept-clock`, `--removals` for a cluster of 0.4.0, and `time = false` for a Kafka topic that 0.9.0 had begun, whose 400 edges were each there once.
+A fleet of five `graphtide node`s with TLS and two replicas was upgraded too. A repeat got its first position, rows were within 1.4e-6, and `verify` passed.
+
+Not tried: the other steps under *Models*, Debezium, Feast and PostgreSQL 18.
 
 ## The manual of 0.9.0
 
