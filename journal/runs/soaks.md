@@ -133,3 +133,22 @@ Three real stores took a snapshot of 28 MB over and over, from a script, with th
 
 So it was still creeping after 1,468, as we suspected: each connection has a thread, and each of glibc's arenas keeps a part or two. A store now has one arena, as a worker does, and keeps only as much as it has had in use at once. Its memory did not change after the 228th snapshot.
 No test shows this, since it takes gigabytes of snapshots. The soak does.
+
+## Half an hour with 0.10.0
+
+**Two whole copies held for half an hour, with a fault every minute.** That was `ceeb6d8d` on 12 cores of a Zen 5, with no TLS. The outside check and some tests used the other cores and the same disk.
+It is half of the standard graph. For each worker's core, the rate is 71% of the 900,000 that eight held for ten minutes on a Zen 3, which is a slower machine.
+
+```
+graphtide-lab soak --shares 4 --workers 1 --replicas 2 --cores 2 --rate 160k --read-rate 160k --faults 30 --seed 1956041482
+```
+
+| | |
+|---|---|
+| wrong rows, live and at the end | 0 of 349,375, and 0 of 1,343,028 |
+| failed reads, refused writes, unmarked stale rows, and positions going backwards | 0 |
+| reads with a marked row | 3,290, or 0.07%. None came after a fault had ended |
+| longest wait for an acknowledgement | 4.1 s. Writes stopped for 3.2 s when a log node returned with an old disk |
+| memory, disks, descriptors and threads | within their limits |
+| the store that was never restarted, MiB | 131 in the first minute, 139 in the sixth, and 140 in the last |
+| that node's sequencer, MiB | 45, then 81 to 83, and 117 for the last ten minutes. Its limit was 126. We did not find the cause of those two steps |

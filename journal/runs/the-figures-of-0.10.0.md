@@ -130,3 +130,10 @@ The restart of machine C was made again, side by side with 0.9.0, once. Reads we
 
 No checked row of Graphtide's was wrong in any run on this page, no stale row lacked its mark, and no position went backwards.
 The yardsticks of the wide models need AVX-512, and were not run. Nor were the models with untripled weights. After these runs, `efb4764e` changed how a store allocates memory.
+
+## A last machine: `sage-128-latest` by itself
+
+At `df8c6088`, `graphtide-lab bench steady --model sage-128-latest --tripled --rate 180k --seconds 600` ran again, with nothing beside it, to tell a crowded machine from a decline over time. We did not keep its seed, or the CPU's family.
+**It met every limit.** It saved 180,000 updates a second, with p99s of 122 ms for acknowledgements and 9.4 for reads. A write showed after 0.50 s, and at worst 1.49. No read was stale or failed, and all 7,680 rows that were checked were right.
+
+The feed's sweep ran after it, but we gave it only 200 s, and it printed no result.
